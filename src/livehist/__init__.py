@@ -1,0 +1,35 @@
+"""Interactive analysis of ROOT files at several sites, with live histograms and exact coverage."""
+
+import importlib
+from typing import Any
+
+# Names are imported on first use, so that a daemon or a CLI command loads only the libraries that it needs.
+_MODULE_BY_NAME = {
+    "Client": "livehist.client.client",
+    "connect": "livehist.client.client",
+    "Query": "livehist.client.query",
+    "LocalCluster": "livehist.deploy.local_cluster",
+    "run_local": "livehist.execution.local",
+    "EventRange": "livehist.model.view",
+    "MissingRange": "livehist.model.view",
+    "View": "livehist.model.view",
+    "AuthenticationError": "livehist.errors",
+    "IncompleteResultError": "livehist.errors",
+    "LivehistError": "livehist.errors",
+    "NotFoundError": "livehist.errors",
+    "QueryCancelledError": "livehist.errors",
+    "QueryFailedError": "livehist.errors",
+    "RegistrationError": "livehist.errors",
+}
+
+__all__ = sorted(_MODULE_BY_NAME)
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULE_BY_NAME:
+        raise AttributeError(f"module 'livehist' has no attribute {name!r}")
+    return getattr(importlib.import_module(_MODULE_BY_NAME[name]), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

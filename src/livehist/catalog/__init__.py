@@ -1,0 +1,1 @@
+"""Data set registration and access to the files of storage roots."""

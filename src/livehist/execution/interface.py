@@ -1,0 +1,38 @@
+"""What a worker needs from its executors. `execution.pool` implements it with processes."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Protocol
+
+from livehist.model.chunks import Chunk
+from livehist.model.queries import ChunkFailure, Job, Usage
+
+if TYPE_CHECKING:
+    from livehist.outputs.partial import Partial
+
+
+@dataclass
+class PacketResult:
+    """`partial` covers the chunks that succeeded. A chunk neither in it nor in `failures` is simply issued again.
+
+    `usage` counts every byte read as `node_bytes`; the worker knows the origin and reassigns them.
+    """
+
+    partial: Partial | None = None
+    failures: list[ChunkFailure] = field(default_factory=list)
+    usage: Usage = field(default_factory=Usage)
+    printed_text: str = ""
+
+
+class Executors(Protocol):
+    async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
+        """Run `chunks` in order in one executor. The caller runs at most one packet per slot at a time.
+
+        Each chunk is read from `chunk.file.replicas[0]`: a URL, a storage root of this node, or a storage root
+        that `servers` maps to the address of a file service. Cancellation frees the slot promptly.
+        """
+
+    def set_lease_deadline(self, deadline: float) -> None:
+        """Start no chunk after `deadline` on the monotonic clock: a packet then ends with the chunks that it has."""

@@ -1,0 +1,1 @@
+"""Data types that every role shares: files, chunks, queries and messages."""

@@ -1,0 +1,1 @@
+"""Calls between masters that replicate blobs."""

@@ -1,0 +1,1 @@
+"""Calls between nodes that scan storage roots and read their files."""

@@ -1,0 +1,116 @@
+"""The division of a query's files into chunks. It depends only on the files and the query's options."""
+
+import hashlib
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+
+import numpy as np
+from msgspec import Struct
+from pyroaring import BitMap
+
+from livehist.errors import InvalidRequestError
+from livehist.model.files import FileRecord
+
+DEFAULT_CHUNK_SIZE = 100_000
+MAX_CHUNK_COUNT = 5_000_000
+
+
+class Chunk(Struct, frozen=True, array_like=True, gc=False):
+    """The entry range of one call of the user's function.
+
+    `index` is the chunk's bit in a coverage bitmap; ascending indexes visit the files in shuffled order.
+    `rank` is its position in the sequential order (data set, logical name, entry).
+    """
+
+    index: int
+    rank: int
+    dataset: str
+    file: FileRecord
+    start: int
+    stop: int
+
+
+def split_file(file: FileRecord, chunk_size: int) -> Iterator[tuple[int, int]]:
+    """Yield ranges of at most `chunk_size` entries: runs of whole clusters, or equal parts of a larger cluster."""
+    start = 0
+    for cluster_start, cluster_stop in itertools.pairwise(file.cluster_boundaries):
+        if cluster_stop - start <= chunk_size:
+            continue
+        if start < cluster_start:
+            yield start, cluster_start
+            start = cluster_start
+        if (length := cluster_stop - start) > chunk_size:
+            part_count = math.ceil(length / chunk_size)
+            for part in range(part_count):
+                yield start + length * part // part_count, start + length * (part + 1) // part_count
+            start = cluster_stop
+    if start < file.entry_count:
+        yield start, file.entry_count
+
+
+def _compute_shuffle_key(file: FileRecord) -> bytes:
+    return hashlib.blake2s(file.name.encode(), digest_size=8).digest()
+
+
+def _split_dataset(
+    files: Sequence[FileRecord], chunk_size: int, max_events: int | None, fraction: float | None
+) -> Iterator[tuple[FileRecord, int, int]]:
+    """Yield the data set's ranges in sequential order, up to the lower of the two limits."""
+    remaining = sum(file.entry_count for file in files)
+    if fraction is not None:
+        remaining = max(1, round(remaining * fraction))
+    if max_events is not None:
+        remaining = min(remaining, max_events)
+    for file in sorted(files, key=lambda file: file.name):
+        for start, stop in split_file(file, chunk_size):
+            if remaining <= 0:
+                return
+            yield file, start, min(stop, start + remaining)
+            remaining -= stop - start
+
+
+class ChunkPlan:
+    """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set."""
+
+    def __init__(
+        self,
+        files_by_dataset: Mapping[str, Sequence[FileRecord]],
+        chunk_size: int = DEFAULT_CHUNK_SIZE,
+        max_events: int | None = None,
+        fraction: float | None = None,
+    ) -> None:
+        all_ranges = (
+            (dataset, *file_range)
+            for dataset in sorted(files_by_dataset)
+            for file_range in _split_dataset(files_by_dataset[dataset], chunk_size, max_events, fraction)
+        )
+        ranges = list(itertools.islice(all_ranges, MAX_CHUNK_COUNT + 1))
+        if len(ranges) > MAX_CHUNK_COUNT:
+            raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
+        ranks = sorted(range(len(ranges)), key=lambda rank: _compute_shuffle_key(ranges[rank][1]))
+        self.chunks = [Chunk(index, rank, *ranges[rank]) for index, rank in enumerate(ranks)]
+        self.all_chunks = BitMap(range(len(self.chunks)))
+        self.chunks_by_dataset = {dataset: BitMap() for dataset in sorted(files_by_dataset)}
+        chunks_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)
+        for chunk in self.chunks:
+            self.chunks_by_dataset[chunk.dataset].add(chunk.index)
+            for replica in chunk.file.replicas:
+                chunks_by_replica[replica].add(chunk.index)
+        self.chunks_by_replica = dict(chunks_by_replica)
+        self._event_counts = np.array([chunk.stop - chunk.start for chunk in self.chunks], dtype=np.int64)
+        self.total_event_count = int(self._event_counts.sum())
+
+    def count_events(self, coverage: BitMap) -> int:
+        return int(self._event_counts[np.asarray(coverage.to_array())].sum())
+
+    def list_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
+        """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
+        ranges: list[tuple[str, str, int, int]] = []
+        for chunk in sorted((self.chunks[index] for index in coverage), key=lambda chunk: chunk.rank):
+            start = chunk.start
+            if ranges and ranges[-1][:2] == (chunk.dataset, chunk.file.name) and ranges[-1][3] == start:
+                start = ranges.pop()[2]
+            ranges.append((chunk.dataset, chunk.file.name, start, chunk.stop))
+        return ranges

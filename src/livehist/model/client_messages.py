@@ -1,0 +1,182 @@
+"""Calls from clients to the leading master. Every request is idempotent, so a client may repeat it."""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from livehist.model.files import DatasetInfo
+from livehist.model.message import Message
+from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions
+
+
+class GetLeader(Message):
+    """Answered by any master with `Leader`."""
+
+
+class Leader(Message):
+    address: str | None
+    master_addresses: list[str]
+
+
+class RegisterDataset(Message):
+    """The payload is an encoded `list[FilePattern]`. Answered with `Datasets`."""
+
+    name: str
+    metadata: dict[str, Any] = {}
+    allow_duplicates: bool = False
+
+
+class RefreshDataset(Message):
+    """Repeat the registration with its original patterns. Answered with `Datasets`."""
+
+    name: str
+
+
+class VerifyDataset(Message):
+    """Compare every replica with the manifest. Answered with `Verification`."""
+
+    name: str
+
+
+class Verification(Message):
+    problems: list[str]
+
+
+class ListDatasets(Message):
+    """Answered with `Datasets`: all of them, or the one called `name`."""
+
+    name: str | None = None
+
+
+class Datasets(Message):
+    datasets: list[DatasetInfo]
+
+
+class GetManifest(Message):
+    """The response's payload is an encoded `Manifest`."""
+
+    manifest_blob: str
+
+
+class Submit(Message):
+    """The payload is an encoded `dict[str, bytes]` of artifacts by digest.
+
+    Answered with `Queries`, or with `MissingArtifacts` if the master lacks some that the payload omits.
+    The client chooses `query_id`: 16 random hexadecimal digits. `metadata_by_dataset` names the data sets, each with
+    metadata that overrides the registered keys.
+    """
+
+    query_id: str
+    name: str
+    code: Code
+    metadata_by_dataset: dict[str, dict[str, Any]]
+    options: QueryOptions
+    profile: dict[str, str]
+
+
+class MissingArtifacts(Message):
+    digests: list[str]
+
+
+class ListQueries(Message):
+    """Answered with `Queries`: the caller's, newest first, or the one with `query_id`."""
+
+    query_id: str | None = None
+    limit: int = 100
+
+
+class Queries(Message):
+    queries: list[QueryInfo]
+
+
+class ControlQuery(Message):
+    """Answered with `Queries` once the status change is committed."""
+
+    query_id: str
+    action: Literal["stop", "cancel", "resume"]
+
+
+class OutputSelection(Struct, frozen=True):
+    """The output under the nested dict keys `path`.
+
+    For a histogram, `axes` may have one item per axis: "keep", "sum" (flow bins included), or the index of one bin.
+    """
+
+    path: tuple[str | int, ...]
+    axes: tuple[Literal["keep", "sum"] | int, ...] | None = None
+
+
+class GetView(Message):
+    """Answered with `ViewHeader` once the sequence exceeds `after_sequence`, or with `Done` after `wait_seconds`."""
+
+    query_id: str
+    after_sequence: int = -1
+    wait_seconds: float = 0.0
+    selections: tuple[OutputSelection, ...] | None = None
+    describe_outputs: bool = False
+    final_only: bool = False
+
+
+class ViewHeader(Message):
+    """The payload is the encoded `Partial` of the view: its coverage, and its selected outputs after rounding.
+
+    `description` is `Outputs.describe()` of all outputs, if requested.
+    """
+
+    info: QueryInfo
+    missing_chunks_by_reason: dict[str, BitMap] = {}
+    description: Any = None
+
+
+class GetLogs(Message):
+    """Answered with `Logs`."""
+
+    query_id: str
+
+
+class Logs(Message):
+    """`timeline` has (seconds since submission, event)."""
+
+    records: list[LogRecord]
+    timeline: list[tuple[float, str]]
+
+
+class GetClusterStatus(Message):
+    """Answered with `ClusterStatus`."""
+
+
+class SiteStatus(Struct):
+    name: str
+    is_reachable: bool
+    slots_by_worker: dict[str, int]
+    busy_slot_count: int
+    storage_roots: list[str]
+
+
+class ClusterStatus(Message):
+    """`queries` has every running query, then every queued one in admission order."""
+
+    leader: str
+    term: int
+    sites: list[SiteStatus]
+    queries: list[QueryInfo]
+
+
+class ForgetStorageRoot(Message):
+    """Administrator only: let registrations proceed without a decommissioned storage root."""
+
+    name: str
+
+
+class CreateToken(Message):
+    """Administrator only: accept the client-generated `token` for `user`."""
+
+    user: str
+    token: str
+
+
+class RevokeTokens(Message):
+    """Administrator only: revoke every token of `user`."""
+
+    user: str

@@ -1,0 +1,1 @@
+"""The control protocol between a parent and a child."""

@@ -1,0 +1,66 @@
+"""Storage roots, files and data set manifests."""
+
+from typing import Any
+
+from msgspec import Struct
+
+MANIFEST_FORMAT_VERSION = 1
+
+
+class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A directory or URL prefix that a node reads directly.
+
+    `name` is unique in the cluster: nodes that declare the same name share one file system.
+    `index_directory` holds the basket indexes of the root's files.
+    """
+
+    name: str
+    location: str
+    index_directory: str | None = None
+
+
+class FileRecord(Struct, frozen=True, array_like=True, gc=False):
+    """One logical file.
+
+    `cluster_boundaries` ascends from 0 to `entry_count`. Each item of `replicas` is the name of a storage root that
+    holds the file under `name`, or a complete URL that every worker can read.
+    """
+
+    name: str
+    tree: str
+    size: int
+    entry_count: int
+    fingerprint: bytes
+    cluster_boundaries: tuple[int, ...]
+    replicas: tuple[str, ...] = ()
+
+
+class Manifest(Struct, frozen=True):
+    """The immutable file list of one registration, sorted by logical name."""
+
+    files: list[FileRecord]
+    format_version: int = MANIFEST_FORMAT_VERSION
+
+
+class FilePattern(Struct, frozen=True):
+    """A glob or logical name relative to the storage roots, an absolute path under one, or a URL."""
+
+    pattern: str
+    tree: str
+
+
+class DatasetInfo(Struct, frozen=True):
+    """The catalog entry of a data set. `manifest_blob` names the blob that holds its `Manifest`."""
+
+    name: str
+    owner: str
+    manifest_blob: str
+    file_count: int
+    event_count: int
+    byte_count: int
+    registered_at: float
+    metadata: dict[str, Any] = {}
+
+
+def is_url(replica: str) -> bool:
+    return "://" in replica

@@ -1,0 +1,29 @@
+"""Calls between nodes that move partials and code."""
+
+from livehist.model.message import Message
+
+
+class DeliverPartial(Message):
+    """From a child to its parent. The payload is an encoded `Partial`."""
+
+    job_id: str
+    sender: str
+
+
+class Receipt(Message):
+    """Whether the parent, in its incarnation `incarnation`, took the delivered partial."""
+
+    incarnation: str
+    is_accepted: bool
+
+
+class TakePartial(Message):
+    """From a worker to another in a merge tree. The response's payload is the callee's merged `Partial`."""
+
+    job_id: str
+
+
+class GetArtifact(Message):
+    """From a child to its parent. The response's payload is the artifact."""
+
+    digest: str

@@ -1,0 +1,131 @@
+"""What a query asks for, and what the master reports about it."""
+
+from enum import StrEnum
+from typing import Any
+
+from msgspec import Struct, field
+
+from livehist.errors import InvalidRequestError
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE
+from livehist.model.files import DatasetInfo
+
+
+class Status(StrEnum):
+    QUEUED = "queued"
+    RUNNING = "running"
+    COMPLETE = "complete"
+    INCOMPLETE = "incomplete"
+    STOPPED = "stopped"
+    CANCELLED = "cancelled"
+    FAILED = "failed"
+
+    @property
+    def is_final(self) -> bool:
+        return self not in (Status.QUEUED, Status.RUNNING)
+
+
+class Code(Struct, frozen=True):
+    """A version of an analysis. Every digest is the hexadecimal SHA-256 of an artifact.
+
+    `function_digest` names the pickled callable; `files` has (relative path, digest) of modules and data files.
+    """
+
+    function_digest: str
+    files: tuple[tuple[str, str], ...] = ()
+
+    @property
+    def digests(self) -> list[str]:
+        return sorted({self.function_digest, *(digest for _, digest in self.files)})
+
+
+class QueryOptions(Struct, frozen=True):
+    """The keyword arguments of `Client.submit`. Times are in seconds."""
+
+    chunk_size: int = DEFAULT_CHUNK_SIZE
+    max_events: int | None = None
+    fraction: float | None = None
+    unavailable_timeout: float = 60.0
+    chunk_timeout: float = 600.0
+    view_interval: float = 1.0
+    speculation: bool = True
+    merge_tree: bool = True
+    flush_interval: float | None = None
+
+    def __post_init__(self) -> None:
+        for name in ("chunk_size", "max_events", "fraction", "chunk_timeout", "view_interval", "flush_interval"):
+            if (value := getattr(self, name)) is not None and not value > 0:
+                raise InvalidRequestError(f"{name} must be positive, not {value}")
+        if self.fraction is not None and self.fraction > 1:
+            raise InvalidRequestError(f"fraction must be at most 1, not {self.fraction}")
+        if not self.unavailable_timeout >= 0:
+            raise InvalidRequestError(f"unavailable_timeout must not be negative, not {self.unavailable_timeout}")
+
+
+class Job(Struct, frozen=True):
+    """One attempt at a query, as sites and workers see it. `resume` starts a new job for the same query."""
+
+    id: str
+    query_id: str
+    user: str
+    code: Code
+    options: QueryOptions
+    metadata_by_dataset: dict[str, dict[str, Any]]
+
+
+class FailureKind(StrEnum):
+    READ = "read"  # The replica is at fault: try the others.
+    CRASH = "crash"  # The executor died or exceeded a limit: retry a bounded number of times.
+    USER = "user"  # The analysis raised an exception or returned an unsupported output: fail the query.
+
+
+class ChunkFailure(Struct, frozen=True):
+    chunk_index: int
+    kind: FailureKind
+    message: str
+    replica: str = ""
+
+
+class Usage(Struct, array_like=True):
+    """Resources that executors spent, on discarded work too. Bytes are compressed bytes, by origin."""
+
+    chunk_count: int = 0
+    speculative_chunk_count: int = 0
+    slot_seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    startup_seconds: float = 0.0
+    read_seconds: float = 0.0
+    merge_seconds: float = 0.0
+    node_bytes: int = 0
+    site_bytes: int = 0
+    remote_bytes: int = 0
+
+    def add(self, other: "Usage") -> None:
+        for name in self.__struct_fields__:
+            setattr(self, name, getattr(self, name) + getattr(other, name))
+
+
+class LogRecord(Struct, frozen=True):
+    """Text that an analysis printed, or a failure, on `node` at Unix time `time`."""
+
+    time: float
+    node: str
+    text: str
+
+
+class QueryInfo(Struct, frozen=True):
+    """A query as of commit `sequence`. Times are Unix times; `committed_at` is that of this commit."""
+
+    id: str
+    user: str
+    name: str
+    datasets: list[DatasetInfo]
+    options: QueryOptions
+    submitted_at: float
+    committed_at: float
+    total_event_count: int
+    status: Status = Status.QUEUED
+    sequence: int = 0
+    event_count: int = 0
+    event_count_by_site: dict[str, int] = {}
+    usage: Usage = field(default_factory=Usage)
+    error: str | None = None

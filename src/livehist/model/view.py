@@ -1,0 +1,80 @@
+"""The snapshot of a query that users see."""
+
+from collections.abc import Callable, Mapping
+from functools import cached_property
+from typing import Any, NamedTuple
+
+from pyroaring import BitMap
+
+from livehist.model.chunks import ChunkPlan
+from livehist.model.queries import QueryInfo
+
+
+class EventRange(NamedTuple):
+    """Entries [start, stop) of the file with logical name `file`."""
+
+    dataset: str
+    file: str
+    start: int
+    stop: int
+
+
+class MissingRange(NamedTuple):
+    dataset: str
+    file: str
+    start: int
+    stop: int
+    reason: str
+
+
+class View:
+    """An immutable snapshot: `outputs` holds each event of `coverage` exactly once, and no other event.
+
+    In a final view, `coverage` and `missing` partition the query's events.
+    """
+
+    def __init__(
+        self,
+        info: QueryInfo,
+        plan: ChunkPlan,
+        covered_chunks: BitMap,
+        missing_chunks_by_reason: Mapping[str, BitMap],
+        build_outputs: Callable[[], Any],
+    ) -> None:
+        self.info = info
+        self.sequence = info.sequence
+        self.status = info.status
+        self.event_count = info.event_count
+        self.total_event_count = info.total_event_count
+        self._plan = plan
+        self._covered_chunks = covered_chunks
+        self._missing_chunks_by_reason = missing_chunks_by_reason
+        self._build_outputs = build_outputs
+
+    @cached_property
+    def outputs(self) -> Any:
+        """The merged return value of the analysis; an empty dict while the coverage is empty."""
+        return self._build_outputs()
+
+    @cached_property
+    def coverage(self) -> list[EventRange]:
+        return [EventRange(*fields) for fields in self._plan.list_ranges(self._covered_chunks)]
+
+    @cached_property
+    def missing(self) -> list[MissingRange]:
+        return sorted(
+            MissingRange(*fields, reason)
+            for reason, chunks in self._missing_chunks_by_reason.items()
+            for fields in self._plan.list_ranges(chunks)
+        )
+
+    @cached_property
+    def event_counts_by_dataset(self) -> dict[str, tuple[int, int]]:
+        """(covered events, total events) of each data set."""
+        return {
+            dataset: (self._plan.count_events(chunks & self._covered_chunks), self._plan.count_events(chunks))
+            for dataset, chunks in self._plan.chunks_by_dataset.items()
+        }
+
+    def __repr__(self) -> str:
+        return f"<View {self.sequence} of {self.info.id}: {self.status}, {self.event_count}/{self.total_event_count}>"

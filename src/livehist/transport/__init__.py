@@ -1,0 +1,1 @@
+"""Authenticated messages and calls between processes."""

@@ -1,0 +1,65 @@
+"""What a node needs from the network. `transport.tcp` implements it with sockets; the simulator does so in memory.
+
+An address is "host:port".
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol, TypeVar
+
+from livehist.errors import ProtocolError
+from livehist.model.codec import Buffer
+from livehist.model.message import Done, Message
+
+M = TypeVar("M", bound=Message)
+
+
+class Request(NamedTuple):
+    """A received call. `user` is None if the caller is a node of the cluster."""
+
+    message: Message
+    payload: Buffer
+    user: str | None
+
+
+class Reply(NamedTuple):
+    """What a handler returns. The caller receives the concatenation of `payload`."""
+
+    message: Message = Done()
+    payload: Sequence[Buffer] = ()
+
+
+class Response(NamedTuple):
+    """What a caller receives."""
+
+    message: Message
+    payload: Buffer
+
+    def get_message(self, expected_type: type[M]) -> M:
+        if not isinstance(self.message, expected_type):
+            raise ProtocolError(f"expected {expected_type.__name__}, received {type(self.message).__name__}")
+        return self.message
+
+
+class Handler(Protocol):
+    """A node's server. Every method is called on the event loop."""
+
+    def handle_message(self, message: Message) -> None:
+        """Process a one-way message. Only nodes can send these."""
+
+    async def handle_request(self, request: Request) -> Reply:
+        """Answer a call. The handler owns `request.payload`, which is writable and 8-byte aligned."""
+
+    async def authenticate_user(self, token: str) -> str:
+        """Return the user that `token` belongs to, or raise. Called for every request of a client."""
+
+
+class Network(Protocol):
+    def send(self, address: str, message: Message) -> None:
+        """Send a one-way message without blocking. It may be lost, and it never waits behind a payload."""
+
+    async def call(self, address: str, message: Message, payload: Sequence[Buffer] = (), *, timeout: float) -> Response:
+        """Call the handler at `address`, and raise any `LivehistError` that it raises.
+
+        Raises `UnavailableError` if the connection fails or no byte moves for `timeout` seconds.
+        Cancellation closes the connection. The caller owns the response's payload, as a handler owns a request's.
+        """

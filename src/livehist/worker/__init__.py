@@ -1,0 +1,1 @@
+"""The worker daemon: it runs packets in executors and merges their outputs."""
