@@ -1,1 +1,37 @@
 """Calls between masters that replicate blobs."""
+
+from livehist.model.message import Message
+
+
+class WriteBlob(Message):
+    """Store the payload. The response, `Done`, follows the fsync."""
+
+    name: str
+
+
+class ReadBlob(Message):
+    """The payload of the response is the content of the blob."""
+
+    name: str
+
+
+class DeleteBlobs(Message):
+    """Delete blobs whose names are on a committed tombstone list."""
+
+    names: list[str]
+
+
+class ListBlobs(Message):
+    """The response is `BlobNames`."""
+
+
+class BlobNames(Message):
+    names: list[str]
+
+
+class CountBlobs(Message):
+    """The response is `BlobCount`. It shows that a master is reachable, and whether it has lost blobs."""
+
+
+class BlobCount(Message):
+    count: int

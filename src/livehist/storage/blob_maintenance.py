@@ -1,0 +1,195 @@
+"""Garbage collection and repair of replicated blobs, run by the leader."""
+
+import asyncio
+import heapq
+import logging
+from collections.abc import Callable, Collection, Iterator
+from typing import Protocol
+
+from livehist.model.codec import Buffer, encode
+from livehist.storage.blob_names import parse_blob_name
+from livehist.storage.fenced import FencedStore
+from livehist.storage.replica import REPLICA_ERRORS, Replica
+
+logger = logging.getLogger(__name__)
+
+TOMBSTONE_KEY = "blobs/tombstones"
+TOMBSTONE_VERSION = 1
+# A blob gets more copies than a majority only at this age, which a checkpoint of a running query rarely reaches.
+FULL_REPLICATION_AGE_SECONDS = 10.0
+_INTERVAL_SECONDS = 1.0
+_MAX_TOMBSTONES_PER_COMMIT = 2_000
+_MIN_LISTING_INTERVAL_SECONDS = 5.0
+_LISTING_INTERVAL_SECONDS_PER_NAME = 0.003
+_MAX_COPY_GROUP_BLOBS = 16
+_MAX_COPY_GROUP_BYTES = 16 << 20
+_MAX_REPAIR_BACKOFF_SECONDS = 30.0
+
+
+class MaintainedStore(Protocol):
+    """The part of `ReplicatedBlobStore` that maintenance uses."""
+
+    replicas: list[Replica]
+    quorum_size: int
+
+    async def get(self, name: str) -> Buffer: ...
+
+    def get_protected_names(self) -> Collection[str]: ...
+
+    def pop_released_names(self) -> set[str]: ...
+
+
+class BlobMaintenance:
+    """Each round handles only the names that changed. Listings, which are rare, correct the inventories."""
+
+    def __init__(self, store: MaintainedStore, fenced: FencedStore, list_referenced: Callable[[], set[str]]) -> None:
+        self._store = store
+        self._fenced = fenced
+        self._list_referenced = list_referenced
+        self._referenced_names = set(list_referenced())
+        self._candidate_names: set[str] = set()  # possibly stored and unreferenced
+        self._reference_times: dict[str, float] = {}  # of blobs younger than FULL_REPLICATION_AGE_SECONDS
+
+    async def run(self) -> None:
+        """Run until cancelled, or until the term ends."""
+        tasks = [asyncio.create_task(self._fenced.wait_until_ended()), asyncio.create_task(self._collect_garbage())]
+        for replica in self._store.replicas:
+            tasks.append(asyncio.create_task(self._monitor_replica(replica)))
+            tasks.append(asyncio.create_task(self._repair_replica(replica)))
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in tasks:
+                if task.done():
+                    task.result()
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _collect_garbage(self) -> None:
+        while True:
+            await asyncio.sleep(_INTERVAL_SECONDS)
+            # No await separates these two calls: a blob in use is referenced or protected at every instant.
+            self._update_references()
+            names = self._pop_garbage()
+            if names:
+                # Success proves that the references were those of the leader, and that earlier commits took effect.
+                await self._fenced.commit({TOMBSTONE_KEY: encode({"version": TOMBSTONE_VERSION, "names": names})})
+                for replica in self._store.replicas:
+                    replica.tombstoned_names += names
+
+    def _update_references(self) -> None:
+        now = asyncio.get_running_loop().time()
+        referenced_names = self._list_referenced()
+        added_names = referenced_names - self._referenced_names
+        self._referenced_names |= added_names
+        if len(self._referenced_names) > len(referenced_names):
+            dropped_names = self._referenced_names - referenced_names
+            self._referenced_names -= dropped_names
+            self._candidate_names |= dropped_names
+        self._candidate_names = (self._candidate_names | self._store.pop_released_names()) - referenced_names
+        self._reference_times = {
+            name: time for name, time in self._reference_times.items() if now - time < FULL_REPLICATION_AGE_SECONDS
+        } | dict.fromkeys(added_names, now)
+        for replica in self._store.replicas:
+            replica.missing_names |= added_names - replica.stored_names
+            replica.missing_names -= self._candidate_names
+
+    def _pop_garbage(self) -> list[str]:
+        unprotected_names = self._candidate_names.difference(self._store.get_protected_names())
+        names = heapq.nsmallest(_MAX_TOMBSTONES_PER_COMMIT, unprotected_names)
+        self._candidate_names.difference_update(names)
+        return [name for name in names if (blob := parse_blob_name(name)) and blob.term <= self._fenced.term]
+
+    async def _monitor_replica(self, replica: Replica) -> None:
+        """Deletions, counts and listings are sequential, so a count below the inventory's size means a loss."""
+        loop = asyncio.get_running_loop()
+        next_listing_time = loop.time()
+        while True:
+            try:
+                await self._delete_tombstoned_blobs(replica)
+                expected_count = len(replica.stored_names)
+                has_lost_blobs = await replica.count_blobs() < expected_count
+                replica.is_reachable = True
+                if has_lost_blobs or not replica.is_listed or loop.time() >= next_listing_time:
+                    await self._refresh_inventory(replica)
+                    interval = len(replica.stored_names) * _LISTING_INTERVAL_SECONDS_PER_NAME
+                    next_listing_time = loop.time() + max(interval, _MIN_LISTING_INTERVAL_SECONDS)
+            except REPLICA_ERRORS as error:
+                if replica.is_reachable:
+                    logger.warning("the blob store of %s is unavailable: %s", replica.address, error)
+                replica.is_reachable = replica.is_listed = False
+            await asyncio.sleep(_INTERVAL_SECONDS)
+
+    async def _delete_tombstoned_blobs(self, replica: Replica) -> None:
+        """After a failure, the next listing finds the remaining blobs again."""
+        names, replica.tombstoned_names = replica.tombstoned_names, []
+        if names:
+            replica.stored_names.difference_update(names)
+            await replica.store.delete(names)
+
+    async def _refresh_inventory(self, replica: Replica) -> None:
+        previous_names = replica.stored_names.copy()  # a write that ends during the listing stays in the inventory
+        listed_names = set(await replica.store.list_names())
+        replica.stored_names -= previous_names - listed_names
+        replica.stored_names |= listed_names
+        await asyncio.sleep(0)
+        replica.missing_names = self._referenced_names - replica.stored_names
+        self._candidate_names |= listed_names - self._referenced_names
+        replica.is_listed = True
+
+    async def _repair_replica(self, replica: Replica) -> None:
+        delay = _INTERVAL_SECONDS
+        while True:
+            await asyncio.sleep(delay)
+            if replica.is_listed and (failure := await self._copy_missing_blobs(replica)):
+                logger.warning("cannot repair the blob store of %s", failure)
+                delay = min(2 * delay, _MAX_REPAIR_BACKOFF_SECONDS)
+            else:
+                delay = _INTERVAL_SECONDS
+
+    async def _copy_missing_blobs(self, replica: Replica) -> str | None:
+        """Return the reason if a write to `replica` fails."""
+        loop = asyncio.get_running_loop()
+        for names in self._iter_copy_groups(replica):
+            start_time = loop.time()
+            for failure in await asyncio.gather(*(self._copy_blob(name, replica) for name in names)):
+                if failure:
+                    return failure
+            if self._reference_times:  # queries are writing blobs, so use the uplink for half of the time at most
+                await asyncio.sleep(loop.time() - start_time)
+        return None
+
+    def _iter_copy_groups(self, replica: Replica) -> Iterator[list[str]]:
+        """Yield groups of blobs to copy concurrently, those with the fewest copies first."""
+        other_inventories = [other.stored_names for other in self._store.replicas if other.is_listed]
+        names_by_copy_count: list[list[str]] = [[] for _ in range(len(other_inventories) + 1)]
+        for name in sorted(replica.missing_names):
+            names_by_copy_count[sum([name in inventory for inventory in other_inventories])].append(name)
+        group: list[str] = []
+        byte_count = 0
+        for copy_count, names in enumerate(names_by_copy_count[1:], start=1):
+            for name in names:
+                blob = parse_blob_name(name)
+                if blob is None or (copy_count >= self._store.quorum_size and name in self._reference_times):
+                    continue
+                if len(group) == _MAX_COPY_GROUP_BLOBS or (
+                    group and byte_count + blob.byte_count > _MAX_COPY_GROUP_BYTES
+                ):
+                    yield group
+                    group, byte_count = [], 0
+                group.append(name)
+                byte_count += blob.byte_count
+        if group:
+            yield group
+
+    async def _copy_blob(self, name: str, replica: Replica) -> str | None:
+        if name not in self._referenced_names:
+            replica.missing_names.discard(name)
+        if name not in replica.missing_names:
+            return None
+        try:
+            content = await self._store.get(name)
+        except REPLICA_ERRORS as error:
+            logger.warning("cannot copy a blob to %s: %s", replica.address, error)
+            return None
+        return await replica.write_blob(name, [content])

@@ -1,0 +1,24 @@
+"""Names of replicated blobs: OWNER.TERM.INDEX.BYTE_COUNT.CHECKSUM."""
+
+import re
+from typing import NamedTuple
+
+_NAME_PATTERN = re.compile(r"[\w-]+\.(\d+)\.\d+\.(\d+)\.([0-9a-f]{16})", re.ASCII)
+
+
+class BlobProperties(NamedTuple):
+    term: int
+    byte_count: int
+    checksum: int
+
+
+def format_blob_name(owner: str, index: int, properties: BlobProperties) -> str:
+    """The term and `index` make the name unique. The checksum keeps it so if a restored backup repeats a term."""
+    label = re.sub(r"[^\w-]|^-|^$", "_", owner[:80], flags=re.ASCII)
+    return f"{label}.{properties.term}.{index}.{properties.byte_count}.{properties.checksum:016x}"
+
+
+def parse_blob_name(name: str) -> BlobProperties | None:
+    """Return None unless `name` is a result of `format_blob_name`."""
+    match = _NAME_PATTERN.fullmatch(name)
+    return BlobProperties(int(match[1]), int(match[2]), int(match[3], 16)) if match else None

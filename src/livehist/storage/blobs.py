@@ -1,0 +1,132 @@
+"""A blob store with one checksummed file per blob."""
+
+import asyncio
+import logging
+import os
+import re
+import struct
+import threading
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import xxhash
+
+from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
+from livehist.model.codec import Buffer
+from livehist.storage.durable_files import create_directory, delete_temporary_files, write_file
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 1
+_MAGIC = b"LHBL"
+_HEADER = struct.Struct("<4sIQQ")  # magic, version, content size, checksum
+_NAME_PATTERN = re.compile(r"\w[\w.:@+=-]{0,199}", re.ASCII)
+_THREAD_COUNT = 8
+# A directory scan finds files that another program removed. It takes about 1 microsecond per name.
+_SCAN_INTERVAL_SECONDS_PER_NAME = 0.002
+
+
+def compute_checksum(content: Sequence[Buffer], seed: int = 0) -> int:
+    """Return the XXH3-64 hash of the concatenation of `content`. Releases the GIL."""
+    hasher = xxhash.xxh3_64(seed=seed)
+    for buffer in content:
+        hasher.update(buffer)
+    return hasher.intdigest()
+
+
+def count_bytes(content: Sequence[Buffer]) -> int:
+    return sum(memoryview(buffer).nbytes for buffer in content)
+
+
+class DirectoryBlobStore:
+    """Implements `BlobStore`. One instance owns `directory`."""
+
+    def __init__(self, directory: Path | str) -> None:
+        self._directory = Path(directory)
+        # A stalled disk must not occupy the event loop's default executor.
+        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-store")
+        self._names_lock = threading.Lock()
+        self._names: dict[str, None] = {}
+        self._next_scan_time = 0.0
+        create_directory(self._directory)
+        delete_temporary_files(self._directory)
+
+    async def write(self, name: str, content: Sequence[Buffer]) -> None:
+        await asyncio.wrap_future(self._executor.submit(self._write_blob, self._get_path(name), content))
+
+    async def read(self, name: str) -> Buffer:
+        return await asyncio.wrap_future(self._executor.submit(self._read_blob, self._get_path(name)))
+
+    async def delete(self, names: Sequence[str]) -> None:
+        """Delete the blobs that exist. A deleted blob may reappear after a power loss."""
+        await asyncio.wrap_future(self._executor.submit(self._delete_blobs, [self._get_path(name) for name in names]))
+
+    async def list_names(self) -> list[str]:
+        return await asyncio.wrap_future(self._executor.submit(self._list_names))
+
+    def _get_path(self, name: str) -> Path:
+        if not _NAME_PATTERN.fullmatch(name):
+            raise InvalidRequestError(f"blob name {name[:250]!r} does not match {_NAME_PATTERN.pattern}")
+        return self._directory / name
+
+    def _write_blob(self, path: Path, content: Sequence[Buffer]) -> None:
+        checksum = compute_checksum(content, seed=FORMAT_VERSION)
+        write_file(path, [_HEADER.pack(_MAGIC, FORMAT_VERSION, count_bytes(content), checksum), *content])
+        with self._names_lock:
+            self._names[path.name] = None
+
+    def _read_blob(self, path: Path) -> Buffer:
+        try:
+            content = _read_verified_content(path)
+        except FileNotFoundError:
+            self._remove_name(path.name)
+            raise NotFoundError(f"blob {path.name} does not exist") from None
+        if content is None:
+            quarantine_path = path.replace(path.with_name(f".corrupt-{path.name}"))
+            self._remove_name(path.name)
+            logger.error("blob %s is corrupt and was moved to %s", path.name, quarantine_path)
+            raise NotFoundError(f"blob {path.name} is corrupt")
+        return content
+
+    def _delete_blobs(self, paths: list[Path]) -> None:
+        for path in paths:
+            path.unlink(missing_ok=True)
+            self._remove_name(path.name)
+
+    def _remove_name(self, name: str) -> None:
+        with self._names_lock:
+            self._names.pop(name, None)
+
+    def _list_names(self) -> list[str]:
+        if time.monotonic() >= self._next_scan_time:
+            scanned_names = set(filter(_NAME_PATTERN.fullmatch, os.listdir(self._directory)))
+            with self._names_lock:
+                # The scan ran without the lock, so it can lack a blob that was written meanwhile.
+                scanned_names.update(
+                    [name for name in self._names.keys() - scanned_names if (self._directory / name).exists()]
+                )
+                self._names = dict.fromkeys(sorted(scanned_names))
+            self._next_scan_time = time.monotonic() + len(scanned_names) * _SCAN_INTERVAL_SECONDS_PER_NAME
+        with self._names_lock:
+            return list(self._names)
+
+
+def _read_verified_content(path: Path) -> Buffer | None:
+    """Return the content of the blob file at `path`, or None if it is corrupt."""
+    with path.open("rb") as file:
+        header = file.read(_HEADER.size)
+        if len(header) < _HEADER.size:
+            return None
+        magic, version, byte_count, checksum = _HEADER.unpack(header)
+        if magic != _MAGIC or byte_count != os.fstat(file.fileno()).st_size - _HEADER.size:
+            return None
+        # bytearray(byte_count) would zero every page while it holds the GIL.
+        content = np.empty(byte_count, np.uint8).data
+        if file.readinto(content) != byte_count or compute_checksum([content], seed=version) != checksum:
+            return None
+    if version != FORMAT_VERSION:
+        raise ProtocolError(f"blob {path.name} has format version {version}; expected {FORMAT_VERSION}")
+    return content

@@ -1,0 +1,49 @@
+"""File operations that survive a power loss."""
+
+import os
+import secrets
+from collections.abc import Iterable
+from pathlib import Path
+
+from livehist.model.codec import Buffer
+
+_TEMPORARY_PREFIX = ".tmp-"
+
+
+def sync_path(path: Path) -> None:
+    """Flush the file or directory at `path` to disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path, mode: int = 0o700) -> None:
+    """Create `directory` and its parents, and flush each new directory entry."""
+    if not directory.is_dir():
+        create_directory(directory.parent, 0o777)
+        directory.mkdir(mode, exist_ok=True)
+        sync_path(directory.parent)
+
+
+def write_file(path: Path, content: Iterable[Buffer]) -> None:
+    """Replace `path` atomically with the concatenation of `content`."""
+    temporary_path = path.with_name(_TEMPORARY_PREFIX + secrets.token_hex(8))
+    try:
+        with temporary_path.open("xb") as file:
+            file.writelines(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+    except BaseException:
+        temporary_path.unlink(missing_ok=True)
+        raise
+    sync_path(path.parent)
+
+
+def delete_temporary_files(directory: Path) -> None:
+    """Delete what a crash during `write_file` left in `directory`."""
+    for name in os.listdir(directory):
+        if name.startswith(_TEMPORARY_PREFIX):
+            (directory / name).unlink(missing_ok=True)

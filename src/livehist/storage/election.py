@@ -1,0 +1,166 @@
+"""Leader election on a `MetadataStore`. Timeouts decide only when a term ends; `FencedStore` provides the safety."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import math
+
+from msgspec import Struct
+
+from livehist.errors import ProtocolError, UnavailableError
+from livehist.model.codec import decode, encode
+from livehist.storage.fenced import FENCE_KEY, FencedStore, encode_fence
+from livehist.storage.interface import MetadataStore
+
+logger = logging.getLogger(__name__)
+
+RECORD_VERSION = 1
+LEASE_SECONDS = 3.0
+RESIGNATION_BACKOFF_SECONDS = 6.0
+_POLL_INTERVAL_SECONDS = 0.2
+_RENEWAL_INTERVAL_SECONDS = 0.25
+# After an outage of the store, the leader gets this long to renew before a follower takes over.
+_RECOVERY_GRACE_SECONDS = 0.75
+_PREFIX = "election/"
+_LEADER_KEY = _PREFIX + "leader"
+_RENEWAL_KEY = _PREFIX + "renewal"
+
+
+class _LeaderRecord(Struct, frozen=True):
+    version: int
+    term: int
+    name: str
+    address: str | None  # None after a resignation
+
+
+def _decode_record(value: bytes | None) -> _LeaderRecord:
+    if value is None:
+        return _LeaderRecord(RECORD_VERSION, 0, "", None)
+    record = decode(value, _LeaderRecord)
+    if record.version != RECORD_VERSION:
+        raise ProtocolError(f"{_LEADER_KEY} has format version {record.version}; expected {RECORD_VERSION}")
+    return record
+
+
+class Election:
+    """One master's candidacy. `leader_address` is current while `acquire` or `hold` runs."""
+
+    def __init__(self, metadata: MetadataStore, name: str, address: str, is_sole_master: bool) -> None:
+        self.leader_address: str | None = None
+        self._metadata = metadata
+        self._name = name
+        self._address = address
+        self._is_sole_master = is_sole_master
+        self._observed_entries: dict[str, bytes | None] = {}
+        self._lease_expiry_time = -math.inf
+        self._backoff_end_time = -math.inf
+        self._proposed_record: _LeaderRecord | None = None
+
+    async def acquire(self) -> FencedStore:
+        """Follow the current leader, and return once this master has begun a new term."""
+        loop = asyncio.get_running_loop()
+        has_failed = False
+        while True:
+            try:
+                record = await self._observe_leader()
+                if has_failed:
+                    self._lease_expiry_time = max(self._lease_expiry_time, loop.time() + _RECOVERY_GRACE_SECONDS)
+                has_failed = False
+                if record != self._proposed_record and self._can_take_over(record):
+                    record = await self._propose_term(record)
+                if record == self._proposed_record:
+                    return self._begin_term(record.term)
+            except UnavailableError as error:
+                if not has_failed:
+                    logger.info("%s cannot reach the metadata store: %s", self._name, error)
+                has_failed = True
+                if loop.time() >= self._lease_expiry_time:
+                    self.leader_address = None
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def hold(self, fenced: FencedStore) -> None:
+        """Renew the lease until the term ends. Cancellation ends the term."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                renewal = tasks.create_task(
+                    self._poll_fence(fenced) if self._is_sole_master else self._send_renewals(fenced)
+                )
+                await fenced.wait_until_ended()
+                renewal.cancel()
+            logger.warning("term %d of %s has ended: %s", fenced.term, self._name, fenced.end_reason)
+        finally:
+            fenced.end_term("the master stopped renewing its lease")
+            self.leader_address = None
+
+    async def resign(self, fenced: FencedStore) -> None:
+        """End the term, let another master take over at once, and propose no term during the backoff."""
+        fenced.end_term("the master resigned")
+        self.leader_address = None
+        self._backoff_end_time = asyncio.get_running_loop().time() + RESIGNATION_BACKOFF_SECONDS
+        vacant_record = _LeaderRecord(RECORD_VERSION, fenced.term, self._name, None)
+        with contextlib.suppress(UnavailableError):  # the lease then expires
+            await self._metadata.transact(
+                {_LEADER_KEY: encode(self._build_record(fenced.term))},
+                {_LEADER_KEY: encode(vacant_record), FENCE_KEY: None},
+            )
+
+    def _build_record(self, term: int) -> _LeaderRecord:
+        return _LeaderRecord(RECORD_VERSION, term, self._name, self._address)
+
+    async def _observe_leader(self) -> _LeaderRecord:
+        snapshot = await self._metadata.get_prefix(_PREFIX)
+        entries = {key: snapshot.get(key) for key in (_LEADER_KEY, _RENEWAL_KEY)}
+        if entries != self._observed_entries:
+            self._observed_entries = entries
+            self._lease_expiry_time = asyncio.get_running_loop().time() + LEASE_SECONDS
+        record = _decode_record(entries[_LEADER_KEY])
+        self.leader_address = None if record.name == self._name else record.address
+        return record
+
+    def _can_take_over(self, record: _LeaderRecord) -> bool:
+        now = asyncio.get_running_loop().time()
+        is_vacant = record.address is None or record.name == self._name or now >= self._lease_expiry_time
+        return self._is_sole_master or (is_vacant and now >= self._backoff_end_time)
+
+    async def _propose_term(self, current_record: _LeaderRecord) -> _LeaderRecord:
+        """Return the new record if it is known to have replaced `current_record`, else `current_record`."""
+        record = self._proposed_record = self._build_record(current_record.term + 1)
+        writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0)}
+        with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
+            if await self._metadata.transact(self._observed_entries, writes):
+                return record
+        return current_record
+
+    def _begin_term(self, term: int) -> FencedStore:
+        logger.info("%s leads in term %d", self._name, term)
+        self._proposed_record = None
+        self.leader_address = self._address
+        return FencedStore(self._metadata, term)
+
+    async def _poll_fence(self, fenced: FencedStore) -> None:
+        """A sole master has no lease. Only a second process on the same store can replace it."""
+        with contextlib.suppress(UnavailableError):
+            while True:
+                await asyncio.sleep(LEASE_SECONDS)
+                await fenced.confirm_leadership()
+
+    async def _send_renewals(self, fenced: FencedStore) -> None:
+        """Renewals overlap, because etcd does not answer a request that it forwarded to a failed etcd leader."""
+        loop = asyncio.get_running_loop()
+        self._lease_expiry_time = loop.time() + LEASE_SECONDS
+        async with asyncio.TaskGroup() as renewals:
+            for renewal_index in itertools.count():
+                renewals.create_task(self._renew_lease(fenced, renewal_index))
+                await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
+                if loop.time() >= self._lease_expiry_time:
+                    fenced.end_term(f"the lease was not renewed for {LEASE_SECONDS:g} s")
+
+    async def _renew_lease(self, fenced: FencedStore, renewal_index: int) -> None:
+        expiry_time = asyncio.get_running_loop().time() + LEASE_SECONDS
+        conditions = {_LEADER_KEY: encode(self._build_record(fenced.term))}
+        with contextlib.suppress(UnavailableError):
+            if await self._metadata.transact(conditions, {_RENEWAL_KEY: f"{fenced.term}:{renewal_index}".encode()}):
+                self._lease_expiry_time = max(self._lease_expiry_time, expiry_time)
+            else:
+                fenced.end_term("another term has begun")

@@ -1,0 +1,152 @@
+"""A leader's access to the metadata store, valid for one term.
+
+Every transaction requires the current value of the fence key and writes the next one, and so does a new leader when
+it takes over. A transaction therefore takes effect at most once, in order, and never after its term has ended.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple, TypeVar
+
+from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
+from livehist.storage.interface import MetadataStore
+
+T = TypeVar("T")
+Entries = Mapping[str, bytes | None]
+
+FENCE_KEY = "election/fence"
+MAX_COMMIT_KEYS = 10_000
+MAX_COMMIT_BYTES = 8 << 20
+_MAX_GROUP_KEYS = 1_000
+_MAX_GROUP_BYTES = 1 << 20
+_RETRY_INTERVAL_SECONDS = 0.05
+_RETRY_TIMEOUT_SECONDS = 8.0
+
+
+def encode_fence(term: int, transaction_count: int) -> bytes:
+    return f"{term}:{transaction_count}".encode()
+
+
+class _Commit(NamedTuple):
+    writes: Entries
+    conditions: Entries
+    key_count: int
+    byte_count: int
+    is_applied: asyncio.Future[bool]
+
+
+class FencedStore:
+    """Created by `Election.acquire`, which has set the fence key to `encode_fence(term, 0)`."""
+
+    def __init__(self, metadata: MetadataStore, term: int) -> None:
+        self.term = term
+        self.end_reason: str | None = None
+        self._metadata = metadata
+        self._transaction_count = 0
+        self._queue: deque[_Commit] = deque()  # includes the group in flight
+        self._writer: asyncio.Task[None] | None = None
+        self._ended = asyncio.Event()
+
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]:
+        """Return a snapshot that contains no write of a later term."""
+        entries = await self._retry_operation(lambda: self._metadata.get_prefix(prefix))
+        await self.confirm_leadership()
+        return entries
+
+    async def confirm_leadership(self) -> None:
+        """Raise `NotLeaderError` if a later term began before this call."""
+        fence = await self._read_fence()
+        if fence is None or not fence.startswith(f"{self.term}:".encode()):
+            self.end_term("another term has begun")
+        self._check_term()
+
+    async def commit(self, writes: Entries, conditions: Entries = {}) -> None:
+        """Apply `writes` atomically, after every commit that was called earlier. Cancellation does not withdraw them.
+
+        `conditions` assert what the leader believes to be stored, so a mismatch ends the term. After `NotLeaderError`
+        the outcome is unknown to this term, and fixed before the next term reads anything.
+        """
+        self._check_term()
+        entries = [*writes.items(), *conditions.items()]
+        byte_count = sum(len(key.encode()) + len(value or b"") for key, value in entries)
+        if len(entries) > MAX_COMMIT_KEYS or byte_count > MAX_COMMIT_BYTES:
+            raise InvalidRequestError(
+                f"a commit of {len(entries)} keys and {byte_count} bytes exceeds the limit of "
+                f"{MAX_COMMIT_KEYS} keys and {MAX_COMMIT_BYTES} bytes"
+            )
+        is_applied = asyncio.get_running_loop().create_future()
+        self._queue.append(_Commit(dict(writes), dict(conditions), len(entries), byte_count, is_applied))
+        if self._writer is None or self._writer.done():
+            self._writer = asyncio.create_task(self._write_groups())
+        if not await asyncio.shield(is_applied):
+            self._check_term()
+
+    def end_term(self, reason: str) -> None:
+        """Make every pending and future call raise `NotLeaderError`."""
+        if self.end_reason is not None:
+            return
+        self.end_reason = reason
+        self._ended.set()
+        while self._queue:
+            self._queue.popleft().is_applied.set_result(False)
+        if self._writer is not None:
+            self._writer.cancel()
+
+    async def wait_until_ended(self) -> None:
+        await self._ended.wait()
+
+    def _check_term(self) -> None:
+        if self.end_reason is not None:
+            raise NotLeaderError(f"leader term {self.term} has ended: {self.end_reason}")
+
+    async def _write_groups(self) -> None:
+        try:
+            while self._queue:
+                group = self._select_group()
+                await self._apply_group(group)
+                for _ in group:
+                    self._queue.popleft().is_applied.set_result(True)
+        except Exception as error:
+            self.end_term(f"a commit failed: {error}")
+
+    def _select_group(self) -> list[_Commit]:
+        """Return the longest prefix of the queue that fits in one transaction and has independent conditions."""
+        group: list[_Commit] = []
+        keys: set[str] = set()
+        key_count = byte_count = 0
+        for commit in self._queue:
+            key_count += commit.key_count
+            byte_count += commit.byte_count
+            is_full = key_count > _MAX_GROUP_KEYS or byte_count > _MAX_GROUP_BYTES
+            if group and (is_full or not keys.isdisjoint(commit.conditions)):
+                break
+            group.append(commit)
+            keys.update(commit.writes, commit.conditions)
+        return group
+
+    async def _apply_group(self, group: list[_Commit]) -> None:
+        conditions = {key: value for commit in group for key, value in commit.conditions.items()}
+        writes = {key: value for commit in group for key, value in commit.writes.items()}
+        conditions[FENCE_KEY] = encode_fence(self.term, self._transaction_count)
+        self._transaction_count += 1
+        writes[FENCE_KEY] = encode_fence(self.term, self._transaction_count)
+        is_applied = await self._retry_operation(lambda: self._metadata.transact(conditions, writes))
+        # A retry is also rejected if an earlier attempt, whose response was lost, took effect.
+        if not is_applied and await self._read_fence() != writes[FENCE_KEY]:
+            raise NotLeaderError(f"another term has begun, or a condition on {sorted(conditions)[:10]} is false")
+
+    async def _read_fence(self) -> bytes | None:
+        return await self._retry_operation(lambda: self._metadata.get(FENCE_KEY))
+
+    async def _retry_operation(self, operation: Callable[[], Awaitable[T]]) -> T:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + _RETRY_TIMEOUT_SECONDS
+        while True:
+            self._check_term()
+            try:
+                return await operation()
+            except UnavailableError as error:
+                if loop.time() >= deadline:
+                    self.end_term(f"the metadata store was unavailable for {_RETRY_TIMEOUT_SECONDS:g} s: {error}")
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)

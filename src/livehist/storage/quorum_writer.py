@@ -1,0 +1,79 @@
+"""Writes a blob to a majority of the masters, with as few transfers as possible."""
+
+import asyncio
+from collections.abc import Sequence
+
+from livehist.errors import UnavailableError
+from livehist.model.codec import Buffer
+from livehist.storage.blobs import count_bytes
+from livehist.storage.replica import Replica
+
+# A blob up to this size goes to every master at once: 2 ms of a 1 Gbit/s link.
+SMALL_BLOB_BYTES = 256 << 10
+_MAX_BACKGROUND_WRITES = 64
+_HEDGE_CHECK_INTERVAL_SECONDS = 0.1
+_MIN_HEDGE_DELAY_SECONDS = 0.3
+_INITIAL_SECONDS_PER_BYTE = 1 / 100e6
+_SMOOTHING_FACTOR = 0.3
+
+_WriteTask = asyncio.Task[str | None]
+
+
+class QuorumWriter:
+    """Sends a large blob to the preferred replicas only, and to one more for each write that fails or is late."""
+
+    def __init__(self, local: Replica, peers: list[Replica]) -> None:
+        self.quorum_size = (len(peers) + 1) // 2 + 1
+        self._local = local
+        self._peers = list(peers)  # in order of preference
+        self._bytes_in_flight = 0
+        self._seconds_per_byte = _INITIAL_SECONDS_PER_BYTE
+        self._background_writes: set[_WriteTask] = set()
+
+    async def write_blob(self, name: str, content: Sequence[Buffer]) -> None:
+        """Return once `quorum_size` replicas have the blob on disk, or raise `UnavailableError`."""
+        byte_count = count_bytes(content)
+        is_small = byte_count <= SMALL_BLOB_BYTES
+        writes: dict[Replica, _WriteTask] = {}
+        self._bytes_in_flight += byte_count
+        try:
+            await self._reach_quorum(name, content, is_small, writes)
+        finally:
+            self._bytes_in_flight -= byte_count
+            for task in writes.values():
+                if is_small and not task.done() and len(self._background_writes) < _MAX_BACKGROUND_WRITES:
+                    self._background_writes.add(task)
+                    task.add_done_callback(self._background_writes.discard)
+                else:
+                    task.cancel()
+
+    async def _reach_quorum(
+        self, name: str, content: Sequence[Buffer], is_small: bool, writes: dict[Replica, _WriteTask]
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        replicas = [self._local, *sorted(self._peers, key=lambda peer: not peer.is_reachable)]
+        peak_bytes_in_flight = 0  # concurrent writes share the uplink
+        while True:
+            results = {replica: task.result() for replica, task in writes.items() if task.done()}
+            holders = [replica for replica, failure in results.items() if failure is None]
+            failures = [failure for failure in results.values() if failure is not None]
+            if len(holders) >= self.quorum_size:
+                break
+            if len(replicas) - len(failures) < self.quorum_size:
+                raise UnavailableError(f"cannot store blob {name} on {self.quorum_size} masters: {'; '.join(failures)}")
+            peak_bytes_in_flight = max(peak_bytes_in_flight, self._bytes_in_flight)
+            hedge_time = start_time + _MIN_HEDGE_DELAY_SECONDS + 2 * peak_bytes_in_flight * self._seconds_per_byte
+            is_late = loop.time() >= hedge_time or not all(replica.is_reachable for replica in writes)
+            write_count = len(replicas) if is_small or is_late else self.quorum_size + len(failures)
+            for replica in replicas[len(writes) : write_count]:
+                writes[replica] = asyncio.create_task(replica.write_blob(name, content))
+            await asyncio.wait(
+                [task for replica, task in writes.items() if replica not in results],
+                timeout=_HEDGE_CHECK_INTERVAL_SECONDS if len(writes) < len(replicas) else None,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+        if not is_small:
+            self._peers.sort(key=lambda peer: peer not in holders)
+            seconds_per_byte = (loop.time() - start_time) / peak_bytes_in_flight
+            self._seconds_per_byte += _SMOOTHING_FACTOR * (seconds_per_byte - self._seconds_per_byte)

@@ -1,0 +1,87 @@
+"""The blob store of one master, as the leader sees it."""
+
+from collections.abc import Sequence
+
+from livehist.errors import LivehistError, NotFoundError
+from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
+from livehist.model.codec import Buffer
+from livehist.storage.blob_names import parse_blob_name
+from livehist.storage.blobs import count_bytes
+from livehist.storage.interface import BlobStore
+from livehist.transport.interface import Network
+
+REPLICA_ERRORS = (LivehistError, OSError)
+
+_PROBE_TIMEOUT_SECONDS = 3.0
+_CALL_TIMEOUT_SECONDS = 5.0
+# No byte moves on the connection while the peer accesses its disk.
+_MIN_DISK_BYTES_PER_SECOND = 5e6
+
+
+class RemoteBlobStore:
+    """Implements `BlobStore` with calls to the master at `address`."""
+
+    def __init__(self, network: Network, address: str) -> None:
+        self._network = network
+        self._address = address
+
+    async def write(self, name: str, content: Sequence[Buffer]) -> None:
+        timeout = _compute_timeout(count_bytes(content))
+        await self._network.call(self._address, WriteBlob(name), content, timeout=timeout)
+
+    async def read(self, name: str) -> Buffer:
+        properties = parse_blob_name(name)
+        timeout = _compute_timeout(properties.byte_count if properties else 0)
+        return (await self._network.call(self._address, ReadBlob(name), timeout=timeout)).payload
+
+    async def delete(self, names: Sequence[str]) -> None:
+        await self._network.call(self._address, DeleteBlobs(list(names)), timeout=_CALL_TIMEOUT_SECONDS)
+
+    async def list_names(self) -> list[str]:
+        response = await self._network.call(self._address, ListBlobs(), timeout=_CALL_TIMEOUT_SECONDS)
+        return response.get_message(BlobNames).names
+
+    async def count_blobs(self) -> int:
+        response = await self._network.call(self._address, CountBlobs(), timeout=_PROBE_TIMEOUT_SECONDS)
+        return response.get_message(BlobCount).count
+
+
+def _compute_timeout(byte_count: int) -> float:
+    return _CALL_TIMEOUT_SECONDS + byte_count / _MIN_DISK_BYTES_PER_SECOND
+
+
+class Replica:
+    """A store and its inventory. The inventory may be stale: it directs repairs, and never proves durability."""
+
+    def __init__(self, address: str, store: BlobStore) -> None:
+        self.address = address
+        self.store = store
+        self.is_reachable = True
+        self.is_listed = False
+        self.stored_names: set[str] = set()
+        self.missing_names: set[str] = set()
+        self.tombstoned_names: list[str] = []
+
+    async def write_blob(self, name: str, content: Sequence[Buffer]) -> str | None:
+        """Return None once the blob is durable, or else the reason for the failure."""
+        try:
+            await self.store.write(name, content)
+        except REPLICA_ERRORS as error:
+            return f"{self.address}: {error}"
+        self.stored_names.add(name)
+        self.missing_names.discard(name)
+        return None
+
+    async def read_blob(self, name: str) -> Buffer:
+        try:
+            return await self.store.read(name)
+        except NotFoundError:
+            if name in self.stored_names:
+                self.stored_names.remove(name)
+                self.missing_names.add(name)
+            raise
+
+    async def count_blobs(self) -> int:
+        if isinstance(self.store, RemoteBlobStore):
+            return await self.store.count_blobs()
+        return len(await self.store.list_names())

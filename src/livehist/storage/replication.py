@@ -1,0 +1,157 @@
+"""Blobs that are durable on a majority of the masters."""
+
+import asyncio
+import itertools
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+from livehist.errors import AuthenticationError, InvalidRequestError, ProtocolError, UnavailableError
+from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
+from livehist.model.codec import Buffer
+from livehist.storage.blob_maintenance import BlobMaintenance
+from livehist.storage.blob_names import BlobProperties, format_blob_name, parse_blob_name
+from livehist.storage.blobs import compute_checksum, count_bytes
+from livehist.storage.fenced import FencedStore
+from livehist.storage.interface import BlobStore
+from livehist.storage.quorum_writer import SMALL_BLOB_BYTES, QuorumWriter
+from livehist.storage.replica import REPLICA_ERRORS, RemoteBlobStore, Replica
+from livehist.transport.interface import Network, Reply, Request
+
+REQUEST_TYPES = (WriteBlob, ReadBlob, DeleteBlobs, ListBlobs, CountBlobs)
+
+
+async def handle_blob_request(local: BlobStore, request: Request) -> Reply:
+    """Serve a call of `REQUEST_TYPES` from another master."""
+    if request.user is not None:
+        raise AuthenticationError(f"only nodes may send {type(request.message).__name__}")
+    try:
+        match request.message:
+            case WriteBlob(name):
+                await local.write(name, [request.payload])
+                return Reply()
+            case ReadBlob(name):
+                return Reply(payload=[await local.read(name)])
+            case DeleteBlobs(names):
+                await local.delete(names)
+                return Reply()
+            case ListBlobs():
+                return Reply(BlobNames(await local.list_names()))
+            case CountBlobs():
+                return Reply(BlobCount(len(await local.list_names())))
+    except OSError as error:
+        raise UnavailableError(f"the blob store failed: {error}") from error
+    raise InvalidRequestError(f"{type(request.message).__name__} is not a blob request")
+
+
+class ReplicatedBlobStore:
+    """The leader's access to the blob stores of all masters. There is one instance per term."""
+
+    def __init__(
+        self, local: BlobStore, network: Network, address: str, master_addresses: Sequence[str], term: int
+    ) -> None:
+        self._term = term
+        self._local = Replica(address, local)
+        self._peers = [
+            Replica(peer, RemoteBlobStore(network, peer)) for peer in dict.fromkeys(master_addresses) if peer != address
+        ]
+        self._writer = QuorumWriter(self._local, self._peers)
+        self._indices = itertools.count()
+        self._unreleased_names: set[str] = set()
+        self._released_names: set[str] = set()
+        self._reader_counts: Counter[str] = Counter()
+        self.replicas = [self._local, *self._peers]
+        self.quorum_size = self._writer.quorum_size
+
+    async def put(self, owner: str, content: Sequence[Buffer]) -> str:
+        """Store the concatenation of `content` on a majority and return its name, or raise `UnavailableError`.
+
+        The caller must not mutate `content` afterwards. The blob is not collected before `release`.
+        """
+        properties = BlobProperties(self._term, count_bytes(content), await _hash_content(content))
+        name = format_blob_name(owner, next(self._indices), properties)
+        self._unreleased_names.add(name)
+        try:
+            await self._writer.write_blob(name, content)
+        except BaseException:
+            self.release(name)
+            raise
+        return name
+
+    def release(self, name: str) -> None:
+        """Declare that the blob is now among the referenced names, or will never be."""
+        self._unreleased_names.discard(name)
+        self._released_names.add(name)
+
+    async def get(self, name: str) -> Buffer:
+        """Return a writable copy from the local disk or else from a peer, or raise `UnavailableError`."""
+        self._reader_counts[name] += 1
+        try:
+            return await self._local.read_blob(name)
+        except REPLICA_ERRORS as error:
+            return await self._read_from_peers(name, failures=[f"{self._local.address}: {error}"])
+        finally:
+            self._reader_counts -= Counter([name])
+
+    async def maintain(self, fenced: FencedStore, list_referenced: Callable[[], set[str]]) -> None:
+        """Repair referenced blobs and delete the others, until the term ends.
+
+        `list_referenced` must include every blob that the metadata names. It may omit a blob as soon as the
+        `fenced.commit` that removes the last reference has been called, and must never include it again.
+        """
+        await BlobMaintenance(self, fenced, list_referenced).run()
+
+    def get_protected_names(self) -> set[str]:
+        return self._unreleased_names.union(self._reader_counts)
+
+    def pop_released_names(self) -> set[str]:
+        names, self._released_names = self._released_names, set()
+        return names
+
+    async def _read_from_peers(self, name: str, failures: list[str]) -> Buffer:
+        transfer_lock = asyncio.Lock()
+        results: asyncio.Queue[Buffer | None] = asyncio.Queue()
+
+        async def read_from_peer(peer: Replica) -> None:
+            content = None
+            try:
+                content = await _fetch_blob(peer, name, transfer_lock)
+            except REPLICA_ERRORS as error:
+                failures.append(f"{peer.address}: {error}")
+            finally:
+                results.put_nowait(content)
+
+        tasks = [asyncio.create_task(read_from_peer(peer)) for peer in self._peers]
+        try:
+            for _ in tasks:
+                if (content := await results.get()) is not None:
+                    return content
+        finally:
+            for task in tasks:
+                task.cancel()
+        raise UnavailableError(f"no reachable master has blob {name}: {'; '.join(failures)}")
+
+
+async def _fetch_blob(peer: Replica, name: str, transfer_lock: asyncio.Lock) -> Buffer:
+    """Read and verify a blob. Only the holder of `transfer_lock` transfers a large one, and keeps it on success."""
+    properties = parse_blob_name(name)
+    if properties is None:
+        raise InvalidRequestError(f"{name!r} is not the name of a replicated blob")
+    is_large = properties.byte_count > SMALL_BLOB_BYTES
+    if is_large:
+        await peer.count_blobs()  # an unresponsive peer never gets the lock
+        await transfer_lock.acquire()
+    try:
+        content = await peer.read_blob(name)
+        if await _hash_content([content]) != properties.checksum:
+            raise ProtocolError(f"the content of blob {name} does not match the checksum in its name")
+    except Exception:
+        if is_large:
+            transfer_lock.release()
+        raise
+    return content
+
+
+async def _hash_content(content: Sequence[Buffer]) -> int:
+    if count_bytes(content) <= SMALL_BLOB_BYTES:
+        return compute_checksum(content)
+    return await asyncio.to_thread(compute_checksum, content)
