@@ -1,1 +1,86 @@
-"""Calls between nodes that scan storage roots and read their files."""
+"""Calls that scan storage roots and read their files."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from livehist.model.files import FileRecord
+from livehist.model.message import Message
+
+# Stands in for the name of a storage root in calls about URLs that are under no storage root.
+EXTERNAL_ROOT = ""
+
+
+class ListFiles(Message):
+    """To a file service. The payload is an encoded `list[str]` of patterns; the response's is a `Listing`."""
+
+    root: str
+
+
+class Listing(Struct):
+    """`matches` has (index of the pattern, logical name). `process_count` processes can describe these files."""
+
+    matches: list[tuple[int, str]]
+    process_count: int
+
+
+class DescribeFiles(Message):
+    """To a file service. The payload is an encoded list of (logical name, tree); the response's is `Descriptions`."""
+
+    root: str
+
+
+class Descriptions(Struct):
+    """Each requested file has either a record in `files` or a message that names it in `problems`."""
+
+    files: list[FileRecord] = []
+    problems: list[str] = []
+
+    def extend(self, other: "Descriptions") -> None:
+        self.files += other.files
+        self.problems += other.problems
+
+
+class ProbeFileService(Message):
+    """To a file service, which answers at once with `Done`."""
+
+
+class ReadRanges(Message):
+    """To a file service. The payload is an encoded list of (offset, size); the response's is their concatenation."""
+
+    root: str
+    file: FileRecord
+
+
+class ReadIndex(Message):
+    """To a file service. The response's payload is the file's basket index, or empty if it has none."""
+
+    root: str
+    file: FileRecord
+
+
+class ScanSite(Message):
+    """From the leader to a sub-master, which passes the work on to the file services of `roots`.
+
+    | step     | payload                              | response's payload     |
+    | probe    | none                                 | none                   |
+    | list     | as for `ListFiles`                   | `Listing` by root      |
+    | describe | as for `DescribeFiles`, but by root  | `Descriptions` by root |
+    """
+
+    step: Literal["probe", "list", "describe"]
+    roots: list[str]
+
+
+class ScanProgress(Message):
+    """The leader's answer to a registration, refresh or verification that has not ended. Counts are of replicas."""
+
+    scan_id: str
+    described_count: int
+    total_count: int
+
+
+class AwaitScan(Message):
+    """From a client. Answered as the request that began the scan, or with `Done` if the leader has no such scan."""
+
+    scan_id: str

@@ -1,0 +1,252 @@
+"""The leader's catalog of data sets. Entries live in the metadata store; manifests are blobs, loaded on demand."""
+
+import asyncio
+import difflib
+import functools
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+from cachetools import LRUCache
+from msgspec import Struct
+
+from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
+from livehist.catalog.manifests import MAX_FILE_COUNT, truncate_problems
+from livehist.catalog.patterns import normalize_pattern
+from livehist.catalog.scan_table import RunScan, ScanTable
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, ProtocolError, RegistrationError
+from livehist.model.catalog_messages import AwaitScan
+from livehist.model.client_messages import (
+    Datasets,
+    ForgetStorageRoot,
+    GetManifest,
+    ListDatasets,
+    RefreshDataset,
+    RegisterDataset,
+    Verification,
+    VerifyDataset,
+)
+from livehist.model.codec import Buffer, decode, encode
+from livehist.model.files import MANIFEST_FORMAT_VERSION, DatasetInfo, FilePattern, FileRecord, Manifest
+from livehist.storage.fenced import FencedStore
+from livehist.storage.replication import ReplicatedBlobStore
+from livehist.transport.interface import Network, Reply, Request
+
+__all__ = ["REQUEST_TYPES", "Catalog", "SiteLocation"]
+
+REQUEST_TYPES = (
+    RegisterDataset,
+    RefreshDataset,
+    VerifyDataset,
+    AwaitScan,
+    ListDatasets,
+    GetManifest,
+    ForgetStorageRoot,
+)
+
+ADMIN_USER = "admin"
+DATASET_PREFIX = "datasets/"
+ROOT_PREFIX = "storage_roots/"
+ENTRY_FORMAT_VERSION = 1
+MAX_NAME_LENGTH = 512
+MAX_METADATA_BYTES = 64 << 10
+MAX_VERIFICATION_PROBLEMS = 1000
+ROOTS_PER_COMMIT = 50
+# Counts encoded bytes; a decoded manifest takes about five times as many.
+MANIFEST_CACHE_BYTES = 96 << 20
+# A submission that has looked up a manifest gets this long to pin it before a replacement lets it be collected.
+SUPERSEDED_RETENTION_SECONDS = 120.0
+
+
+class _Entry(Struct, frozen=True):
+    """`patterns_blob` holds the encoded `list[FilePattern]` that a refresh repeats."""
+
+    info: DatasetInfo
+    patterns_blob: str
+    allow_duplicates: bool
+    format_version: int = ENTRY_FORMAT_VERSION
+
+
+class _LoadedManifest(NamedTuple):
+    manifest: Manifest
+    content: Buffer
+
+
+def _check_version(subject: str, actual: int, expected: int) -> None:
+    if actual != expected:
+        raise ProtocolError(f"{subject} has format version {actual}; this release reads version {expected}")
+
+
+def _check_registration(message: RegisterDataset) -> None:
+    if not 0 < len(message.name) <= MAX_NAME_LENGTH or not message.name.isprintable():
+        raise InvalidRequestError(f"name {message.name[:100]!r} must have 1 to {MAX_NAME_LENGTH} printable characters")
+    if (byte_count := len(encode(message.metadata))) > MAX_METADATA_BYTES:
+        raise InvalidRequestError(f"metadata takes {byte_count} bytes; the limit is {MAX_METADATA_BYTES}")
+
+
+def _decode_patterns(content: Buffer) -> list[FilePattern]:
+    patterns = decode(content, list[FilePattern])
+    if not 0 < len(patterns) <= MAX_FILE_COUNT:
+        raise InvalidRequestError(f"a data set needs 1 to {MAX_FILE_COUNT} patterns, not {len(patterns)}")
+    return list(dict.fromkeys(FilePattern(normalize_pattern(item.pattern), item.tree) for item in patterns))
+
+
+class Catalog:
+    """The catalog during one leader term. `get_sites` gives each site's location, or None if it is unreachable."""
+
+    def __init__(self, store: FencedStore, blobs: ReplicatedBlobStore, network: Network, get_sites: GetSites) -> None:
+        self._store = store
+        self._blobs = blobs
+        self._scans = ScanTable(store.term, lambda: ClusterScan(network, get_sites))
+        self._entries: dict[str, _Entry] = {}
+        self._known_roots: set[str] = set()
+        self._superseded_blobs: set[str] = set()
+        self._manifests = LRUCache[str, _LoadedManifest](MANIFEST_CACHE_BYTES, lambda loaded: len(loaded.content))
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+    async def load(self) -> None:
+        for key, value in (await self._store.get_prefix(DATASET_PREFIX)).items():
+            entry = decode(value, _Entry)
+            _check_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
+            self._entries[entry.info.name] = entry
+        self._known_roots = {key.removeprefix(ROOT_PREFIX) for key in await self._store.get_prefix(ROOT_PREFIX)}
+
+    def close(self) -> None:
+        """Cancel the scans in progress. Their clients repeat them with the next leader."""
+        self._scans.close()
+
+    async def handle_request(self, request: Request) -> Reply:
+        match request.message:
+            case ListDatasets(name):
+                names = sorted(self._entries) if name is None else [name]
+                return Reply(Datasets([self.get_dataset(name) for name in names]))
+            case GetManifest(blob):
+                # Decoding proves that the blob is a manifest, and not another user's code or result.
+                return Reply(payload=[(await self._load_manifest(blob)).content])
+            case ForgetStorageRoot(root):
+                await self._forget_root(root, request.user)
+                return Reply()
+            case AwaitScan(scan_id):
+                return Reply(await self._scans.await_scan(scan_id))
+        return Reply(await self._scans.await_scan(self._scans.start_scan(request, self._prepare_scan(request))))
+
+    def get_dataset(self, name: str) -> DatasetInfo:
+        return self._get_entry(name).info
+
+    async def get_manifest(self, blob: str) -> Manifest:
+        return (await self._load_manifest(blob)).manifest
+
+    async def add_dataset(
+        self,
+        name: str,
+        owner: str,
+        files: Sequence[FileRecord],
+        metadata: Mapping[str, Any] | None = None,
+        patterns: Sequence[FilePattern] = (),
+        allow_duplicates: bool = False,
+    ) -> DatasetInfo:
+        """Store a data set durably, replacing any other called `name`."""
+        content = await asyncio.to_thread(lambda: encode(Manifest(sorted(files, key=lambda file: file.name))))
+        event_count, byte_count = sum(file.entry_count for file in files), sum(file.size for file in files)
+        blobs: list[str] = []
+        try:
+            blobs.append(await self._blobs.put("catalog", [content]))
+            blobs.append(await self._blobs.put("catalog", [encode(patterns)]))
+            info = DatasetInfo(
+                name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {})
+            )
+            entry = _Entry(info, blobs[1], allow_duplicates)
+            await self._store.commit({DATASET_PREFIX + name: encode(entry)})
+            self._replace_entry(entry)
+        finally:
+            for blob in blobs:
+                self._blobs.release(blob)
+        return info
+
+    async def remember_roots(self, names: Iterable[str]) -> None:
+        """Persist the new items of `names`. A registration fails while a remembered storage root is unreachable."""
+        new_names = sorted(set(names) - self._known_roots)
+        self._known_roots.update(new_names)
+        for start in range(0, len(new_names), ROOTS_PER_COMMIT):
+            keys = [ROOT_PREFIX + name for name in new_names[start : start + ROOTS_PER_COMMIT]]
+            await self._store.commit(dict.fromkeys(keys, encode(ENTRY_FORMAT_VERSION)))
+
+    def list_blobs(self) -> set[str]:
+        entries = self._entries.values()
+        return self._superseded_blobs.union(*((entry.info.manifest_blob, entry.patterns_blob) for entry in entries))
+
+    def _get_entry(self, name: str) -> _Entry:
+        if name not in self._entries:
+            matches = difflib.get_close_matches(name[:MAX_NAME_LENGTH], self._entries)
+            suggestion = f"; close matches: {', '.join(map(repr, matches))}" if matches else ""
+            raise NotFoundError(f"no data set is called {name!r}{suggestion}")
+        return self._entries[name]
+
+    def _replace_entry(self, entry: _Entry) -> None:
+        if previous := self._entries.get(entry.info.name):
+            blob = previous.info.manifest_blob
+            self._superseded_blobs.add(blob)
+            asyncio.get_running_loop().call_later(SUPERSEDED_RETENTION_SECONDS, self._superseded_blobs.discard, blob)
+        self._entries[entry.info.name] = entry
+
+    def _get_lock(self, key: str) -> asyncio.Lock:
+        return self._locks.setdefault(key, asyncio.Lock())
+
+    async def _load_manifest(self, blob: str) -> _LoadedManifest:
+        async with self._get_lock(f"manifests/{blob}"):
+            if (loaded := self._manifests.get(blob)) is None:
+                content = await self._blobs.get(blob)
+                loaded = _LoadedManifest(await asyncio.to_thread(decode, content, Manifest), content)
+                _check_version(f"manifest {blob}", loaded.manifest.format_version, MANIFEST_FORMAT_VERSION)
+                if len(content) <= self._manifests.maxsize:
+                    self._manifests[blob] = loaded
+            return loaded
+
+    async def _forget_root(self, root: str, user: str | None) -> None:
+        if user != ADMIN_USER:
+            raise AuthenticationError("only the administrator may forget a storage root")
+        await self._store.commit({ROOT_PREFIX + root[:MAX_NAME_LENGTH]: None})
+        self._known_roots.discard(root)
+
+    def _authorize_change(self, name: str, user: str | None) -> str:
+        """Return the owner that data set `name` has after `user` registers it."""
+        owner = self._entries[name].info.owner if name in self._entries else user
+        if owner is None or user not in (owner, ADMIN_USER):
+            raise AuthenticationError(f"only its owner {owner!r} or the administrator may replace data set {name!r}")
+        return owner
+
+    def _prepare_scan(self, request: Request) -> RunScan:
+        """Check `request`, and return the function that carries it out."""
+        match request.message:
+            case RegisterDataset(name) as message:
+                _check_registration(message)
+                self._authorize_change(name, request.user)
+                return functools.partial(self._register_dataset, message, request.payload, request.user, None)
+            case RefreshDataset(name):
+                self._authorize_change(name, request.user)
+                return functools.partial(self._refresh_dataset, self._get_entry(name), request.user)
+            case VerifyDataset(name):
+                return functools.partial(self._verify_dataset, self.get_dataset(name))
+        raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
+
+    async def _register_dataset(
+        self, message: RegisterDataset, payload: Buffer, user: str | None, expected: _Entry | None, scan: ClusterScan
+    ) -> Datasets:
+        """With `expected`, fail if another registration has replaced that entry during the scan."""
+        name, allow_duplicates = message.name, message.allow_duplicates
+        patterns = await asyncio.to_thread(_decode_patterns, payload)
+        files = await scan.find_files(patterns, self._known_roots, allow_duplicates)
+        async with self._get_lock(DATASET_PREFIX + name):
+            if expected is not None and self._entries[name] is not expected:
+                raise RegistrationError(f"data set {name!r} was registered again during the refresh")
+            owner = self._authorize_change(name, user)
+            return Datasets([await self.add_dataset(name, owner, files, message.metadata, patterns, allow_duplicates)])
+
+    async def _refresh_dataset(self, entry: _Entry, user: str | None, scan: ClusterScan) -> Datasets:
+        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
+        return await self._register_dataset(message, await self._blobs.get(entry.patterns_blob), user, entry, scan)
+
+    async def _verify_dataset(self, info: DatasetInfo, scan: ClusterScan) -> Verification:
+        manifest = await self.get_manifest(info.manifest_blob)
+        return Verification(truncate_problems(await scan.verify_files(manifest.files), MAX_VERIFICATION_PROBLEMS))

@@ -1,0 +1,178 @@
+"""The leader's part of a scan. It drives every site in short, repeatable steps: list, then describe in batches."""
+
+import asyncio
+import glob
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from livehist.catalog.concurrency import run_all
+from livehist.catalog.manifests import assign_trees, combine_replicas, find_changes, raise_problems
+from livehist.catalog.patterns import is_absolute
+from livehist.catalog.remote import call_with_probes
+from livehist.errors import RegistrationError, UnavailableError
+from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing, ScanSite
+from livehist.model.codec import Buffer, decode, encode
+from livehist.model.files import FilePattern, FileRecord, is_url
+from livehist.transport.interface import Network
+
+# Long enough for a node to restart, or for the sites to find a new leader.
+UNREACHABLE_TIMEOUT = 8.0
+RETRY_INTERVAL = 0.2
+FILES_PER_PROCESS = 16
+BATCHES_IN_FLIGHT = 2
+
+_PROBE = ScanSite("probe", [])
+
+
+class SiteLocation(NamedTuple):
+    """The address of a site's sub-master, and the storage roots that the site serves now."""
+
+    address: str
+    root_names: Collection[str]
+
+
+GetSites = Callable[[], Mapping[str, SiteLocation | None]]
+FilesByRoot = dict[str, list[tuple[str, str]]]  # Each file is (logical name, tree).
+
+
+def _list_matches(listings: Mapping[str, Listing]) -> list[tuple[int, str]]:
+    return [match for listing in listings.values() for match in listing.matches]
+
+
+class ClusterScan:
+    """One registration or verification. `described_count` and `total_count` report its progress in replicas."""
+
+    def __init__(self, network: Network, get_sites: GetSites) -> None:
+        self._network = network
+        self._get_sites = get_sites
+        self._site_by_root: dict[str, str] = {}
+        self.described_count = 0
+        self.total_count = 0
+
+    async def find_files(
+        self, patterns: Sequence[FilePattern], known_roots: Collection[str], allow_duplicates: bool
+    ) -> list[FileRecord]:
+        """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
+        raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
+        listings = await self._match_patterns([item.pattern for item in patterns])
+        tree_by_name = await asyncio.to_thread(assign_trees, patterns, _list_matches(listings))
+
+        def group_files() -> FilesByRoot:
+            return {
+                root: sorted({(name, tree_by_name[name]) for _, name in listing.matches})
+                for root, listing in listings.items()
+            }
+
+        descriptions = await self._describe_files(await asyncio.to_thread(group_files), listings)
+        return await asyncio.to_thread(combine_replicas, descriptions, allow_duplicates)
+
+    async def verify_files(self, files: Sequence[FileRecord]) -> list[str]:
+        """Return a message for each replica of `files` that is unreachable, unreadable or changed."""
+        files_by_root: FilesByRoot = defaultdict(list)
+        for file in files:
+            for replica in file.replicas:
+                files_by_root[EXTERNAL_ROOT if is_url(replica) else replica].append((file.name, file.tree))
+        problems = await self._locate_roots(files_by_root.keys() - {EXTERNAL_ROOT}, require_all_sites=False)
+        listings = await self._list_files([], [root for root in files_by_root if root in self._site_by_root])
+        descriptions = await self._describe_files(files_by_root, listings)
+        return problems + await asyncio.to_thread(find_changes, files, descriptions)
+
+    async def _locate_roots(self, required_roots: Collection[str], require_all_sites: bool) -> list[str]:
+        """Assign each storage root to a site. Return a message for each site and root that stays unreachable."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + UNREACHABLE_TIMEOUT
+        while True:
+            sites = sorted(self._get_sites().items())
+            self._site_by_root = {
+                root: site
+                for site, location in reversed(sites)
+                if location is not None and location.root_names
+                for root in sorted({EXTERNAL_ROOT, *location.root_names})
+            }
+            problems = [f"site {site} is unreachable" for site, location in sites if location is None]
+            if missing_roots := sorted(set(required_roots) - self._site_by_root.keys()):
+                problems += [f"storage root {root} is unreachable" for root in missing_roots]
+            elif not self._site_by_root:
+                problems.append("no reachable site has a storage root")
+            elif not require_all_sites:
+                return []
+            if not problems or loop.time() >= deadline:
+                return problems
+            await asyncio.sleep(RETRY_INTERVAL)
+
+    async def _match_patterns(self, patterns: list[str]) -> dict[str, Listing]:
+        roots = sorted(self._site_by_root.keys() - {EXTERNAL_ROOT})
+        listings = await self._list_files(patterns, roots)
+        absolute_indexes = {index for index, pattern in enumerate(patterns) if is_absolute(pattern)}
+        matches = sorted({match for match in _list_matches(listings) if match[0] in absolute_indexes})
+        unmatched_indexes = sorted(absolute_indexes - {index for index, _ in matches})
+        # An absolute pattern names one replica, and the logical name finds the others.
+        await self._add_matches(listings, [(index, glob.escape(name)) for index, name in matches], roots)
+        urls = [(index, patterns[index]) for index in unmatched_indexes if is_url(patterns[index])]
+        await self._add_matches(listings, urls, [EXTERNAL_ROOT])
+        return listings
+
+    async def _add_matches(
+        self, listings: dict[str, Listing], derived: list[tuple[int, str]], roots: list[str]
+    ) -> None:
+        """Extend `listings` with the matches of `derived`: (index of the user's pattern, pattern derived from it)."""
+        if not derived:
+            return
+        for root, listing in (await self._list_files([pattern for _, pattern in derived], roots)).items():
+            matches = [(derived[index][0], name) for index, name in listing.matches]
+            listings.setdefault(root, Listing([], listing.process_count)).matches.extend(matches)
+
+    def _group_by_site(self, roots: Collection[str]) -> dict[str, list[str]]:
+        roots_by_site = defaultdict(list)
+        for root in roots:
+            roots_by_site[self._site_by_root[root]].append(root)
+        return roots_by_site
+
+    async def _list_files(self, patterns: list[str], roots: list[str]) -> dict[str, Listing]:
+        encoded_patterns = encode(patterns)
+        payloads = await run_all(
+            self._call_site(site, ScanSite("list", site_roots), encoded_patterns)
+            for site, site_roots in self._group_by_site(roots).items()
+        )
+        return {root: listing for payload in payloads for root, listing in decode(payload, dict[str, Listing]).items()}
+
+    async def _describe_files(self, files: FilesByRoot, listings: Mapping[str, Listing]) -> dict[str, Descriptions]:
+        """Describe `files` under the roots of `listings`, in batches sized by each root's process count."""
+        descriptions = {root: Descriptions() for root in listings}
+        self.total_count = sum(len(files[root]) for root in listings)
+
+        def build_batches(roots: list[str]) -> Iterator[FilesByRoot]:
+            batches: dict[int, FilesByRoot] = defaultdict(dict)
+            for root in roots:
+                size = listings[root].process_count * FILES_PER_PROCESS
+                for start in range(0, len(files[root]), size):
+                    batches[start // size][root] = files[root][start : start + size]
+            return iter(batches.values())
+
+        async def describe_batches(site: str, batches: Iterator[FilesByRoot]) -> None:
+            for batch in batches:
+                payload = await self._call_site(site, ScanSite("describe", list(batch)), encode(batch))
+                for root, result in decode(payload, dict[str, Descriptions]).items():
+                    descriptions[root].extend(result)
+                    self.described_count += len(batch[root])
+
+        site_batches = [(site, build_batches(roots)) for site, roots in self._group_by_site(listings).items()]
+        await run_all(describe_batches(site, batches) for site, batches in site_batches * BATCHES_IN_FLIGHT)
+        return descriptions
+
+    async def _call_site(self, site: str, message: ScanSite, payload: bytes) -> Buffer:
+        """Repeat the call for `UNREACHABLE_TIMEOUT` after its first failure."""
+        loop = asyncio.get_running_loop()
+        deadline = None
+        while True:
+            problem = f"site {site} is unreachable"
+            if (location := self._get_sites().get(site)) is not None:
+                try:
+                    return await call_with_probes(self._network, location.address, message, payload, _PROBE)
+                except UnavailableError as error:
+                    problem = f"cannot scan site {site}: {error}"
+            deadline = deadline or loop.time() + UNREACHABLE_TIMEOUT
+            if loop.time() >= deadline:
+                raise RegistrationError(problem)
+            await asyncio.sleep(RETRY_INTERVAL)

@@ -1,0 +1,226 @@
+"""The connection of one user to a cluster."""
+
+import difflib
+import os
+import secrets
+from collections.abc import Callable, Iterable, Mapping
+from types import ModuleType
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+
+from livehist.client.connection import LeaderConnection
+from livehist.client.file_lists import parse_dataset
+from livehist.client.plans import PlanCache
+from livehist.client.query import Query
+from livehist.client.settings import ClientSettings, resolve_settings
+from livehist.errors import InvalidRequestError, UnavailableError
+from livehist.model import client_messages as messages
+from livehist.model.catalog_messages import AwaitScan, ScanProgress
+from livehist.model.codec import Buffer, encode
+from livehist.model.files import DatasetInfo, FileRecord
+from livehist.model.message import Done, Message
+from livehist.model.queries import QueryInfo, QueryOptions
+from livehist.transport.interface import Response
+
+DEFAULT_RECONNECT_TIMEOUT = 300.0
+# Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
+INLINE_ARTIFACT_BYTES = 256 << 10
+MAX_SCAN_ATTEMPTS = 10
+
+ReportProgress = Callable[[int, int], None]
+DatasetNames = str | DatasetInfo | Iterable[str | DatasetInfo] | Mapping[str, Mapping[str, Any] | None]
+
+
+def _check_metadata(dataset: object, metadata: Mapping[str, Any] | None) -> dict[str, Any]:
+    if not isinstance(dataset, str):
+        raise InvalidRequestError(f"the name of a data set must be a string, not {dataset!r}")
+    try:
+        return msgspec.msgpack.decode(encode(metadata or {}), type=dict[str, Any])
+    except (TypeError, OverflowError, RecursionError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(
+            f"the metadata of data set {dataset!r} must be a dict with string keys that holds only Python "
+            f"numbers, strings, lists and dicts: {error}"
+        ) from error
+
+
+def _build_metadata_by_dataset(datasets: DatasetNames) -> dict[str, dict[str, Any]]:
+    if not isinstance(datasets, Mapping):
+        items = [datasets] if isinstance(datasets, str | DatasetInfo) else datasets
+        datasets = dict.fromkeys(item.name if isinstance(item, DatasetInfo) else item for item in items)
+    if not datasets:
+        raise InvalidRequestError("datasets must name at least one data set")
+    return {str(name): _check_metadata(name, metadata) for name, metadata in datasets.items()}
+
+
+def _build_options(options: Mapping[str, Any]) -> QueryOptions:
+    names = QueryOptions.__struct_fields__
+    for name in options:
+        if name not in names:
+            suggestions = difflib.get_close_matches(name, names) or names
+            raise InvalidRequestError(f"unknown query option {name!r}; expected one of: {', '.join(suggestions)}")
+    values = {name: value.item() if isinstance(value, np.generic) else value for name, value in options.items()}
+    try:
+        return msgspec.convert(values, QueryOptions, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"invalid query option: {error}") from None
+
+
+def _select_inline_artifacts(artifacts: Mapping[str, bytes]) -> dict[str, bytes]:
+    selected, byte_count = {}, 0
+    for digest, content in sorted(artifacts.items(), key=lambda item: len(item[1])):
+        if (byte_count := byte_count + len(content)) <= INLINE_ARTIFACT_BYTES:
+            selected[digest] = content
+    return selected
+
+
+class Client:
+    """Thread-safe. Every call follows a change of leader, and waits up to `reconnect_timeout` seconds for one."""
+
+    def __init__(self, settings: ClientSettings, reconnect_timeout: float = DEFAULT_RECONNECT_TIMEOUT) -> None:
+        self.url = settings.url
+        self._connection = LeaderConnection(settings, reconnect_timeout)
+        self._plans = PlanCache(self._connection)
+        try:
+            self._connection.open()
+        except BaseException:
+            self.close()
+            raise
+
+    def register_dataset(
+        self,
+        name: str,
+        patterns: Any,
+        tree: str = "Events",
+        *,
+        metadata: Mapping[str, Any] | None = None,
+        allow_duplicates: bool = False,
+        report_progress: ReportProgress | None = None,
+    ) -> DatasetInfo:
+        """Scan the storage roots and store the matching files as data set `name`, replacing any of that name.
+
+        `patterns` is a glob, path or URL; a list of them; {path: tree}; the path of a text file list; or a coffea
+        fileset or the path of its JSON file. `report_progress` receives (replicas scanned, total replicas).
+        """
+        specification = parse_dataset(name, patterns, tree)
+        metadata = _check_metadata(name, specification.metadata) | _check_metadata(name, metadata)
+        request = messages.RegisterDataset(name, metadata, bool(allow_duplicates))
+        response = self._run_scan(request, [encode(specification.patterns)], report_progress)
+        return response.get_message(messages.Datasets).datasets[0]
+
+    def refresh_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> DatasetInfo:
+        """Register `name` again with its original patterns, to take in added, changed and removed files."""
+        response = self._run_scan(messages.RefreshDataset(name), [], report_progress)
+        return response.get_message(messages.Datasets).datasets[0]
+
+    def verify_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> list[str]:
+        """Return a message for each replica that is unreachable, unreadable or changed since registration."""
+        response = self._run_scan(messages.VerifyDataset(name), [], report_progress)
+        return response.get_message(messages.Verification).problems
+
+    def list_datasets(self) -> list[DatasetInfo]:
+        return self._connection.call(messages.ListDatasets()).get_message(messages.Datasets).datasets
+
+    def get_dataset(self, name: str) -> DatasetInfo:
+        return self._connection.call(messages.ListDatasets(name)).get_message(messages.Datasets).datasets[0]
+
+    def list_files(self, name: str) -> list[FileRecord]:
+        """Return the files of data set `name`, with their replicas, in sequential order."""
+        return list(self._plans.get_manifest(self.get_dataset(name).manifest_blob).files)
+
+    def submit(
+        self,
+        analysis: Any,
+        datasets: DatasetNames,
+        *,
+        name: str | None = None,
+        files: Iterable[str | os.PathLike[str]] = (),
+        modules: Iterable[str | ModuleType] = (),
+        **options: Any,
+    ) -> Query:
+        """Start `analysis(events)` on every chunk of `datasets`: one name, several, or {name: metadata}.
+
+        `files` and `modules` are shipped with the code. `options` are the fields of `QueryOptions`.
+        """
+        # Imported here because clients that only inspect the cluster should start quickly.
+        from livehist.execution.bundle import build_bundle
+        from livehist.execution.profile import get_profile
+
+        metadata_by_dataset, query_options = _build_metadata_by_dataset(datasets), _build_options(options)
+        code, artifacts = build_bundle(analysis, files, modules)
+        name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
+        request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
+        attached = _select_inline_artifacts(artifacts)
+        while True:
+            response = self._connection.call(request, [encode(attached)])
+            missing = response.message.digests if isinstance(response.message, messages.MissingArtifacts) else []
+            if attached.keys() >= set(missing):
+                return Query(self._connection, self._plans, response.get_message(messages.Queries).queries[0])
+            attached |= {digest: artifacts[digest] for digest in missing}
+
+    def get_query(self, query_id: str) -> Query:
+        """Attach to a running or finished query."""
+        info = self._connection.call(messages.ListQueries(query_id)).get_message(messages.Queries).queries[0]
+        return Query(self._connection, self._plans, info)
+
+    def list_queries(self, limit: int = 100) -> list[QueryInfo]:
+        """Return the caller's queries, newest first."""
+        return self._connection.call(messages.ListQueries(limit=limit)).get_message(messages.Queries).queries
+
+    def get_cluster_status(self) -> messages.ClusterStatus:
+        return self._connection.call(messages.GetClusterStatus()).get_message(messages.ClusterStatus)
+
+    def create_token(self, user: str) -> str:
+        """Administrator only: return a new token that authenticates as `user`."""
+        token = secrets.token_hex(24)
+        self._connection.call(messages.CreateToken(user, token))
+        return token
+
+    def revoke_tokens(self, user: str) -> None:
+        """Administrator only: revoke every token of `user`."""
+        self._connection.call(messages.RevokeTokens(user))
+
+    def forget_storage_root(self, name: str) -> None:
+        """Administrator only: let registrations proceed without the decommissioned storage root `name`."""
+        self._connection.call(messages.ForgetStorageRoot(name))
+
+    def close(self) -> None:
+        """Close the connections. Queries continue on the cluster."""
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<Client {self.url}>"
+
+    def _run_scan(self, request: Message, payload: list[Buffer], report_progress: ReportProgress | None) -> Response:
+        """Poll for the outcome of `request`, and repeat it if the leader that ran the scan is lost."""
+        for _ in range(MAX_SCAN_ATTEMPTS):
+            response = self._connection.call(request, payload)
+            while isinstance(progress := response.message, ScanProgress):
+                if report_progress is not None:
+                    report_progress(progress.described_count, progress.total_count)
+                response = self._connection.call(AwaitScan(progress.scan_id))
+            if not isinstance(response.message, Done):
+                return response
+        raise UnavailableError(f"the masters lost or could not store the scan's result {MAX_SCAN_ATTEMPTS} times")
+
+
+def connect(
+    url: str | None = None,
+    token: str | None = None,
+    ca_file: str | os.PathLike[str] | None = None,
+    *,
+    reconnect_timeout: float = DEFAULT_RECONNECT_TIMEOUT,
+) -> Client:
+    """Connect to "livehist://host:port[,host:port...]".
+
+    Omitted arguments come from LIVEHIST_URL, LIVEHIST_TOKEN and LIVEHIST_CA_FILE, then from the TOML file at
+    LIVEHIST_CONFIG or ~/.config/livehist/client.toml.
+    """
+    return Client(resolve_settings(url, token, ca_file), reconnect_timeout)

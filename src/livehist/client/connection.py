@@ -1,0 +1,147 @@
+"""Calls to whichever master leads, repeated across failovers and restarts."""
+
+import math
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from typing import ParamSpec, TypeVar
+
+from livehist.client.settings import ClientSettings, parse_url
+from livehist.errors import LivehistError, UnavailableError
+from livehist.model.client_messages import GetLeader, Leader
+from livehist.model.codec import Buffer
+from livehist.model.message import Message
+from livehist.transport.blocking import BlockingCaller
+from livehist.transport.interface import Response
+
+CONNECT_TIMEOUT = 5.0
+# A call that is this late may have gone to a silent leader, so the client starts to ask the other masters.
+OVERDUE_SECONDS = 1.0
+PROBE_INTERVAL = 0.25
+PROBE_TIMEOUT = 3.0
+# A call on which no byte moves for this long is repeated, with twice the timeout, even if the leader is the same.
+INITIAL_CALL_TIMEOUT = 10.0
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def run_in_thread(function: Callable[P, T], *arguments: P.args, **keywords: P.kwargs) -> Future[T]:
+    """Call `function` in a daemon thread. Unlike a thread pool's, it does not delay the exit of the interpreter."""
+    future: Future[T] = Future()
+
+    def set_outcome() -> None:
+        try:
+            future.set_result(function(*arguments, **keywords))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=set_outcome, name="livehist-client", daemon=True).start()
+    return future
+
+
+class LeaderConnection:
+    """Thread-safe. A call fails with `UnavailableError` once it has found no leader for `reconnect_timeout` seconds."""
+
+    def __init__(self, settings: ClientSettings, reconnect_timeout: float) -> None:
+        self._url = settings.url
+        self._addresses = parse_url(settings.url)
+        self._leader = self._addresses[0]
+        self._caller = BlockingCaller(settings.token, settings.ca_file)
+        self._reconnect_timeout = reconnect_timeout
+        self._probes: dict[str, tuple[float, Future[None]]] = {}
+        self._lock = threading.Lock()
+        self._has_answer = False
+        self._is_closed = False
+
+    def open(self) -> None:
+        """Learn every master's address. Raises if no master answers within `CONNECT_TIMEOUT`."""
+        deadline = time.monotonic() + CONNECT_TIMEOUT
+        while True:
+            errors: list[BaseException] = []
+            pending = set(self._probe_masters())
+            while pending:
+                finished, pending = wait(pending, return_when=FIRST_COMPLETED)
+                for probe in finished:
+                    if (error := probe.exception()) is None:
+                        return
+                    errors.append(error)
+            for error in errors:
+                if not isinstance(error, UnavailableError):
+                    raise error
+            if time.monotonic() >= deadline:
+                raise UnavailableError(f"no master of {self._url} answers: {errors[0]}")
+            time.sleep(PROBE_INTERVAL)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._caller.close()
+
+    def call(
+        self, message: Message, payload: Sequence[Buffer] = (), *, wait_seconds: float = 0.0, deadline: float = math.inf
+    ) -> Response:
+        """Send an idempotent request, which the leader may hold for `wait_seconds`.
+
+        Raises `TimeoutError` at `deadline` on the monotonic clock.
+        """
+        timeout = wait_seconds + INITIAL_CALL_TIMEOUT
+        reconnect_deadline = math.inf
+        while True:
+            self._check_active(deadline)
+            address, started_at = self._leader, time.monotonic()
+            call = run_in_thread(self._caller.call, address, message, payload, timeout=timeout)
+            try:
+                return self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
+            except UnavailableError as error:
+                now = time.monotonic()
+                reconnect_deadline = min(reconnect_deadline, now + self._reconnect_timeout)
+                if now >= reconnect_deadline:
+                    raise UnavailableError(
+                        f"{self._url} was unavailable for reconnect_timeout={self._reconnect_timeout:g} s: {error}"
+                    ) from error
+                if now - started_at >= timeout:
+                    timeout *= 2
+            wait(self._probe_masters(), PROBE_INTERVAL)
+            if self._leader == address:
+                time.sleep(PROBE_INTERVAL)
+
+    def _check_active(self, deadline: float) -> None:
+        if self._is_closed:
+            raise LivehistError("the client is closed")
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"{self._url} did not answer before the timeout")
+
+    def _await_response(self, call: Future[Response], address: str, overdue_at: float, deadline: float) -> Response:
+        """Wait for `call` while `address` leads, so that a busy leader is not mistaken for a lost one."""
+        while not wait([call], PROBE_INTERVAL).done:
+            self._check_active(deadline)
+            if self._leader != address:
+                raise UnavailableError(f"{self._leader} replaced {address} as the leader")
+            if time.monotonic() >= overdue_at:
+                self._probe_masters(excluded_address=address)
+        return call.result()
+
+    def _probe_masters(self, excluded_address: str | None = None) -> list[Future[None]]:
+        """Ask the masters for the leader in parallel: each at most once at a time, and once per `PROBE_INTERVAL`."""
+        with self._lock:
+            now = time.monotonic()
+            addresses = [address for address in self._addresses if address != excluded_address]
+            for address in addresses:
+                started_at, probe = self._probes.get(address, (0.0, None))
+                if probe is None or (probe.done() and now - started_at >= PROBE_INTERVAL):
+                    self._probes[address] = now, run_in_thread(self._probe_master, address)
+            return [self._probes[address][1] for address in addresses]
+
+    def _probe_master(self, address: str) -> None:
+        answer = self._caller.call(address, GetLeader(), timeout=PROBE_TIMEOUT).get_message(Leader)
+        with self._lock:
+            if len(answer.master_addresses) <= 1:
+                # The address that reached a sole master is kept: it may be a tunnel to the one that it advertises.
+                self._leader = address
+                return
+            # A follower may still name a lost leader, so only the first answer is followed without confirmation.
+            if answer.address is not None and (answer.address == address or not self._has_answer):
+                self._leader = answer.address
+            self._has_answer = True
+            self._addresses = list(dict.fromkeys([*self._addresses, *answer.master_addresses]))

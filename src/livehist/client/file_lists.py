@@ -1,0 +1,137 @@
+"""The ways to name a data set's files: globs, lists, {path: tree}, text file lists and coffea filesets."""
+
+import json
+import os
+import re
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from livehist.errors import InvalidRequestError, RegistrationError
+from livehist.model.files import FilePattern
+
+TEXT_LIST_SUFFIXES = (".txt", ".list", ".lst", ".dat")
+MAX_LIST_BYTES = 512 << 20
+
+_COMMENT = re.compile(r"(^|\s)#.*")
+_PATH_WITH_TREE = re.compile(r"(.+\.root(?:\.\d+)?):([^:]+)")
+
+
+class DatasetSpec(NamedTuple):
+    patterns: list[FilePattern]
+    metadata: dict[str, Any]
+
+
+def _has_suffix(source: object, suffixes: str | tuple[str, ...]) -> bool:
+    return isinstance(source, str | os.PathLike) and os.fspath(source).lower().endswith(suffixes)
+
+
+def _read_text(source: str | os.PathLike[str]) -> str:
+    path = Path(source).expanduser()
+    try:
+        if path.stat().st_size > MAX_LIST_BYTES:
+            raise InvalidRequestError(f"file list {path} exceeds the limit of {MAX_LIST_BYTES} bytes")
+        return path.read_text(encoding="utf-8-sig")
+    except UnicodeError as error:
+        raise RegistrationError(f"file list {path} must be saved as UTF-8: {error}") from error
+    except OSError as error:
+        raise RegistrationError(f"cannot read file list {path}: {error.strerror}") from error
+
+
+def _read_text_list(path: str | os.PathLike[str]) -> list[str]:
+    lines = (_COMMENT.sub("", line).strip().rstrip(",").strip("\"'") for line in _read_text(path).splitlines())
+    if not (patterns := [line for line in lines if line]):
+        raise RegistrationError(f"file list {path} names no file")
+    return patterns
+
+
+def _build_json_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    result: dict[str, Any] = {}
+    for key, value in pairs:
+        if result.setdefault(key, value) is not value and result[key] != value:
+            raise ValueError(f"key {key!r} appears twice with different values")
+    return result
+
+
+def _load_source(source: Any) -> Any:
+    """Replace the path of a JSON file, or one of coffea's pydantic models, by plain containers."""
+    if _has_suffix(source, ".json"):
+        text = _read_text(source)
+        try:
+            return json.loads(text, object_pairs_hook=_build_json_object)
+        except (ValueError, RecursionError) as error:
+            raise RegistrationError(f"cannot parse {source} as JSON: {error}") from error
+    return source.model_dump() if hasattr(source, "model_dump") else source
+
+
+def _parse_path(path: str, tree: str) -> FilePattern:
+    match = _PATH_WITH_TREE.fullmatch(path)
+    return FilePattern(os.path.expanduser(match[1] if match else path), match[2] if match else tree)
+
+
+def _check_steps(path: str, specification: Mapping[str, Any]) -> None:
+    """Refuse coffea `steps` that may select a part of the file, since a data set consists of whole files."""
+    if steps := specification.get("steps"):
+        steps = [steps] if isinstance(steps[0], int) else sorted(steps)
+        if [*(start for start, _ in steps), specification.get("num_entries")] != [0, *(stop for _, stop in steps)]:
+            raise InvalidRequestError(
+                f"the steps of {path} do not cover entries 0 to num_entries; a data set consists of whole files"
+            )
+
+
+def _parse_file_entry(path: str, value: Any, tree: str) -> FilePattern:
+    if isinstance(value, Mapping):
+        _check_steps(path, value)
+        value = value.get("object_path")
+    if not isinstance(value, str | None):
+        raise InvalidRequestError(f"the tree of {path} must be a string, not {value!r}")
+    return _parse_path(path, value or tree)
+
+
+def _parse_item(item: Any, tree: str) -> list[FilePattern]:
+    if isinstance(item, FilePattern):
+        return [item]
+    if isinstance(item, Mapping):
+        return [_parse_file_entry(str(path), value, tree) for path, value in item.items()]
+    if not isinstance(item, str | os.PathLike):
+        raise InvalidRequestError(f"a file pattern must be a string or a path, not {type(item).__name__}")
+    paths = _read_text_list(item) if _has_suffix(item, TEXT_LIST_SUFFIXES) else [os.fspath(item)]
+    return [_parse_path(path, tree) for path in paths]
+
+
+def _parse_entry(name: str, files: Any, tree: str) -> DatasetSpec:
+    """Parse the value of one data set in a fileset."""
+    files, metadata = _load_source(files), None
+    if isinstance(files, Mapping) and "files" in files:
+        files, tree, metadata = files["files"], files.get("treename") or tree, files.get("metadata")
+    if not isinstance(tree, str) or not isinstance(metadata, Mapping | None):
+        raise InvalidRequestError(f"data set {name!r} needs a string as its tree and a mapping as its metadata")
+    is_sequence = isinstance(files, Iterable) and not isinstance(files, str | Mapping)
+    patterns = [pattern for item in (files if is_sequence else [files]) for pattern in _parse_item(item, tree)]
+    if not patterns:
+        raise RegistrationError(f"data set {name!r} names no file")
+    return DatasetSpec(patterns, dict(metadata or {}))
+
+
+def _is_fileset(source: Any) -> bool:
+    if not isinstance(source, Mapping) or "files" in source:
+        return False
+    return any("files" in value if isinstance(value, Mapping) else isinstance(value, list) for value in source.values())
+
+
+def parse_fileset(fileset: Any, tree: str = "Events") -> dict[str, DatasetSpec]:
+    """Parse a coffea fileset, or the JSON file at that path. `tree` applies where the fileset names none."""
+    fileset = _load_source(fileset)
+    if not isinstance(fileset, Mapping) or not fileset:
+        raise InvalidRequestError("a fileset must be a non-empty mapping from data set names to their files")
+    return {name: _parse_entry(name, files, tree) for name, files in fileset.items()}
+
+
+def parse_dataset(name: str, source: Any, tree: str = "Events") -> DatasetSpec:
+    """Parse the `patterns` argument of `Client.register_dataset`. Of a fileset, take the entry called `name`."""
+    source = _load_source(source)
+    if _is_fileset(source):
+        if name not in source and len(source) > 1:
+            raise InvalidRequestError(f"the fileset has no data set {name!r}, only {', '.join(map(repr, source))}")
+        source = source[name] if name in source else next(iter(source.values()))
+    return _parse_entry(name, source, tree)

@@ -1,0 +1,200 @@
+"""The handle of a submitted query."""
+
+import math
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future
+from typing import Any, Literal, NamedTuple
+
+from livehist.client.connection import LeaderConnection, run_in_thread
+from livehist.client.plans import PlanCache
+from livehist.errors import IncompleteResultError, QueryCancelledError, QueryFailedError
+from livehist.model.chunks import ChunkPlan
+from livehist.model.client_messages import (
+    ControlQuery,
+    GetLogs,
+    GetView,
+    ListQueries,
+    Logs,
+    OutputSelection,
+    Queries,
+    ViewHeader,
+)
+from livehist.model.queries import LogRecord, QueryInfo, Status
+from livehist.model.view import View
+from livehist.transport.interface import Response
+
+# A silent leader is noticed only when a poll is overdue, so polls are short.
+POLL_SECONDS = 2.0
+# Added to a timeout for the last response to arrive, so that `result(timeout=0)` returns a finished query's result.
+RESPONSE_GRACE_SECONDS = 1.0
+
+OutputKeys = Iterable[str | int | tuple[str | int, ...] | OutputSelection]
+
+
+class DescribedView(NamedTuple):
+    view: View
+    description: list[dict[str, Any]]
+
+
+def _build_selections(outputs: OutputKeys | None) -> tuple[OutputSelection, ...] | None:
+    if outputs is None:
+        return None
+    return tuple(
+        key if isinstance(key, OutputSelection) else OutputSelection(key if isinstance(key, tuple) else (key,))
+        for key in ([outputs] if isinstance(outputs, str) else outputs)
+    )
+
+
+def check_result(view: View) -> None:
+    """Raise the error that corresponds to the status of the final view `view`, unless it is complete or stopped."""
+    if view.status is Status.FAILED:
+        raise QueryFailedError(view.info.error)
+    if view.status is Status.CANCELLED:
+        raise QueryCancelledError(f"query {view.info.id} was cancelled")
+    if view.status is Status.INCOMPLETE:
+        raise IncompleteResultError(view)
+
+
+class Query:
+    """A query on the cluster, which runs whether or not a client is attached. Thread-safe.
+
+    A handle never returns a view that is older than any state that it had seen when the call began.
+    """
+
+    def __init__(self, connection: LeaderConnection, plans: PlanCache, info: QueryInfo) -> None:
+        self.id = info.id
+        self._connection = connection
+        self._plans = plans
+        self._info = info
+        self._plan: Future[ChunkPlan] | None = None
+        self._lock = threading.Lock()
+
+    def iter_views(self, outputs: OutputKeys | None = None) -> Iterator[View]:
+        """Yield views with ascending sequence numbers, ending with the final one. A slow consumer skips views.
+
+        Raises `QueryFailedError` in place of the final view of a failed query.
+        """
+        selections = _build_selections(outputs)
+        sequence = -1
+        while view := self.get_view(sequence, math.inf, selections):
+            if view.status is Status.FAILED:
+                check_result(view)
+            yield view
+            if view.status.is_final:
+                return
+            sequence = view.sequence
+
+    def result(self, timeout: float | None = None) -> View:
+        """Wait for the final view of a complete or stopped query.
+
+        Raises `IncompleteResultError`, `QueryFailedError`, `QueryCancelledError`, or `TimeoutError` after `timeout`
+        seconds, which leaves the query running.
+        """
+        wait_seconds = math.inf if timeout is None else max(timeout, 0.0)
+        deadline = time.monotonic() + wait_seconds + RESPONSE_GRACE_SECONDS
+        fetched = self._fetch_view(-1, wait_seconds, deadline, final_only=True)
+        if fetched is None:
+            raise TimeoutError(f"query {self.id} did not end within timeout={timeout} s; it continues to run")
+        check_result(fetched.view)
+        return fetched.view
+
+    def get_view(
+        self, after_sequence: int = -1, wait_seconds: float = 0.0, outputs: OutputKeys | None = None
+    ) -> View | None:
+        """Return the newest view, or None if its sequence does not exceed `after_sequence` within `wait_seconds`.
+
+        `outputs` limits the transfer to these keys, tuples of nested keys, or `OutputSelection` slices.
+        """
+        fetched = self._fetch_view(after_sequence, wait_seconds, math.inf, selections=_build_selections(outputs))
+        return None if fetched is None else fetched.view
+
+    def get_described_view(
+        self, after_sequence: int = -1, wait_seconds: float = 0.0, outputs: OutputKeys | None = None
+    ) -> DescribedView | None:
+        """Like `get_view`, with the description of all outputs of that same view."""
+        selections = _build_selections(outputs)
+        return self._fetch_view(after_sequence, wait_seconds, math.inf, selections=selections, describe_outputs=True)
+
+    def describe_outputs(self) -> list[dict[str, Any]]:
+        """Return the path, kind and axes of each output, without contents. Empty until a chunk is saved."""
+        response = self._poll_view(-1, 0.0, math.inf, selections=(), describe_outputs=True)
+        return (response and response.get_message(ViewHeader).description) or []
+
+    def get_info(self) -> QueryInfo:
+        return self._fetch_info(ListQueries(self.id))
+
+    def get_logs(self) -> list[LogRecord]:
+        """Return what the analysis printed, and the failures on workers."""
+        return self._connection.call(GetLogs(self.id)).get_message(Logs).records
+
+    def get_timeline(self) -> list[tuple[float, str]]:
+        """Return (seconds since submission, event) for each stage of the query."""
+        return self._connection.call(GetLogs(self.id)).get_message(Logs).timeline
+
+    def stop(self) -> QueryInfo:
+        """End the query, and keep what is saved as its result."""
+        return self._control("stop")
+
+    def cancel(self) -> QueryInfo:
+        """End the query without a result."""
+        return self._control("cancel")
+
+    def resume(self) -> QueryInfo:
+        """Process the ranges that a stopped or incomplete query lacks."""
+        return self._control("resume")
+
+    def __repr__(self) -> str:
+        return f"<Query {self.id} {self._info.name!r}>"
+
+    def _control(self, action: Literal["stop", "cancel", "resume"]) -> QueryInfo:
+        return self._fetch_info(ControlQuery(self.id, action))
+
+    def _fetch_info(self, request: ListQueries | ControlQuery) -> QueryInfo:
+        return self._update_info(self._connection.call(request).get_message(Queries).queries[0])
+
+    def _update_info(self, info: QueryInfo) -> QueryInfo:
+        with self._lock:
+            if info.sequence >= self._info.sequence:
+                self._info = info
+            return self._info
+
+    def _poll_view(self, after_sequence: int, wait_seconds: float, deadline: float, **fields: Any) -> Response | None:
+        """Repeat `GetView` with `fields` until it returns a view or `wait_seconds` have passed."""
+        wait_until = time.monotonic() + wait_seconds
+        if self._info.sequence > after_sequence and not fields.get("final_only"):
+            wait_until = math.inf  # The view is known to be committed, although the leader may not have published it.
+        while True:
+            after_sequence = max(after_sequence, self._info.sequence - 1)
+            poll_seconds = min(POLL_SECONDS, max(0.0, wait_until - time.monotonic()))
+            request = GetView(self.id, after_sequence, poll_seconds, **fields)
+            response = self._connection.call(request, wait_seconds=poll_seconds, deadline=deadline)
+            if isinstance(response.message, ViewHeader) and response.message.info.sequence > after_sequence:
+                self._update_info(response.message.info)
+                return response
+            if time.monotonic() >= wait_until:
+                return None
+
+    def _load_plan(self) -> Future[ChunkPlan]:
+        with self._lock:
+            if self._plan is None or (self._plan.done() and self._plan.exception()):
+                self._plan = run_in_thread(self._plans.get_plan, self._info)
+            return self._plan
+
+    def _fetch_view(
+        self, after_sequence: int, wait_seconds: float, deadline: float, **fields: Any
+    ) -> DescribedView | None:
+        pending_plan = self._load_plan()
+        # Imported here, while the query runs, because clients that fetch no view do not need numba.
+        import_started_at = time.monotonic()
+        from livehist.outputs.partial import Partial
+
+        deadline += time.monotonic() - import_started_at
+        if (response := self._poll_view(after_sequence, wait_seconds, deadline, **fields)) is None:
+            return None
+        header, partial = response.get_message(ViewHeader), Partial.decode(response.payload)
+        timeout = None if deadline == math.inf else max(deadline - time.monotonic(), RESPONSE_GRACE_SECONDS)
+        plan = pending_plan.result(timeout)
+        view = View(header.info, plan, partial.coverage, header.missing_chunks_by_reason, partial.outputs.to_user)
+        return DescribedView(view, header.description or [])
