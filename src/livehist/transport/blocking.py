@@ -1,0 +1,73 @@
+"""Calls from synchronous code, for clients."""
+
+import asyncio
+import concurrent.futures
+import os
+import threading
+import weakref
+from collections.abc import Sequence
+from pathlib import Path
+
+import uvloop
+
+from livehist.errors import LivehistError
+from livehist.model.codec import Buffer
+from livehist.model.message import Message
+from livehist.transport.caller import Caller
+from livehist.transport.credentials import load_user_credentials
+from livehist.transport.interface import Response
+
+
+class BlockingCaller:
+    """A thread-safe caller with a user's token. Without `ca_file` it reaches only loopback addresses.
+
+    Its connections belong to an event loop in a background thread, so it also works inside a running event loop.
+    """
+
+    def __init__(self, token: str, ca_file: str | Path | None = None) -> None:
+        self._credentials = load_user_credentials(token, ca_file)
+        self._start_thread()
+
+    def call(self, address: str, message: Message, payload: Sequence[Buffer] = (), *, timeout: float) -> Response:
+        """Behave as `Network.call`. `KeyboardInterrupt` cancels the call."""
+        if self._process_id != os.getpid():  # A forked child inherits no thread.
+            self._start_thread()
+        with self._lock:
+            if not self._stop_loop.alive:
+                raise LivehistError("the client is closed")
+            future = asyncio.run_coroutine_threadsafe(self._caller.call(address, message, payload, timeout), self._loop)
+        try:
+            return future.result()
+        except concurrent.futures.CancelledError:
+            raise LivehistError("the client is closed") from None
+        finally:
+            future.cancel()
+
+    def close(self) -> None:
+        """Close every connection. Calls in progress, and later ones, raise `LivehistError`."""
+        with self._lock:
+            self._stop_loop()
+        self._thread.join()
+
+    def _start_thread(self) -> None:
+        self._lock = threading.Lock()
+        self._loop = uvloop.new_event_loop()
+        self._caller = Caller(self._credentials)
+        self._stop_loop = weakref.finalize(self, _stop_loop, self._loop, os.getpid())
+        self._stop_loop.atexit = False
+        self._thread = threading.Thread(
+            target=_run_loop, args=(self._loop, self._caller), name="livehist-client", daemon=True
+        )
+        self._thread.start()
+        self._process_id = os.getpid()
+
+
+def _stop_loop(loop: asyncio.AbstractEventLoop, owner_process_id: int) -> None:
+    if owner_process_id == os.getpid():
+        loop.call_soon_threadsafe(loop.stop)
+
+
+def _run_loop(loop: asyncio.AbstractEventLoop, caller: Caller) -> None:
+    with asyncio.Runner(loop_factory=lambda: loop):  # Leaving the runner cancels the calls in progress.
+        loop.run_forever()
+        caller.close()

@@ -1,0 +1,126 @@
+"""The calling side of requests. A call has exclusive use of its connections, so calls never wait for each other."""
+
+import asyncio
+import secrets
+from collections.abc import Coroutine, Iterable, Sequence
+from typing import Any, TypeVar
+
+from livehist.errors import AuthenticationError, ProtocolError, UnavailableError
+from livehist.model import codec
+from livehist.model.codec import Buffer
+from livehist.model.message import Message
+from livehist.transport import frames
+from livehist.transport.bulk import count_bytes, split_segments
+from livehist.transport.connection import Connection, check_payload_size
+from livehist.transport.credentials import Credentials
+from livehist.transport.frames import Accepted, Envelope, Failure, Stripe
+from livehist.transport.interface import Response
+from livehist.transport.pool import ConnectionPool
+from livehist.transport.socket_options import get_round_trip_seconds
+
+# One TCP stream is limited to its send buffer per round trip. See journal/bulk-transfer.md.
+MAX_STRIPE_COUNT = 4
+MIN_STRIPE_BYTES = 2 << 20
+MIN_STRIPING_ROUND_TRIP_SECONDS = 0.010
+
+T = TypeVar("T")
+
+
+class Caller:
+    def __init__(self, credentials: Credentials) -> None:
+        self._is_node = credentials.token is None
+        self._pool = ConnectionPool(credentials)
+        # Large payloads reuse the connections whose congestion windows and buffers have already grown.
+        self._bulk_pool = ConnectionPool(credentials)
+
+    async def call(self, address: str, message: Message, payload: Sequence[Buffer], timeout: float) -> Response:
+        size = count_bytes(payload)
+        check_payload_size(size, frames.MAX_PAYLOAD_BYTES if self._is_node else frames.MAX_USER_PAYLOAD_BYTES)
+        encoded_message = codec.encode(message)
+        pool = self._bulk_pool if size > frames.MAX_INLINE_PAYLOAD_BYTES else self._pool
+        connections = [await self._acquire_connection(pool, address, timeout)]
+
+        async def add_connection() -> None:
+            connections.append(await self._acquire_connection(pool, address, timeout))
+
+        outcome = None
+        try:
+            if self._is_node and (stripe_count := _choose_stripe_count(connections[0], size)) > 1:
+                await _run_concurrently(add_connection() for _ in range(stripe_count - 1))
+                outcome = await _exchange_stripes(connections, encoded_message, payload, timeout)
+            else:
+                outcome = await _exchange(connections[0], encoded_message, payload, timeout)
+            if outcome is None:
+                raise ProtocolError("the request was accepted, but not answered")
+        except (OSError, ProtocolError) as error:
+            pool.close_idle_connections(address)
+            raise UnavailableError(f"{type(message).__name__} to {address} failed: {error}") from error
+        finally:
+            for connection in connections:
+                if outcome is None:
+                    connection.stream.close()
+                else:
+                    pool.release(address, connection)
+        if isinstance(outcome, Failure):
+            raise frames.build_error(outcome)
+        return outcome
+
+    def close(self) -> None:
+        self._pool.close()
+        self._bulk_pool.close()
+
+    async def _acquire_connection(self, pool: ConnectionPool, address: str, timeout: float) -> Connection:
+        try:
+            return await pool.acquire(address, timeout)
+        except (AuthenticationError, ProtocolError) as error:
+            if self._is_node:  # To a node, a misconfigured peer is one more peer that is down.
+                raise UnavailableError(f"cannot connect to {address}: {error}") from error
+            raise
+
+
+def _choose_stripe_count(connection: Connection, size: int) -> int:
+    stripe_count = min(MAX_STRIPE_COUNT, size // MIN_STRIPE_BYTES)
+    if stripe_count > 1 and get_round_trip_seconds(connection.stream.get_socket()) >= MIN_STRIPING_ROUND_TRIP_SECONDS:
+        return stripe_count
+    return 1
+
+
+async def _exchange(
+    connection: Connection, message: bytes, payload: Sequence[Buffer], timeout: float, stripe: Stripe | None = None
+) -> Response | Failure | None:
+    """Send a request and return its outcome, or None if the outcome arrives on the connection of another stripe."""
+    await connection.send_envelope(message, payload, timeout, stripe)
+    match await connection.receive_frame(timeout):
+        case Envelope() as envelope:
+            response_payload = await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)
+            return Response(codec.decode(envelope.message, Message), response_payload)
+        case Failure() as failure:
+            if failure.closes_connection:
+                connection.stream.close()
+            return failure
+        case Accepted():
+            return None
+        case frame:
+            raise ProtocolError(f"expected a response, received {type(frame).__name__}")
+
+
+async def _exchange_stripes(
+    connections: Sequence[Connection], message: bytes, payload: Sequence[Buffer], timeout: float
+) -> Response | Failure | None:
+    segments, transfer_id, total_size = split_segments(payload), secrets.token_bytes(16), count_bytes(payload)
+    exchanges = []
+    for index, connection in enumerate(connections):
+        start, stop = (len(segments) * boundary // len(connections) for boundary in (index, index + 1))
+        stripe = Stripe(transfer_id, count_bytes(segments[:start]), total_size)
+        exchanges.append(_exchange(connection, message, segments[start:stop], timeout, stripe))
+    return next((outcome for outcome in await _run_concurrently(exchanges) if outcome is not None), None)
+
+
+async def _run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
+    """Like `asyncio.gather`, but the other coroutines are cancelled and awaited before an exception is raised."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(coroutine) for coroutine in coroutines]
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
+    return [task.result() for task in tasks]

@@ -1,0 +1,72 @@
+"""Frames and payloads over a stream. Both ends of a connection use this class."""
+
+import secrets
+from collections.abc import Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+
+from livehist.errors import InvalidRequestError, ProtocolError
+from livehist.model.codec import Buffer
+from livehist.transport import frames
+from livehist.transport.bulk import allocate_payload, count_bytes, split_segments
+from livehist.transport.frames import Bulk, Envelope, Frame, Stripe
+from livehist.transport.stream import Stream
+
+# Threads start on demand. The limit is high because a slow peer occupies one for its whole transfer.
+_MAX_TRANSFER_THREADS = 2048
+
+
+def create_transfer_threads() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(_MAX_TRANSFER_THREADS, thread_name_prefix="livehist-transfer")
+
+
+def check_payload_size(size: int, max_bytes: int) -> None:
+    if size > max_bytes:
+        raise InvalidRequestError(f"a payload of {size} bytes exceeds the limit of {max_bytes} bytes")
+
+
+class Connection:
+    def __init__(self, stream: Stream, threads: Executor) -> None:
+        self.stream = stream
+        self._threads = threads
+
+    async def receive_frame(self, timeout: float, max_bytes: int = frames.MAX_FRAME_BYTES) -> Frame:
+        return await self.receive_body(await self.receive_prefix(timeout, max_bytes), timeout)
+
+    async def receive_prefix(self, timeout: float | None, max_bytes: int = frames.MAX_FRAME_BYTES) -> int:
+        return frames.decode_prefix(await self.stream.read_exactly(frames.PREFIX.size, timeout), max_bytes)
+
+    async def receive_body(self, size: int, timeout: float) -> Frame:
+        return frames.decode_body(await self.stream.read_exactly(size, timeout))
+
+    async def receive_payload(self, envelope: Envelope, max_bytes: int, timeout: float) -> Buffer:
+        if envelope.bulk is None:
+            return envelope.inline_payload
+        size = sum(envelope.bulk.segment_sizes)
+        check_payload_size(size, max_bytes)
+        payload = allocate_payload(size)
+        await self.receive_bulk(envelope.bulk, payload, timeout)
+        return payload
+
+    async def receive_bulk(self, bulk: Bulk, destination: memoryview, timeout: float) -> None:
+        if self.stream.is_encrypted and bulk.key is None:
+            raise ProtocolError("a payload on a TLS connection must be encrypted")
+        await self.stream.run_bulk_transfer(
+            self._threads, lambda bulk_socket: bulk_socket.receive_segments(bulk, destination), timeout
+        )
+
+    async def send_frame(self, frame: Frame, timeout: float) -> None:
+        self.stream.write(frames.encode_frame(frame))
+        await self.stream.drain(timeout)
+
+    async def send_envelope(
+        self, message: bytes, payload: Sequence[Buffer], timeout: float, stripe: Stripe | None = None
+    ) -> None:
+        if stripe is None and count_bytes(payload) <= frames.MAX_INLINE_PAYLOAD_BYTES:
+            await self.send_frame(Envelope(message, bytearray().join(payload)), timeout)
+            return
+        segments = split_segments(payload)
+        key = secrets.token_bytes(32) if self.stream.is_encrypted else None
+        await self.send_frame(Envelope(message, bytearray(), Bulk(list(map(len, segments)), key), stripe), timeout)
+        await self.stream.run_bulk_transfer(
+            self._threads, lambda bulk_socket: bulk_socket.send_segments(segments, key), timeout
+        )

@@ -1,0 +1,181 @@
+"""The serving side: authenticates each connection and passes its frames to a handler."""
+
+import asyncio
+import contextlib
+import hmac
+import logging
+from dataclasses import dataclass
+
+from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, ProtocolError
+from livehist.model import codec
+from livehist.model.codec import Buffer
+from livehist.model.message import Message
+from livehist.transport import frames
+from livehist.transport.addresses import is_loopback, join_address, split_address
+from livehist.transport.bulk import allocate_payload, count_bytes
+from livehist.transport.connection import Connection, check_payload_size, create_transfer_threads
+from livehist.transport.credentials import Credentials
+from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe
+from livehist.transport.interface import Handler, Request
+from livehist.transport.stream import Stream
+
+logger = logging.getLogger(__name__)
+
+HANDSHAKE_TIMEOUT_SECONDS = 15.0
+TRANSFER_TIMEOUT_SECONDS = 60.0
+MAX_UNAUTHENTICATED_CONNECTIONS = 2048
+
+
+@dataclass
+class _Session:
+    connection: Connection
+    token: str | None = None  # None for a node.
+    transfer_id: bytes = b""  # The last striped payload that used this connection.
+
+
+@dataclass
+class _StripedPayload:
+    content: memoryview
+    missing_byte_count: int
+
+
+class Listener:
+    def __init__(self, credentials: Credentials, handler: Handler) -> None:
+        self._credentials = credentials
+        self._handler = handler
+        self._threads = create_transfer_threads()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._unauthenticated_streams: dict[Stream, None] = {}  # Oldest first.
+        self._striped_payloads: dict[bytes, _StripedPayload] = {}
+
+    async def start(self, address: str) -> str:
+        """Listen at `address` and return it, with port 0 replaced by the assigned port."""
+        host, port = split_address(address)
+        if self._credentials.server_context is None and not is_loopback(host):
+            raise InvalidRequestError(f"{address} is not a loopback address, so listening on it requires TLS")
+        loop = asyncio.get_running_loop()
+        try:
+            self._server = await loop.create_server(lambda: Stream(self._accept_stream), host, port, backlog=4096)
+        except OSError as error:
+            raise LivehistError(f"cannot listen on {address}: {error}") from error
+        return join_address(host, self._server.sockets[0].getsockname()[1])
+
+    async def close(self) -> None:
+        self._server.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._threads.shutdown(wait=False)
+
+    def _accept_stream(self, stream: Stream) -> None:
+        self._unauthenticated_streams[stream] = None
+        if len(self._unauthenticated_streams) > MAX_UNAUTHENTICATED_CONNECTIONS:
+            oldest_stream = next(iter(self._unauthenticated_streams))
+            del self._unauthenticated_streams[oldest_stream]
+            oldest_stream.close()
+        session = _Session(Connection(stream, self._threads))
+
+        def end_session(task: asyncio.Task[None]) -> None:
+            self._tasks.discard(task)
+            self._unauthenticated_streams.pop(stream, None)
+            self._striped_payloads.pop(session.transfer_id, None)
+            stream.close()
+
+        task = asyncio.create_task(self._serve_session(session))
+        task.add_done_callback(end_session)
+        self._tasks.add(task)
+
+    async def _serve_session(self, session: _Session) -> None:
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                session.token = await self._authenticate(session.connection)
+            self._unauthenticated_streams.pop(session.connection.stream, None)
+            while True:
+                await self._serve_frame(session)
+        except Exception as error:
+            logger.debug("closing a connection: %r", error)
+            if isinstance(error, LivehistError) or not isinstance(error, OSError):
+                with contextlib.suppress(OSError):
+                    await _send_error(session.connection, error, closes_connection=True)
+
+    async def _authenticate(self, connection: Connection) -> str | None:
+        """Return the token of a client, or None for a node."""
+        if self._credentials.server_context is not None:
+            await connection.stream.start_tls(self._credentials.server_context, None, HANDSHAKE_TIMEOUT_SECONDS)
+        hello = await connection.receive_frame(HANDSHAKE_TIMEOUT_SECONDS, frames.MAX_HELLO_BYTES)
+        if not isinstance(hello, Hello):
+            raise ProtocolError(f"expected Hello, received {type(hello).__name__}")
+        if hello.token is not None:
+            await self._handler.authenticate_user(hello.token)
+        elif not connection.stream.has_peer_certificate and not self._is_cluster_secret(hello.cluster_secret):
+            raise AuthenticationError("the caller has no token, node certificate or valid cluster_secret")
+        await connection.send_frame(Accepted(), HANDSHAKE_TIMEOUT_SECONDS)
+        return hello.token
+
+    def _is_cluster_secret(self, candidate: str | None) -> bool:
+        expected = self._credentials.cluster_secret
+        return bool(expected and candidate and hmac.compare_digest(expected.encode(), candidate.encode()))
+
+    async def _serve_frame(self, session: _Session) -> None:
+        connection = session.connection
+        body_size = await connection.receive_prefix(timeout=None)
+        is_node = session.token is None
+        user = None if session.token is None else await self._handler.authenticate_user(session.token)
+        match await connection.receive_body(body_size, TRANSFER_TIMEOUT_SECONDS):
+            case OneWay(message) if is_node:
+                self._deliver_message(message)
+            case Envelope(stripe=None) as envelope:
+                max_bytes = frames.MAX_PAYLOAD_BYTES if is_node else frames.MAX_USER_PAYLOAD_BYTES
+                payload = await connection.receive_payload(envelope, max_bytes, TRANSFER_TIMEOUT_SECONDS)
+                await self._answer_request(connection, envelope.message, payload, user)
+            case Envelope(message, bulk=Bulk() as bulk, stripe=Stripe() as stripe) if is_node:
+                if (content := await self._receive_stripe(session, bulk, stripe)) is None:
+                    await connection.send_frame(Accepted(), TRANSFER_TIMEOUT_SECONDS)
+                else:
+                    await self._answer_request(connection, message, content, user)
+            case frame:
+                raise ProtocolError(f"this {type(frame).__name__} frame is not permitted on this connection")
+
+    def _deliver_message(self, message: bytes) -> None:
+        try:
+            self._handler.handle_message(codec.decode(message, Message))
+        except Exception:
+            logger.exception("cannot handle a one-way message")
+
+    async def _receive_stripe(self, session: _Session, bulk: Bulk, stripe: Stripe) -> memoryview | None:
+        """Return the whole payload if `stripe` completes it."""
+        self._striped_payloads.pop(session.transfer_id, None)
+        session.transfer_id = stripe.transfer_id
+        payload = self._striped_payloads.get(stripe.transfer_id)
+        if payload is None:
+            payload = _StripedPayload(allocate_payload(stripe.total_size), stripe.total_size)
+            self._striped_payloads[stripe.transfer_id] = payload
+        size = sum(bulk.segment_sizes)
+        destination = payload.content[stripe.offset : stripe.offset + size]
+        if len(destination) != size:
+            raise ProtocolError(f"a stripe of {size} bytes at offset {stripe.offset} exceeds its payload")
+        await session.connection.receive_bulk(bulk, destination, TRANSFER_TIMEOUT_SECONDS)
+        payload.missing_byte_count -= size
+        if payload.missing_byte_count:
+            return None
+        self._striped_payloads.pop(stripe.transfer_id, None)
+        return payload.content
+
+    async def _answer_request(self, connection: Connection, message: bytes, payload: Buffer, user: str | None) -> None:
+        """Run the handler to its end, even if the caller disconnects meanwhile."""
+        try:
+            reply = await self._handler.handle_request(Request(codec.decode(message, Message), payload, user))
+            encoded_reply = codec.encode(reply.message)
+            check_payload_size(count_bytes(reply.payload), frames.MAX_PAYLOAD_BYTES)
+        except Exception as error:
+            await _send_error(connection, error, closes_connection=False)
+        else:
+            await connection.send_envelope(encoded_reply, reply.payload, TRANSFER_TIMEOUT_SECONDS)
+
+
+async def _send_error(connection: Connection, error: Exception, *, closes_connection: bool) -> None:
+    if not isinstance(error, LivehistError):
+        logger.error("unexpected exception in a request handler", exc_info=error)
+        error = LivehistError(f"internal error ({type(error).__name__}); the server's log has the traceback")
+    failure = frames.build_failure(error, closes_connection=closes_connection)
+    await connection.send_frame(failure, TRANSFER_TIMEOUT_SECONDS)

@@ -1,0 +1,89 @@
+"""Opens authenticated connections and keeps idle ones for reuse."""
+
+import asyncio
+import contextlib
+import ssl
+
+from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
+from livehist.transport.addresses import is_loopback, split_address
+from livehist.transport.connection import Connection, create_transfer_threads
+from livehist.transport.credentials import Credentials
+from livehist.transport.frames import MAX_HELLO_BYTES, Accepted, Failure, Hello, build_error
+from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS
+from livehist.transport.stream import Stream
+
+MAX_IDLE_CONNECTIONS_PER_ADDRESS = 32
+MAX_POOLED_ADDRESSES = 512
+# A new attempt replaces one whose SYN retransmissions have begun to back off.
+_CONNECT_ATTEMPT_SECONDS = 2.0
+
+
+class ConnectionPool:
+    def __init__(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._threads = create_transfer_threads()
+        self._idle_by_address: dict[str, list[Connection]] = {}  # Least recently used first.
+        self._is_closed = False
+
+    async def acquire(self, address: str, timeout: float) -> Connection:
+        idle_connections = self._idle_by_address.get(address)
+        while idle_connections:
+            connection = idle_connections.pop()
+            if connection.stream.is_open:
+                return connection
+        return await self.open_connection(address, timeout)
+
+    def release(self, address: str, connection: Connection) -> None:
+        idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, [])
+        idle_connections.append(connection)
+        if self._is_closed or len(idle_connections) > MAX_IDLE_CONNECTIONS_PER_ADDRESS:
+            idle_connections.pop(0).stream.close()
+        if len(self._idle_by_address) > MAX_POOLED_ADDRESSES:
+            self.close_idle_connections(next(iter(self._idle_by_address)))
+
+    def close_idle_connections(self, address: str) -> None:
+        for connection in self._idle_by_address.pop(address, ()):
+            connection.stream.close()
+
+    def close(self) -> None:
+        self._is_closed = True
+        for address in list(self._idle_by_address):
+            self.close_idle_connections(address)
+        self._threads.shutdown(wait=False)
+
+    async def open_connection(self, address: str, timeout: float) -> Connection:
+        """Raise the peer's refusal with its own class, and `UnavailableError` for a network failure."""
+        host, port = split_address(address)
+        if self._credentials.client_context is None and not is_loopback(host):
+            raise AuthenticationError(f"{address} is not a loopback address, so it requires TLS: set ca_file")
+        try:
+            connection = Connection(await _connect_stream(host, port, timeout), self._threads)
+            with contextlib.ExitStack() as on_error:
+                on_error.callback(connection.stream.close)
+                await self._authenticate(connection, host, timeout)
+                on_error.pop_all()
+            return connection
+        except LivehistError:
+            raise
+        except ssl.SSLCertVerificationError as error:
+            raise AuthenticationError(f"the certificate of {address} is not valid: {error.verify_message}") from error
+        except (OSError, UnicodeError) as error:
+            raise UnavailableError(f"cannot connect to {address}: {str(error) or 'timed out'}") from error
+
+    async def _authenticate(self, connection: Connection, host: str, timeout: float) -> None:
+        if self._credentials.client_context is not None:
+            await connection.stream.start_tls(self._credentials.client_context, host, timeout)
+        await connection.send_frame(Hello(self._credentials.token, self._credentials.cluster_secret), timeout)
+        answer = await connection.receive_frame(timeout, MAX_HELLO_BYTES)
+        if isinstance(answer, Failure):
+            raise build_error(answer)
+        if not isinstance(answer, Accepted):
+            raise ProtocolError(f"expected Accepted, received {type(answer).__name__}")
+
+
+async def _connect_stream(host: str, port: int, timeout: float) -> Stream:
+    async with asyncio.timeout(min(timeout, DEAD_PEER_TIMEOUT_SECONDS)):
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_CONNECT_ATTEMPT_SECONDS):
+                    return (await asyncio.get_running_loop().create_connection(Stream, host, port))[1]

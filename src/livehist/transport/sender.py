@@ -1,0 +1,75 @@
+"""One-way messages, in order, over one persistent connection per peer."""
+
+import asyncio
+import logging
+from dataclasses import dataclass, field
+
+from livehist.errors import LivehistError
+from livehist.model import codec
+from livehist.model.message import Message
+from livehist.transport.credentials import Credentials
+from livehist.transport.frames import OneWay, encode_frame
+from livehist.transport.pool import ConnectionPool
+from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS
+from livehist.transport.stream import Stream
+
+logger = logging.getLogger(__name__)
+
+MAX_BUFFERED_BYTES_PER_PEER = 16 << 20
+MAX_PEER_COUNT = 16384
+_RECONNECT_DELAY_SECONDS = 0.05
+
+
+@dataclass
+class _Peer:
+    stream: Stream | None = None
+    connect_task: asyncio.Task[None] | None = None
+    backlog: bytearray = field(default_factory=bytearray)  # Frames that wait for `connect_task`.
+    logged_error: str | None = None
+
+    def close(self) -> None:
+        if self.connect_task is not None:
+            self.connect_task.cancel()
+        if self.stream is not None:
+            self.stream.close()
+
+
+class Sender:
+    """A message is dropped if its peer's buffer is full, or if the connection attempt that it waits for fails."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self._pool = ConnectionPool(credentials)
+        self._peers: dict[str, _Peer] = {}  # Least recently used first.
+
+    def send(self, address: str, message: Message) -> None:
+        peer = self._peers[address] = self._peers.pop(address, None) or _Peer()
+        if len(self._peers) > MAX_PEER_COUNT:
+            self._peers.pop(next(iter(self._peers))).close()
+        frame = encode_frame(OneWay(codec.encode(message)))
+        if peer.stream is not None and peer.stream.is_open:
+            if peer.stream.transport.get_write_buffer_size() < MAX_BUFFERED_BYTES_PER_PEER:
+                peer.stream.write(frame)
+            return
+        if len(peer.backlog) < MAX_BUFFERED_BYTES_PER_PEER:
+            peer.backlog += frame
+        if peer.connect_task is None or peer.connect_task.done():
+            peer.connect_task = asyncio.create_task(self._connect_peer(address, peer))
+
+    def close(self) -> None:
+        for peer in self._peers.values():
+            peer.close()
+        self._pool.close()
+
+    async def _connect_peer(self, address: str, peer: _Peer) -> None:
+        if peer.logged_error is not None:
+            await asyncio.sleep(_RECONNECT_DELAY_SECONDS)
+        try:
+            peer.stream = (await self._pool.open_connection(address, DEAD_PEER_TIMEOUT_SECONDS)).stream
+            peer.stream.write(peer.backlog)
+            peer.logged_error = None
+        except (LivehistError, OSError) as error:
+            if str(error) != peer.logged_error:
+                logger.warning("dropping messages to %s: %s", address, error)
+            peer.logged_error = str(error)
+        finally:
+            peer.backlog = bytearray()
