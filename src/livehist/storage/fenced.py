@@ -7,6 +7,7 @@ it takes over. A transaction therefore takes effect at most once, in order, and 
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
+from types import MappingProxyType
 from typing import NamedTuple, TypeVar
 
 from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
@@ -61,7 +62,7 @@ class FencedStore:
             self.end_term("another term has begun")
         self._check_term()
 
-    async def commit(self, writes: Entries, conditions: Entries = {}) -> None:
+    async def commit(self, writes: Entries, conditions: Entries = MappingProxyType({})) -> None:
         """Apply `writes` atomically, after every commit that was called earlier. Cancellation does not withdraw them.
 
         `conditions` assert what the leader believes to be stored, so a mismatch ends the term. After `NotLeaderError`

@@ -1,0 +1,167 @@
+"""A metadata store on etcd, through its JSON gateway."""
+
+import asyncio
+import base64
+import contextlib
+import io
+import ssl
+from collections.abc import Mapping, Sequence
+from http import HTTPStatus
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from livehist.errors import UnavailableError
+
+_MIN_TIMEOUT_SECONDS = 1.0
+_MAX_TIMEOUT_SECONDS = 4.0
+_MIN_BYTES_PER_SECOND = 1e6
+_RESPONSE_BODY_TIMEOUT_SECONDS = 30.0
+_FAILBACK_INTERVAL_SECONDS = 1.0
+_PAGE_KEY_COUNT = 5_000
+
+
+class _NotDeliveredError(UnavailableError):
+    """The request certainly had no effect."""
+
+
+class EtcdGateway:
+    """Calls the JSON gateway of the etcd member at `endpoint`, which is "host:port"."""
+
+    def __init__(self, endpoint: str, ssl_context: ssl.SSLContext | None) -> None:
+        self._url = f"{'https' if ssl_context else 'http'}://{endpoint}"
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+        self._timeout = _MIN_TIMEOUT_SECONDS
+
+    async def call(self, method: str, request: object, *, timeout: float | None = None) -> Any:
+        """Return the response of `/v3/METHOD`, or raise `UnavailableError`.
+
+        The default timeout is short, for a quick failover, and grows while the member answers slowly.
+        """
+        loop = asyncio.get_running_loop()
+        body = msgspec.json.encode(request)
+        start_time, base_timeout = loop.time(), timeout or self._timeout
+        try:
+            status, content = await self._post_request(method, body, base_timeout + len(body) / _MIN_BYTES_PER_SECOND)
+        except TimeoutError:
+            self._timeout = min(2 * base_timeout, _MAX_TIMEOUT_SECONDS)
+            raise UnavailableError(f"etcd at {self._url} did not answer {method} in {base_timeout:.1f} s") from None
+        except aiohttp.ClientConnectorError as error:
+            raise _NotDeliveredError(f"cannot connect to etcd at {self._url}: {error}") from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"the connection to etcd at {self._url} failed: {error}") from error
+        if status != HTTPStatus.OK:
+            is_undelivered = status == HTTPStatus.NOT_FOUND or b"rpc not supported for learner" in content
+            error_type = _NotDeliveredError if is_undelivered else UnavailableError
+            raise error_type(f"etcd at {self._url} answered {method} with status {status}: {content[:200]!r}")
+        self._timeout = min(
+            max(3 * (loop.time() - start_time), self._timeout / 2, _MIN_TIMEOUT_SECONDS), _MAX_TIMEOUT_SECONDS
+        )
+        return msgspec.json.decode(content)
+
+    async def close(self) -> None:
+        if self._session is not None:
+            session, self._session = self._session, None
+            await session.close()
+
+    async def _post_request(self, method: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._ssl_context or True))
+        request = self._session.post(f"{self._url}/v3/{method}", data=io.BytesIO(body), allow_redirects=False)
+        async with asyncio.timeout(timeout) as deadline, request as response:
+            deadline.reschedule(asyncio.get_running_loop().time() + _RESPONSE_BODY_TIMEOUT_SECONDS)
+            return response.status, await response.read()
+
+
+class EtcdStore:
+    """Implements `MetadataStore`. Uses the first of `endpoints` ("host:port") whenever it answers."""
+
+    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
+        self._gateways = [EtcdGateway(endpoint, ssl_context) for endpoint in endpoints]
+        self._active_index = 0
+        self._failback: asyncio.Task[None] | None = None
+
+    async def get(self, key: str) -> bytes | None:
+        response = await self._call_any_member("kv/range", {"key": key.encode()}, is_idempotent=True)
+        return _decode_entries(response).get(key)
+
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]:
+        # The byte 0xff never occurs in UTF-8, and etcd refuses an empty key.
+        request = {"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff", "limit": _PAGE_KEY_COUNT}
+        entries: dict[str, bytes] = {}
+        while True:
+            response = await self._call_any_member("kv/range", request, is_idempotent=True)
+            entries |= _decode_entries(response)
+            if not response.get("more"):
+                return entries
+            request.setdefault("revision", response["header"]["revision"])
+            request["key"] = next(reversed(entries)).encode() + b"\0"
+
+    async def transact(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
+        request = {
+            "compare": [_encode_condition(key.encode(), value) for key, value in conditions.items()],
+            "success": [_encode_write(key.encode(), value) for key, value in writes.items()],
+        }
+        response = await self._call_any_member("kv/txn", request, is_idempotent=False)
+        return bool(response.get("succeeded"))
+
+    async def close(self) -> None:
+        if self._failback is not None:
+            self._failback.cancel()
+        for gateway in self._gateways:
+            await gateway.close()
+
+    async def _call_any_member(self, method: str, request: object, *, is_idempotent: bool) -> Any:
+        """A transaction that may have taken effect is not repeated: the repetition could wrongly report a failure."""
+        first_index, member_count = self._active_index, len(self._gateways)
+        failures = []
+        for offset in range(member_count):
+            index = (first_index + offset) % member_count
+            try:
+                return await self._gateways[index].call(method, request)
+            except UnavailableError as error:
+                failures.append(str(error))
+                self._deactivate_member(index)
+                if not is_idempotent and not isinstance(error, _NotDeliveredError):
+                    break
+        raise UnavailableError("; ".join(failures))
+
+    def _deactivate_member(self, index: int) -> None:
+        if index == self._active_index:
+            self._active_index = (index + 1) % len(self._gateways)
+        if self._active_index != 0 and (self._failback is None or self._failback.done()):
+            self._failback = asyncio.create_task(self._reactivate_first_member())
+
+    async def _reactivate_first_member(self) -> None:
+        while self._active_index != 0:
+            await asyncio.sleep(_FAILBACK_INTERVAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await confirm_quorum(self._gateways[0])
+                self._active_index = 0
+
+
+async def confirm_quorum(gateway: EtcdGateway) -> None:
+    """Return once the member has reached a quorum and applied every committed entry, or raise `UnavailableError`."""
+    await gateway.call("kv/range", {"key": b"\0"})
+
+
+def _decode_entries(response: Any) -> dict[str, bytes]:
+    """The gateway omits every field that is empty, zero or false."""
+    return {
+        base64.b64decode(entry["key"]).decode(): base64.b64decode(entry.get("value", ""))
+        for entry in response.get("kvs", ())
+    }
+
+
+def _encode_condition(key: bytes, value: bytes | None) -> dict[str, object]:
+    if value is None:
+        return {"key": key, "target": "VERSION", "result": "EQUAL", "version": 0}
+    return {"key": key, "target": "VALUE", "result": "EQUAL", "value": value}
+
+
+def _encode_write(key: bytes, value: bytes | None) -> dict[str, object]:
+    if value is None:
+        return {"request_delete_range": {"key": key}}
+    return {"request_put": {"key": key, "value": value}}

@@ -1,0 +1,73 @@
+"""Decides whether an etcd member may start with the data on its disk.
+
+Raft is safe only if no member forgets a vote or an acknowledged entry. Each member therefore increments a counter
+twice a second, first on its disk and then in etcd, and the others copy the counter to their disks. A member whose
+counter is below a peer's copy has an old disk.
+"""
+
+import enum
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+STATE_VERSION = 1
+
+
+class Phase(enum.Enum):
+    EMPTY = "empty"  # this disk has never belonged to a cluster
+    BOOTSTRAPPING = "bootstrapping"  # one of the initial members; has not seen a quorum yet
+    VOTER = "voter"
+    STALE = "stale"  # etcd must never start with this data
+    LEARNER = "learner"  # has a new member ID; has not seen its promotion yet
+
+
+class MemberState(Struct, frozen=True):
+    """What a member stores beside etcd's data."""
+
+    version: int
+    name: str
+    disk_id: str
+    phase: Phase = Phase.EMPTY
+    initial_disk_ids: list[str] = []  # of the members that bootstrapped the cluster
+    counters: dict[str, int] = {}  # by member name
+
+
+class Announcement(Struct, frozen=True):
+    """What a member sends to the peers that wait for admission."""
+
+    state: MemberState
+    is_copy: bool = False  # the state directory was restored or moved since the last write
+    is_failing: bool = False  # etcd keeps exiting
+
+    @property
+    def is_intact_voter(self) -> bool:
+        return self.state.phase is Phase.VOTER and not self.is_copy and not self.is_failing
+
+
+class Admission(enum.Enum):
+    WAIT = enum.auto()
+    BOOTSTRAP = enum.auto()
+    START = enum.auto()
+    REJOIN = enum.auto()  # the data stays valid until the peers prove that they have a quorum
+    DISCARD = enum.auto()  # the data is proven to be old
+
+
+def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> Admission:
+    """Decide from the announcements of those `peers`, out of `peer_count`, that are reachable."""
+    state = local.state
+    peer_phases = {peer.state.phase for peer in peers}
+    has_all_peers = len(peers) == peer_count
+    if any(peer.state.counters.get(state.name, 0) > state.counters.get(state.name, 0) for peer in peers):
+        return Admission.DISCARD
+    if state.phase is Phase.EMPTY:
+        is_initial_member = any(state.disk_id in peer.state.initial_disk_ids for peer in peers)
+        if is_initial_member or (has_all_peers and peer_phases <= {Phase.EMPTY}):
+            return Admission.BOOTSTRAP
+    if state.phase in (Phase.EMPTY, Phase.STALE):
+        return Admission.REJOIN if Phase.VOTER in peer_phases else Admission.WAIT
+    if local.is_copy:
+        # A peer that lags proves nothing, and a copy can be more recent than the last increment of the counter.
+        if not has_all_peers:
+            return Admission.WAIT
+        return Admission.REJOIN if all(peer.is_intact_voter for peer in peers) else Admission.START
+    return Admission.START if has_all_peers or peer_phases - {Phase.EMPTY, Phase.STALE} else Admission.WAIT

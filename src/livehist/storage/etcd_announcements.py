@@ -1,0 +1,59 @@
+"""The exchange of `Announcement`s, which works without a quorum.
+
+A member that waits for admission listens on etcd's client port, which is free at that time. Every member posts to that
+port of its peers all the time; a running etcd answers with status 404. Polling would not work, because an etcd that
+has not reached a quorum since its start answers nothing.
+"""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Callable
+
+import msgspec
+from aiohttp import web
+
+from livehist.errors import UnavailableError
+from livehist.storage.etcd import EtcdGateway
+from livehist.storage.etcd_admission import STATE_VERSION, Announcement
+from livehist.storage.etcd_process import EtcdPeer
+
+_METHOD = f"livehist/announcement/v{STATE_VERSION}"
+_INTERVAL_SECONDS = 0.25
+_TIMEOUT_SECONDS = 2.0
+_MAX_AGE_SECONDS = 3.0
+
+
+async def send_announcements(gateway: EtcdGateway, build_announcement: Callable[[], Announcement]) -> None:
+    while True:
+        with contextlib.suppress(UnavailableError):
+            await gateway.call(_METHOD, build_announcement(), timeout=_TIMEOUT_SECONDS)
+        await asyncio.sleep(_INTERVAL_SECONDS)
+
+
+@contextlib.asynccontextmanager
+async def receive_announcements(
+    member: EtcdPeer, peer_names: set[str], ssl_context: ssl.SSLContext | None
+) -> AsyncIterator[Callable[[], list[Announcement]]]:
+    """Listen as `member`, and yield a function that returns the current announcement of each reachable peer."""
+    loop = asyncio.get_running_loop()
+    received: dict[str, tuple[float, Announcement]] = {}
+
+    async def handle_announcement(request: web.Request) -> web.Response:
+        try:
+            announcement = msgspec.json.decode(await request.read(), type=Announcement)
+        except msgspec.DecodeError as error:
+            raise web.HTTPBadRequest(text=str(error)) from error
+        if announcement.state.name in peer_names:
+            received[announcement.state.name] = loop.time(), announcement
+        return web.json_response({})
+
+    application = web.Application()
+    application.router.add_post(f"/v3/{_METHOD}", handle_announcement)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, member.listen_host, member.client_port, ssl_context=ssl_context).start()
+        yield lambda: [value for time, value in received.values() if loop.time() - time < _MAX_AGE_SECONDS]
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,248 @@
+"""Starts and supervises the etcd member of one master."""
+
+import asyncio
+import logging
+import shutil
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+
+from livehist.errors import InvalidRequestError, UnavailableError
+from livehist.storage.durable_files import sync_path
+from livehist.storage.etcd import EtcdGateway, EtcdStore
+from livehist.storage.etcd_admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
+from livehist.storage.etcd_admission import Admission, Announcement, Phase, decide_admission
+from livehist.storage.etcd_announcements import receive_announcements, send_announcements
+from livehist.storage.etcd_process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
+from livehist.storage.etcd_state_file import MemberStateFile
+
+__all__ = ["FORCE_FILE_NAME", "EtcdMember", "EtcdPeer", "EtcdTlsFiles"]
+
+logger = logging.getLogger(__name__)
+
+# An operator creates this file in the data directory to rebuild the cluster from this member alone.
+FORCE_FILE_NAME = "force-new-cluster"
+_FORCED_COUNTER_INCREMENT = 10**9
+_COUNTER_PREFIX = "etcd/counters/"
+_MONITOR_INTERVAL_SECONDS = 0.5
+_RESTART_DELAY_SECONDS = 0.5
+_ADMISSION_POLL_SECONDS = 0.05
+_ALL_PEERS_TIMEOUT_SECONDS = 1.5
+_WARNING_INTERVAL_SECONDS = 10.0
+_MAX_CONSECUTIVE_CRASHES = 3
+_MIN_HEALTHY_UPTIME_SECONDS = 30.0
+_MIN_FREE_BYTES = 256 << 20  # etcd preallocates two log segments of 64 MB
+
+
+class EtcdMember:
+    """The member called `name` among `members`. It owns `data_directory`."""
+
+    def __init__(
+        self,
+        name: str,
+        members: Sequence[EtcdPeer],
+        data_directory: Path | str,
+        tls: EtcdTlsFiles | None,
+        *,
+        quota_bytes: int = 8 << 30,
+    ) -> None:
+        names = [member.name for member in members]
+        if name not in names or len(set(names)) != len(names) or len(names) != 3:
+            raise InvalidRequestError(f"members must be three distinct names that include {name!r}; received {names}")
+        self._executable = find_etcd()
+        self._members = list(members)
+        self._member = members[names.index(name)]
+        self._peers = [member for member in members if member.name != name]
+        self._directory = Path(data_directory)
+        self._discarded_directory = self._directory / "discarded"
+        self._configuration = EtcdConfiguration(self._member, self._directory / "data", tls, quota_bytes)
+        self._client_context = tls.create_context(is_server=False) if tls else None
+        self._server_context = tls.create_context(is_server=True) if tls else None
+        self._local_gateway = EtcdGateway(self._member.endpoint, self._client_context)
+        self._peer_gateways = [EtcdGateway(peer.endpoint, self._client_context) for peer in self._peers]
+        self._store = self.create_store()
+        self._state_file = MemberStateFile(self._directory, name)
+        self._crash_count = 0
+        self._next_warning_time = 0.0
+
+    def create_store(self) -> EtcdStore:
+        """Return a new client of the cluster that prefers this member. The caller closes it."""
+        return EtcdStore([member.endpoint for member in (self._member, *self._peers)], self._client_context)
+
+    async def run(self) -> None:
+        """Keep the member running until cancelled."""
+        self._next_warning_time = asyncio.get_running_loop().time() + _WARNING_INTERVAL_SECONDS
+        try:
+            await self._reconcile_phase()
+            async with asyncio.TaskGroup() as tasks:
+                for gateway in self._peer_gateways:
+                    tasks.create_task(send_announcements(gateway, self._build_announcement))
+                tasks.create_task(self._supervise_process())
+        finally:
+            await self._store.close()
+            for gateway in (self._local_gateway, *self._peer_gateways):
+                await gateway.close()
+
+    def _build_announcement(self) -> Announcement:
+        is_failing = self._crash_count >= _MAX_CONSECUTIVE_CRASHES
+        return Announcement(self._state_file.state, self._state_file.is_copy, is_failing)
+
+    def _log_problem(self, problem: object) -> None:
+        now = asyncio.get_running_loop().time()
+        if now >= self._next_warning_time:
+            self._next_warning_time = now + _WARNING_INTERVAL_SECONDS
+            logger.warning("etcd member %s (%s): %s", self._member.name, self._state_file.state.phase.value, problem)
+
+    async def _supervise_process(self) -> None:
+        while True:
+            try:
+                await self._reconcile_phase()
+                await self._run_process(await self._prepare_start())
+            except OSError as error:  # includes UnavailableError and a full disk
+                self._log_problem(error)
+            await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+    async def _reconcile_phase(self) -> None:
+        """Mark the data as stale if either the state file or etcd's write-ahead log is missing."""
+        phase = self._state_file.state.phase
+        has_log = self._has_log()
+        if (phase is Phase.EMPTY and has_log) or (phase in (Phase.VOTER, Phase.LEARNER) and not has_log):
+            await self._state_file.update_state(phase=Phase.STALE)
+        elif phase is Phase.EMPTY:
+            await self._state_file.update_state()  # peers may rely on disk_id once it is announced
+
+    def _has_log(self) -> bool:
+        return any(self._configuration.data_directory.glob("member/wal/*.wal"))
+
+    async def _prepare_start(self) -> list[str]:
+        """Wait until it is safe to start etcd, and return its arguments."""
+        cluster = self._members
+        is_forced = (self._directory / FORCE_FILE_NAME).exists() and self._has_log()
+        if is_forced:
+            logger.warning("etcd member %s removes all other members, as %s exists", self._member.name, FORCE_FILE_NAME)
+            counters = Counter(self._state_file.state.counters)
+            counters.update({member.name: _FORCED_COUNTER_INCREMENT for member in self._members})
+            await self._state_file.update_state(phase=Phase.VOTER, counters=dict(counters))
+        else:
+            admission, peers = await self._wait_for_admission()
+            if admission is Admission.BOOTSTRAP:
+                await self._record_bootstrap(peers)
+            if admission is Admission.DISCARD:
+                await self._mark_stale(peer.state.counters for peer in peers)
+            if admission in (Admission.DISCARD, Admission.REJOIN) or await self._should_replace_corrupt_data():
+                cluster = await self._join_as_learner()
+        is_new_cluster = self._state_file.state.phase is Phase.BOOTSTRAPPING
+        return self._configuration.build_arguments(cluster, is_new_cluster=is_new_cluster, is_forced=is_forced)
+
+    async def _wait_for_admission(self) -> tuple[Admission, list[Announcement]]:
+        loop = asyncio.get_running_loop()
+        peer_names = {peer.name for peer in self._peers}
+        async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
+            deadline = loop.time() + _ALL_PEERS_TIMEOUT_SECONDS
+            while True:
+                await asyncio.sleep(_ADMISSION_POLL_SECONDS)
+                peers = get_announcements()
+                admission = decide_admission(self._build_announcement(), peers, len(self._peers))
+                if admission is not Admission.WAIT and (len(peers) == len(self._peers) or loop.time() >= deadline):
+                    return admission, peers
+                phases = {peer.state.name: peer.state.phase.value for peer in peers}
+                self._log_problem(f"waiting for its peers: {dict.fromkeys(sorted(peer_names), 'unreachable') | phases}")
+
+    async def _record_bootstrap(self, peers: list[Announcement]) -> None:
+        """Adopt the initial members that a peer has recorded, since an empty peer could be a replaced disk."""
+        disk_ids = next(
+            (peer.state.initial_disk_ids for peer in peers if peer.state.initial_disk_ids),
+            [self._state_file.state.disk_id, *(peer.state.disk_id for peer in peers)],
+        )
+        await self._state_file.update_state(phase=Phase.BOOTSTRAPPING, initial_disk_ids=disk_ids)
+
+    async def _mark_stale(self, peer_counters: Iterable[Mapping[str, int]]) -> None:
+        logger.warning("etcd member %s has an old or empty disk", self._member.name)
+        await self._state_file.update_state(phase=Phase.STALE, counters=self._merge_counters(peer_counters))
+
+    def _merge_counters(self, other_counters: Iterable[Mapping[str, int]]) -> dict[str, int]:
+        maxima = Counter(self._state_file.state.counters)
+        for counters in other_counters:
+            maxima |= Counter(counters)
+        return dict(maxima)
+
+    async def _should_replace_corrupt_data(self) -> bool:
+        """A rejoin does not help a full disk, and must not discard data that the cluster still needs."""
+        if self._crash_count < _MAX_CONSECUTIVE_CRASHES or shutil.disk_usage(self._directory).free < _MIN_FREE_BYTES:
+            return False
+        try:
+            await find_quorum_member(self._peer_gateways)
+        except UnavailableError:
+            return False
+        return True
+
+    async def _join_as_learner(self) -> list[EtcdPeer]:
+        """Return the members of the cluster. After a crash at any step, the phase STALE repeats all steps."""
+        gateway = await find_quorum_member(self._peer_gateways)
+        await self._state_file.update_state(phase=Phase.STALE)
+        await asyncio.to_thread(self._discard_data)
+        peer_urls = await replace_with_learner(gateway, self._configuration.get_peer_url(self._member))
+        await self._state_file.update_state(phase=Phase.LEARNER)
+        self._crash_count = 0
+        logger.warning("etcd member %s rejoins as a learner", self._member.name)
+        return [member for member in self._members if self._configuration.get_peer_url(member) in peer_urls]
+
+    def _discard_data(self) -> None:
+        """Keep the data of the last voter until the promotion, in case an operator needs it."""
+        data_directory = self._configuration.data_directory
+        if data_directory.exists() and self._discarded_directory.exists():
+            shutil.rmtree(data_directory)
+        elif data_directory.exists():
+            data_directory.rename(self._discarded_directory)
+        (self._directory / FORCE_FILE_NAME).unlink(missing_ok=True)
+        sync_path(self._directory)
+
+    async def _run_process(self, arguments: list[str]) -> None:
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        async with run_etcd(self._executable, arguments) as process, asyncio.TaskGroup() as tasks:
+            monitor = tasks.create_task(self._monitor_process(process))
+            exit_code = await process.wait()
+            monitor.cancel()
+        logger.warning("etcd member %s exited with code %d", self._member.name, exit_code)
+        is_crash = exit_code > 0 and loop.time() - start_time < _MIN_HEALTHY_UPTIME_SECONDS
+        self._crash_count = self._crash_count + 1 if is_crash else 0
+
+    async def _monitor_process(self, process: asyncio.subprocess.Process) -> None:
+        is_voter = False
+        while self._state_file.state.phase is not Phase.STALE:
+            await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
+            try:
+                # etcd answers only once it has applied an entry that it proposed after its start.
+                status = await self._local_gateway.call("maintenance/status", {})
+                if status.get("isLearner"):
+                    await promote_learner(await find_quorum_member(self._peer_gateways), status["header"]["member_id"])
+                elif not is_voter:
+                    await self._record_voter()
+                    is_voter = True
+                quota_bytes = self._configuration.quota_bytes
+                if int(status["dbSize"]) >= quota_bytes or any(
+                    "NOSPACE" in error for error in status.get("errors", ())
+                ):
+                    await reclaim_space(self._local_gateway, status, quota_bytes)
+                await self._increment_counter()
+            except OSError as error:
+                self._log_problem(error)
+        if process.returncode is None:
+            process.kill()
+
+    async def _record_voter(self) -> None:
+        (self._directory / FORCE_FILE_NAME).unlink(missing_ok=True)
+        await self._state_file.update_state(phase=Phase.VOTER)
+        await asyncio.to_thread(shutil.rmtree, self._discarded_directory, ignore_errors=True)
+
+    async def _increment_counter(self) -> None:
+        name = self._member.name
+        entries = await self._store.get_prefix(_COUNTER_PREFIX)
+        counters = {key.removeprefix(_COUNTER_PREFIX): int(value) for key, value in entries.items()}
+        local_counter = self._state_file.state.counters.get(name, 0)
+        if counters.get(name, 0) > local_counter:
+            await self._mark_stale([counters])
+        else:
+            await self._state_file.update_state(counters=self._merge_counters([counters, {name: local_counter + 1}]))
+            await self._store.transact({}, {_COUNTER_PREFIX + name: b"%d" % (local_counter + 1)})

@@ -1,0 +1,136 @@
+"""The configuration and the process of one etcd member."""
+
+import asyncio
+import contextlib
+import ctypes
+import ipaddress
+import os
+import shutil
+import signal
+import ssl
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from livehist.errors import LivehistError
+from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+
+_PR_SET_PDEATHSIG = 1
+
+
+class EtcdPeer(NamedTuple):
+    name: str
+    host: str
+    client_port: int
+    peer_port: int
+
+    @property
+    def endpoint(self) -> str:
+        return _join_address(self.host, self.client_port)
+
+    @property
+    def listen_host(self) -> str:
+        """etcd listens only on an IP address or on localhost."""
+        try:
+            return str(ipaddress.ip_address(self.host))
+        except ValueError:
+            return "127.0.0.1" if self.host == "localhost" else "0.0.0.0"
+
+
+class EtcdTlsFiles(NamedTuple):
+    """A certificate that is valid for the member's host, both as a server and as a client."""
+
+    certificate_file: Path | str
+    key_file: Path | str
+    ca_file: Path | str
+
+    def create_context(self, *, is_server: bool) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_cert_chain(self.certificate_file, self.key_file)
+        context.load_verify_locations(self.ca_file)
+        return context
+
+
+@dataclass(frozen=True)
+class EtcdConfiguration:
+    member: EtcdPeer
+    data_directory: Path
+    tls: EtcdTlsFiles | None
+    quota_bytes: int
+
+    def get_peer_url(self, peer: EtcdPeer) -> str:
+        return self._format_url(peer.host, peer.peer_port)
+
+    def build_arguments(self, cluster: Sequence[EtcdPeer], *, is_new_cluster: bool, is_forced: bool) -> list[str]:
+        """etcd ignores `cluster` and `is_new_cluster` once it has a write-ahead log."""
+        member = self.member
+        options: dict[str, object] = {
+            "name": member.name,
+            "data-dir": self.data_directory,
+            "listen-client-urls": self._format_url(member.listen_host, member.client_port),
+            "listen-peer-urls": self._format_url(member.listen_host, member.peer_port),
+            "advertise-client-urls": self._format_url(member.host, member.client_port),
+            "initial-advertise-peer-urls": self.get_peer_url(member),
+            "initial-cluster": ",".join(f"{peer.name}={self.get_peer_url(peer)}" for peer in cluster),
+            "initial-cluster-state": "new" if is_new_cluster else "existing",
+            "force-new-cluster": is_forced,
+            "heartbeat-interval": 50,
+            "election-timeout": 500,  # over 10 round trips of 40 ms
+            "pre-vote": True,  # a member that returns from a partition does not depose the leader
+            "max-txn-ops": 2 * MAX_COMMIT_KEYS,
+            "max-request-bytes": MAX_COMMIT_BYTES + (1 << 20),
+            "quota-backend-bytes": self.quota_bytes,
+            "auto-compaction-mode": "periodic",
+            "auto-compaction-retention": "1m",
+            "snapshot-count": 5_000,  # bounds the log entries in memory
+            "logger": "zap",
+            "log-level": "error",
+        }
+        if self.tls is not None:
+            for prefix in ("", "peer-"):
+                options[prefix + "cert-file"] = self.tls.certificate_file
+                options[prefix + "key-file"] = self.tls.key_file
+                options[prefix + "trusted-ca-file"] = self.tls.ca_file
+                options[prefix + "client-cert-auth"] = True
+            # Behind NAT, a peer's source address is not in its certificate. The signature is still verified.
+            options["experimental-peer-skip-client-san-verification"] = True
+        return [f"--{name}={value}" for name, value in options.items()]
+
+    def _format_url(self, host: str, port: int) -> str:
+        return f"{'https' if self.tls else 'http'}://{_join_address(host, port)}"
+
+
+def find_etcd() -> str:
+    executable = shutil.which("etcd")
+    if executable is None:
+        raise LivehistError("a cluster with three masters needs etcd 3.4 on PATH (Debian package: etcd-server)")
+    return executable
+
+
+@contextlib.asynccontextmanager
+async def run_etcd(executable: str, arguments: Sequence[str]) -> AsyncIterator[asyncio.subprocess.Process]:
+    """Run etcd until the block ends. The kernel kills it if the calling thread exits, by SIGKILL too."""
+    prctl = ctypes.CDLL(None).prctl
+    parent_id = os.getpid()
+
+    def set_parent_death_signal() -> None:
+        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != parent_id:
+            os._exit(1)
+
+    # The environment is empty because etcd reads options from ETCD_* and a proxy from HTTPS_PROXY.
+    process = await asyncio.create_subprocess_exec(
+        executable, *arguments, stdin=asyncio.subprocess.DEVNULL, env={}, preexec_fn=set_parent_death_signal
+    )
+    try:
+        yield process
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+
+
+def _join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -1,0 +1,74 @@
+"""The durable `MemberState` of an etcd member, and the detection of a copied state directory."""
+
+import asyncio
+import logging
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from livehist.errors import ProtocolError
+from livehist.storage.durable_files import create_directory, delete_temporary_files, sync_path, write_file
+from livehist.storage.etcd_admission import STATE_VERSION, MemberState, Phase
+
+logger = logging.getLogger(__name__)
+
+
+class _StateRecord(msgspec.Struct):
+    """No program can set a file's ctime, so a copy of the marker file has another one.
+
+    Two marker files alternate, so that a crash between touching one and writing the record leaves a matching pair.
+    """
+
+    state: MemberState
+    marker_index: int
+    marker_ctime_ns: int
+
+
+class MemberStateFile:
+    """`state` changes only after the new value is on disk."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        self.state = MemberState(STATE_VERSION, name, disk_id=secrets.token_hex(16))
+        self.is_copy = False
+        self._path = directory / "state.json"
+        self._marker_index = 0
+        self._executor = ThreadPoolExecutor(1, "etcd-state")  # keeps a cancelled write ahead of the next one
+        create_directory(directory)
+        delete_temporary_files(directory)
+        self._load_record()
+
+    async def update_state(self, **changes: Any) -> None:
+        await asyncio.wrap_future(self._executor.submit(self._write_record, changes))
+
+    def _get_marker_path(self, index: int) -> Path:
+        return self._path.with_name(f"marker-{index}")
+
+    def _load_record(self) -> None:
+        try:
+            record = msgspec.json.decode(self._path.read_bytes(), type=_StateRecord)
+        except FileNotFoundError:
+            return
+        except msgspec.DecodeError as error:
+            logger.error("%s is corrupt: %s", self._path, error)
+            return
+        if record.state.version != STATE_VERSION:
+            raise ProtocolError(f"{self._path} has format version {record.state.version}; expected {STATE_VERSION}")
+        if record.state.name != self.state.name:
+            raise ProtocolError(f"{self._path} belongs to member {record.state.name}, not to {self.state.name}")
+        marker_path = self._get_marker_path(record.marker_index)
+        is_copy = not marker_path.exists() or marker_path.stat().st_ctime_ns != record.marker_ctime_ns
+        # The original of an empty disk may have bootstrapped the cluster since, so the copy gets a new disk_id.
+        if not is_copy or record.state.phase is not Phase.EMPTY:
+            self.state, self.is_copy, self._marker_index = record.state, is_copy, record.marker_index
+
+    def _write_record(self, changes: dict[str, Any]) -> None:
+        state = msgspec.structs.replace(self.state, **changes)
+        marker_index = 1 - self._marker_index
+        marker_path = self._get_marker_path(marker_index)
+        marker_path.touch()
+        sync_path(marker_path)
+        write_file(self._path, [msgspec.json.encode(_StateRecord(state, marker_index, marker_path.stat().st_ctime_ns))])
+        self.state, self.is_copy, self._marker_index = state, False, marker_index
