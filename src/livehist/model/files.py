@@ -23,7 +23,8 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     """One logical file.
 
     `cluster_boundaries` ascends from 0 to `entry_count`. Each item of `replicas` is the name of a storage root that
-    holds the file under `name`, or a complete URL that every worker can read.
+    holds the file under `name`, or a complete URL that every worker can read. `revisions` identify the
+    registered content of the replicas; see `events.identity`.
     """
 
     name: str
@@ -33,6 +34,7 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     fingerprint: bytes
     cluster_boundaries: tuple[int, ...]
     replicas: tuple[str, ...] = ()
+    revisions: tuple[bytes, ...] = ()
 
 
 class Manifest(Struct, frozen=True):
