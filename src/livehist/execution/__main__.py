@@ -1,0 +1,30 @@
+"""The entry point of the template process: python -m livehist.execution CHANNEL_DESCRIPTOR DAEMON_PID"""
+
+import gc
+import os
+import signal
+import sys
+from contextlib import suppress
+
+from livehist.execution.linux import set_parent_death_signal
+
+
+def main() -> None:
+    channel_descriptor, daemon_pid = map(int, sys.argv[1:])
+    set_parent_death_signal(signal.SIGTERM, daemon_pid)
+    gc.set_threshold(50_000, 5, 20)
+
+    from livehist.execution.numba_cache import install_dispatcher
+
+    install_dispatcher()  # Before any module that defines numba functions is imported.
+
+    from livehist.execution.channel import BlockingChannel
+    from livehist.execution.template import Template
+
+    with suppress(ConnectionError, SystemExit):
+        Template(BlockingChannel(channel_descriptor)).serve_requests()
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

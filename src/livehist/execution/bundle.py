@@ -1,0 +1,123 @@
+"""The client's side of code shipping: an analysis, its local modules and its data files, by content hash."""
+
+import hashlib
+import linecache
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import Any
+
+from livehist.errors import InvalidRequestError
+from livehist.execution.local_modules import ModuleCollector, list_directory_files, list_imports
+from livehist.execution.pickling import AnalysisPickler
+from livehist.execution.protocol import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
+from livehist.model.codec import encode
+from livehist.model.queries import Code
+
+MAX_BUNDLE_BYTES = 256 << 20
+MAX_BUNDLE_FILE_COUNT = 5000
+
+PathArgument = str | os.PathLike[str]
+
+
+def build_bundle(
+    analysis: Callable[..., Any],
+    files: PathArgument | Iterable[PathArgument] = (),
+    modules: str | ModuleType | Iterable[str | ModuleType] = (),
+) -> tuple[Code, dict[str, bytes]]:
+    """Return the version of `analysis` and its artifacts by digest.
+
+    Local modules are found automatically and read from disk now. `modules` adds installed or dynamically imported
+    ones. `files` are data files or directories, which appear under the executor's working directory.
+    """
+    if not callable(analysis):
+        raise InvalidRequestError(f"the analysis must be callable, not of type {type(analysis).__name__}")
+    pickler = AnalysisPickler()
+    try:
+        pickled_analysis = pickler.dump_bytes(analysis)
+    except Exception as error:
+        raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
+    try:
+        collector = _collect_modules(pickler, [modules] if isinstance(modules, str | ModuleType) else modules)
+        paths = _add_data_files(collector.paths, [files] if isinstance(files, str | os.PathLike) else files)
+        _check_limits(paths, len(pickled_analysis))
+        contents = {relative_path: path.read_bytes() for relative_path, path in sorted(paths.items())}
+    except OSError as error:
+        raise InvalidRequestError(f"cannot ship {error.filename}: {error.strerror}") from error
+    artifact = AnalysisArtifact(
+        ANALYSIS_FORMAT_VERSION,
+        sorted(collector.libraries),
+        pickled_analysis,
+        _collect_source_lines(pickler.functions),
+        collector.find_assigned_constants(),
+    )
+    artifacts: dict[str, bytes] = {}
+
+    def add_artifact(content: bytes) -> str:
+        digest = hashlib.sha256(content).hexdigest()
+        artifacts[digest] = content
+        return digest
+
+    file_digests = tuple((relative_path, add_artifact(content)) for relative_path, content in contents.items())
+    return Code(add_artifact(encode(artifact)), file_digests), artifacts
+
+
+def _collect_modules(pickler: AnalysisPickler, forced_modules: Iterable[str | ModuleType]) -> ModuleCollector:
+    collector = ModuleCollector()
+    for module in forced_modules:
+        name = module if isinstance(module, str) else module.__name__
+        if not collector.force_module(name):
+            raise InvalidRequestError(f"cannot ship module {name!r}: it has no Python source file on this machine")
+    for name in sorted(pickler.module_names):
+        collector.add_module(name)
+    for function in pickler.functions:
+        for name in list_imports(function.__code__, function.__globals__.get("__package__")):
+            collector.add_module(name)
+    return collector
+
+
+def _list_destinations(path: Path, import_roots: Iterable[Path]) -> Iterator[Path]:
+    """Yield the relative paths under which an analysis may look for `path`."""
+    absolute_path = Path(os.path.abspath(path))
+    for directory in (Path.cwd(), *import_roots):
+        if absolute_path.is_relative_to(directory):
+            yield absolute_path.relative_to(directory)
+    if not absolute_path.is_relative_to(Path.cwd()):
+        yield Path(absolute_path.name)
+
+
+def _add_data_files(module_paths: Mapping[str, Path], files: Iterable[PathArgument]) -> dict[str, Path]:
+    paths = dict(module_paths)
+    import_roots = {path.parents[relative_path.count("/")] for relative_path, path in module_paths.items()}
+    for given_path in (Path(file).expanduser() for file in files):
+        members = list(list_directory_files(given_path)) if given_path.is_dir() else [given_path]
+        for destination in _list_destinations(given_path, import_roots):
+            for member in members:
+                relative_path = (destination / member.relative_to(given_path)).as_posix()
+                if not (other := paths.setdefault(relative_path, member)).samefile(member):
+                    raise InvalidRequestError(f"{other} and {member} would both be shipped as {relative_path}")
+    return paths
+
+
+def _check_limits(paths: Mapping[str, Path], pickle_size: int) -> None:
+    if len(paths) > MAX_BUNDLE_FILE_COUNT:
+        raise InvalidRequestError(f"the analysis has {len(paths)} files; the limit is {MAX_BUNDLE_FILE_COUNT}")
+    sizes = {"the pickled analysis": pickle_size} | {str(path): path.stat().st_size for path in paths.values()}
+    if (byte_count := sum(sizes.values())) > MAX_BUNDLE_BYTES:
+        raise InvalidRequestError(
+            f"the analysis and its files have {byte_count} bytes; the limit is {MAX_BUNDLE_BYTES}. "
+            f"The largest part is {max(sizes, key=sizes.__getitem__)}"
+        )
+
+
+def _collect_source_lines(functions: Iterable[FunctionType]) -> dict[str, dict[int, str]]:
+    """Take only the functions' own lines: the rest of a script or notebook cell may hold a token."""
+    source_lines: dict[str, dict[int, str]] = {}
+    for function in functions:
+        code = function.__code__
+        last_line = max((end_line or 0 for _, end_line, _, _ in code.co_positions()), default=0)
+        lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 : last_line]
+        if lines:
+            source_lines.setdefault(code.co_filename, {}).update(enumerate(lines, code.co_firstlineno))
+    return source_lines

@@ -1,0 +1,158 @@
+"""Frames on a Unix stream socket: two lengths, a MessagePack message and a payload.
+
+Payloads use the socket too: journal/executor_transfer.md compares that with shared memory.
+"""
+
+import asyncio
+import select
+import socket
+import struct
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+import numpy as np
+
+from livehist.errors import ProtocolError
+from livehist.model.codec import Buffer, decode, encode
+
+T = TypeVar("T")
+
+MAX_MESSAGE_BYTES = 64 << 20
+_MAX_EVENT_LOOP_RECEIVE_BYTES = 1 << 20
+_SEND_BUFFER_BYTES = 1 << 20
+_LENGTHS = struct.Struct("<IQ")
+
+
+def _build_frame(message: object, payload: Sequence[Buffer]) -> list[Buffer]:
+    encoded = encode(message)
+    views = [view.cast("B") for view in map(memoryview, payload) if view.nbytes]
+    payload_size = sum(map(len, views))
+    parts: list[Buffer] = [_LENGTHS.pack(len(encoded), payload_size) + encoded, *views]
+    return [b"".join(parts)] if payload_size < _SEND_BUFFER_BYTES else parts
+
+
+def _allocate_buffer(size: int) -> memoryview:
+    """Unlike `bytearray`, numpy skips zeroing and asks for huge pages."""
+    return np.empty(size, np.uint8).data
+
+
+def _receive_exactly(connection: socket.socket, size: int) -> memoryview:
+    buffer, offset = _allocate_buffer(size), 0
+    while offset < size:
+        try:
+            byte_count = connection.recv_into(buffer[offset:])
+        except BlockingIOError:
+            poller = select.poll()
+            poller.register(connection, select.POLLIN)
+            poller.poll()
+            continue
+        if not byte_count:
+            raise ConnectionResetError("the peer closed the channel")
+        offset += byte_count
+    return buffer
+
+
+def _receive_and_close(connection: socket.socket, size: int) -> memoryview:
+    with connection:
+        return _receive_exactly(connection, size)
+
+
+class BlockingChannel:
+    """The end of a channel in the template or an executor. A closed channel raises `ConnectionError`."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.socket = socket.socket(fileno=descriptor)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+
+    def send(self, message: object, payload: Sequence[Buffer] = ()) -> None:
+        for part in _build_frame(message, payload):
+            self.socket.sendall(part)
+
+    def receive(self, message_type: type[T]) -> tuple[T, memoryview]:
+        message_size, payload_size = _LENGTHS.unpack(_receive_exactly(self.socket, _LENGTHS.size))
+        message = decode(_receive_exactly(self.socket, message_size), message_type)
+        return message, _receive_exactly(self.socket, payload_size)
+
+    def wait_until_readable(self, timeout: float) -> bool:
+        poller = select.poll()
+        poller.register(self.socket, select.POLLIN)
+        return bool(poller.poll(timeout * 1000))
+
+
+class AsyncChannel:
+    """The daemon's end of a new channel. `peer_socket` is passed to the other process and then closed."""
+
+    def __init__(self) -> None:
+        self.socket, self.peer_socket = socket.socketpair()
+        self.socket.setblocking(False)
+        self._loop = asyncio.get_running_loop()
+        self._waiter: asyncio.Event | None = None
+
+    async def send(self, message: object, payload: Sequence[Buffer] = ()) -> None:
+        for view in map(memoryview, _build_frame(message, payload)):
+            while view:
+                self._check_open()
+                with suppress(BlockingIOError):
+                    view = view[self.socket.send(view[:_SEND_BUFFER_BYTES]) :]
+                if view:
+                    await self._wait_until_ready(is_writing=True)
+
+    async def receive(self, message_type: type[T], max_payload_bytes: int = 0) -> tuple[T, memoryview]:
+        message_size, payload_size = _LENGTHS.unpack(await self._receive_exactly(_LENGTHS.size))
+        if message_size > MAX_MESSAGE_BYTES or payload_size > max_payload_bytes:
+            raise ProtocolError(f"a frame with {message_size} + {payload_size} bytes exceeds the limit")
+        message = decode(await self._receive_exactly(message_size), message_type)
+        return message, await self._receive_exactly(payload_size)
+
+    def is_idle(self) -> bool:
+        """Return whether the peer is connected and has sent nothing."""
+        try:
+            self.socket.recv(1, socket.MSG_PEEK)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        return False
+
+    def close(self) -> None:
+        """Close the channel. A pending `send` or `receive` raises `ConnectionError`."""
+        if self.socket.fileno() < 0:
+            return
+        self._loop.remove_reader(self.socket.fileno())
+        self._loop.remove_writer(self.socket.fileno())
+        self.socket.shutdown(socket.SHUT_RDWR)
+        self.socket.close()
+        self.peer_socket.close()
+        if self._waiter is not None:
+            self._waiter.set()
+
+    async def _receive_exactly(self, size: int) -> memoryview:
+        self._check_open()
+        if size > _MAX_EVENT_LOOP_RECEIVE_BYTES:
+            # The thread has its own descriptor, since `close` frees this one's number for reuse.
+            return await asyncio.to_thread(_receive_and_close, self.socket.dup(), size)
+        buffer, offset = _allocate_buffer(size), 0
+        while offset < size:
+            try:
+                byte_count = self.socket.recv_into(buffer[offset:])
+            except BlockingIOError:
+                await self._wait_until_ready(is_writing=False)
+                continue
+            if not byte_count:
+                raise ConnectionResetError("the peer closed the channel")
+            offset += byte_count
+        return buffer
+
+    async def _wait_until_ready(self, *, is_writing: bool) -> None:
+        self._waiter = asyncio.Event()
+        descriptor = self.socket.fileno()
+        (self._loop.add_writer if is_writing else self._loop.add_reader)(descriptor, self._waiter.set)
+        try:
+            await self._waiter.wait()
+        finally:
+            if self.socket.fileno() == descriptor:
+                (self._loop.remove_writer if is_writing else self._loop.remove_reader)(descriptor)
+        self._check_open()
+
+    def _check_open(self) -> None:
+        if self.socket.fileno() < 0:
+            raise ConnectionAbortedError("the channel is closed")

@@ -1,0 +1,167 @@
+"""The executor process: runs the packets of one user's code version."""
+
+import copy
+import gc
+import hashlib
+import os
+import random
+import sys
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from pyroaring import BitMap
+
+from livehist.errors import ReadError
+from livehist.events.reader import ChunkColumns, EventReader
+from livehist.execution import failures
+from livehist.execution.channel import BlockingChannel
+from livehist.execution.linux import libc
+from livehist.execution.loader import AnalysisLoader
+from livehist.execution.protocol import FILES_DIRECTORY, PacketReport, RunPacket, SharedStatus, TemplateSettings
+from livehist.execution.snapshot import LibraryObjects
+from livehist.execution.sources import PacketSources
+from livehist.model.chunks import Chunk
+from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
+from livehist.outputs.partial import Partial
+from livehist.outputs.tree import Outputs
+
+_IDLE_TRIM_SECONDS = 5.0
+
+
+def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
+    return copy.deepcopy(job.metadata_by_dataset.get(chunk.dataset, {})) | {
+        "dataset": chunk.dataset,
+        "filename": chunk.file.name,
+        "treename": chunk.file.tree,
+        "entrystart": chunk.start,
+        "entrystop": chunk.stop,
+    }
+
+
+def _seed_global_generators(chunk: Chunk) -> None:
+    """Give each chunk its own reproducible stream. Forked executors would otherwise repeat the template's."""
+    seed = hashlib.blake2s(b"%b %d" % (chunk.file.fingerprint, chunk.start), digest_size=16).digest()
+    random.seed(int.from_bytes(seed))
+    np.random.seed(np.frombuffer(seed, np.uint32))
+
+
+class Executor:
+    def __init__(
+        self,
+        settings: TemplateSettings,
+        code_directory: Path,
+        status: SharedStatus,
+        read_channels: Sequence[BlockingChannel],
+        library_objects: LibraryObjects,
+        log_descriptor: int | None,
+    ) -> None:
+        self._settings = settings
+        self._files_directory = str(code_directory / FILES_DIRECTORY)
+        self._status = status
+        self._log_descriptor = log_descriptor
+        self._loader = AnalysisLoader(code_directory, library_objects)
+        self._sources = PacketSources(read_channels, status)
+        self._reader = EventReader()
+
+    def serve_packets(self, channel: BlockingChannel) -> None:
+        """Run until the daemon closes `channel`, which raises `ConnectionError`."""
+        while True:
+            if not channel.wait_until_readable(_IDLE_TRIM_SECONDS):
+                gc.collect()
+                libc.malloc_trim(0)
+            self._run_packet(channel.receive(RunPacket)[0], channel)
+
+    def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
+        cpu_start = time.process_time()
+        partial, report = Partial(BitMap(), Outputs()), PacketReport([], Usage())
+        for position, chunk in enumerate(packet.chunks):
+            if time.monotonic() > self._status.lease_deadline:
+                break
+            self._status.chunk_position = position
+            self._log_chunk_start(packet.job, chunk)
+            report.usage.chunk_count += 1
+            if failure := self._run_chunk(packet, position, partial, report.usage):
+                report.failures.append(failure)
+                if failure.kind is not FailureKind.READ:
+                    break
+            gc.collect(1)  # Lazy arrays form reference cycles, which hold a chunk's columns.
+        self._sources.close_all()
+        encode_start = time.monotonic()
+        payload = partial.encode() if partial.coverage else []
+        report.usage.merge_seconds += time.monotonic() - encode_start
+        report.usage.cpu_seconds = time.process_time() - cpu_start
+        with suppress(OSError, ValueError):  # The analysis may have closed the streams.
+            sys.stdout.flush()
+            sys.stderr.flush()
+        libc.fflush(None)
+        channel.send(report, payload)
+
+    def _run_chunk(self, packet: RunPacket, position: int, partial: Partial, usage: Usage) -> ChunkFailure | None:
+        chunk = packet.chunks[position]
+        try:
+            columns = self._open_chunk(packet, position)
+        except ReadError as error:
+            return failures.build_read_failure(chunk, error)
+        failure = None
+        try:
+            self._analyze_chunk(packet.job, chunk, columns, partial, usage)
+        except MemoryError:
+            reason = failures.describe_memory_limit(self._settings.memory_limit_bytes)
+            failure = failures.build_crash_failure(chunk, reason)
+        except BaseException as error:
+            failure = failures.build_user_failure(chunk, error, self._files_directory)
+        usage.node_bytes += columns.bytes_read
+        usage.read_seconds += columns.read_seconds
+        return failure if columns.read_error is None else failures.build_read_failure(chunk, columns.read_error)
+
+    def _open_chunk(self, packet: RunPacket, position: int) -> ChunkColumns:
+        chunk = packet.chunks[position]
+        source = self._sources.get_source(chunk, packet.locations[position])
+        self._sources.set_current(source)
+        source.open()
+        columns = self._reader.open_chunk(source, chunk.file, chunk.start, chunk.stop)
+        if position + 1 < len(packet.chunks):
+            following = packet.chunks[position + 1]
+            following_source = self._sources.get_source(following, packet.locations[position + 1])
+            with suppress(ReadError):  # That chunk reports it.
+                self._reader.prefetch(following_source, following.file, following.start, following.stop)
+        return columns
+
+    def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: Partial, usage: Usage) -> None:
+        load_start = time.monotonic()
+        analysis = self._loader.load_analysis()
+        _seed_global_generators(chunk)
+        usage.startup_seconds += time.monotonic() - load_start
+        value = analysis(columns.build_events(_build_metadata(job, chunk)))
+        if columns.read_error is not None:
+            return
+        merge_start = time.monotonic()
+        try:
+            partial.outputs.add_user(value, chunk.rank)
+        except BaseException:
+            # Some of this chunk's outputs may have been added, so the packet's earlier chunks must be redone.
+            partial.coverage, partial.outputs = BitMap(), Outputs()
+            raise
+        partial.coverage.add(chunk.index)
+        usage.merge_seconds += time.monotonic() - merge_start
+
+    def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:
+        if self._log_descriptor is None:
+            return
+        record = {
+            "time": time.time(),
+            "node": self._settings.node_name,
+            "job_id": job.id,
+            "query_id": job.query_id,
+            "dataset": chunk.dataset,
+            "file": chunk.file.name,
+            "start": chunk.start,
+            "stop": chunk.stop,
+        }
+        with suppress(OSError):  # A full disk must not stop the analysis.
+            os.write(self._log_descriptor, msgspec.json.encode(record) + b"\n")

@@ -1,0 +1,60 @@
+"""The classification and text of a chunk's failure."""
+
+import os
+import traceback
+
+import livehist
+from livehist.errors import OutputError
+from livehist.model.chunks import Chunk
+from livehist.model.queries import ChunkFailure, FailureKind
+
+MAX_MESSAGE_LENGTH = 16_000
+
+_PACKAGE_DIRECTORY = os.path.join(livehist.__path__[0], "")
+
+
+def _build_failure(chunk: Chunk, kind: FailureKind, summary: str, details: str) -> ChunkFailure:
+    if len(details) > MAX_MESSAGE_LENGTH:
+        details = f"{details[: MAX_MESSAGE_LENGTH // 2]}\n[truncated]\n{details[-MAX_MESSAGE_LENGTH // 2 :]}"
+    message = (
+        f"{summary} in data set {chunk.dataset!r}, file {chunk.file.name}, "
+        f"entries [{chunk.start}, {chunk.stop}):{details}"
+    )
+    replica = chunk.file.replicas[0] if kind is FailureKind.READ else ""
+    return ChunkFailure(chunk.index, kind, message.encode(errors="backslashreplace").decode(), replica)
+
+
+def build_read_failure(chunk: Chunk, reason: object) -> ChunkFailure:
+    return _build_failure(chunk, FailureKind.READ, f"cannot read replica {chunk.file.replicas[0]}", f" {reason}")
+
+
+def build_crash_failure(chunk: Chunk, reason: str) -> ChunkFailure:
+    return _build_failure(chunk, FailureKind.CRASH, "the executor failed", f" {reason}")
+
+
+def describe_memory_limit(memory_limit_bytes: int) -> str:
+    return f"it exceeded the memory limit of {memory_limit_bytes >> 20} MiB"
+
+
+def build_user_failure(chunk: Chunk, error: BaseException, files_directory: str) -> ChunkFailure:
+    """Describe `error` without livehist's frames, and with shipped files relative to `files_directory`."""
+    if isinstance(error, OutputError):
+        return _build_failure(chunk, FailureKind.USER, "the analysis returned an unsupported output", f" {error}")
+    description = traceback.TracebackException.from_exception(error)
+    _remove_internal_frames(description)
+    text = "".join(description.format()).replace(os.path.join(files_directory, ""), "")
+    if isinstance(error, ModuleNotFoundError) and error.name:
+        text += (
+            f"Module {error.name!r} is neither installed on the worker nor shipped with the query. "
+            f"Install it there or, if it is pure Python, submit with modules=[{error.name!r}]."
+        )
+    return _build_failure(chunk, FailureKind.USER, "the analysis raised an exception", f"\n{text.rstrip()}")
+
+
+def _remove_internal_frames(description: traceback.TracebackException) -> None:
+    description.stack[:] = [
+        frame for frame in description.stack if not frame.filename.startswith((_PACKAGE_DIRECTORY, "<frozen importlib"))
+    ]
+    for related in (description.__cause__, description.__context__, *(description.exceptions or ())):
+        if related is not None:
+            _remove_internal_frames(related)

@@ -1,0 +1,30 @@
+"""Linux system calls that the standard library of Python 3.11 lacks."""
+
+import ctypes
+import os
+from typing import Any
+
+_PR_SET_PDEATHSIG = 1
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def call_libc(function_name: str, *arguments: Any) -> int:
+    """Call a function that returns -1 and sets errno on failure, and raise `OSError` if it does."""
+    widened = [ctypes.c_long(value) if isinstance(value, int) else value for value in arguments]
+    result: int = getattr(libc, function_name)(*widened)
+    if result < 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, f"{function_name}{arguments}: {os.strerror(error_number)}")
+    return result
+
+
+def set_process_option(option: int, value: int) -> None:
+    call_libc("prctl", option, value, 0, 0, 0)
+
+
+def set_parent_death_signal(signal_number: int, parent_pid: int) -> None:
+    """Receive `signal_number` when the parent dies, and exit if it has died already."""
+    set_process_option(_PR_SET_PDEATHSIG, signal_number)
+    if os.getppid() != parent_pid:
+        os._exit(1)

@@ -1,0 +1,179 @@
+"""Discovery of the modules that an analysis imports and that workers do not have."""
+
+import ast
+import dis
+import functools
+import importlib.util
+import inspect
+import os
+import sys
+import sysconfig
+import warnings
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from types import CodeType
+
+import psutil
+
+_STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
+_INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
+_PACKAGE_DATA_SUFFIXES = (".csv", ".json", ".json.gz", ".npy", ".npz", ".toml", ".txt", ".txt.gz", ".yaml", ".yml")
+MAX_PACKAGE_DATA_FILE_BYTES = 8 << 20
+
+
+def is_local_path(module_name: str, path: str) -> bool:
+    """Return whether the module at `path` is the user's own, rather than part of the Python installation."""
+    return not (
+        module_name.partition(".")[0] == "livehist"
+        or path.startswith(_STANDARD_LIBRARY)
+        or not _INSTALLATION_DIRECTORY_NAMES.isdisjoint(path.split(os.sep))
+    )
+
+
+def list_imports(code: CodeType, package: str | None) -> Iterator[str]:
+    """Yield each absolute name that an import statement in `code`, at any depth, might load as a module."""
+    if dis.opmap["IMPORT_NAME"] in code.co_code[::2]:
+        instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+        for level, attributes, statement in zip(instructions, instructions[1:], instructions[2:], strict=False):
+            if statement.opname == "IMPORT_NAME":
+                with suppress(ImportError):
+                    name = importlib.util.resolve_name("." * level.argval + statement.argval, package)
+                    yield from (name, *(f"{name}.{attribute}" for attribute in attributes.argval or ()))
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from list_imports(constant, package)
+
+
+@functools.lru_cache(maxsize=4096)
+def _list_source_imports(source: bytes, package: str) -> list[str]:
+    try:
+        return list(list_imports(compile(source, package, "exec", dont_inherit=True), package))
+    except (SyntaxError, ValueError):
+        return []  # The executor reports the error if the analysis imports this file.
+
+
+@functools.lru_cache(maxsize=4096)
+def _find_constants(source: bytes) -> dict[str, str]:
+    """Return the repr of each global that `source` binds exactly once, to an immutable literal."""
+    try:
+        tree = ast.parse(source)
+    except (SyntaxError, ValueError):
+        return {}
+    names = (node for node in ast.walk(tree) if isinstance(node, ast.Name))
+    binding_counts = Counter(name.id for name in names if not isinstance(name.ctx, ast.Load))
+    constants = {}
+    for statement in tree.body:
+        match statement:
+            case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(ast.Name(name), _, ast.expr() as value):
+                with suppress(ValueError, TypeError):
+                    hash(literal := ast.literal_eval(value))
+                    if binding_counts[name] == 1:
+                        constants[name] = repr(literal)
+    return constants
+
+
+def _locate_top_level(name: str) -> tuple[str | None, list[str]]:
+    """Return the file and the search path of a top-level module, without importing it."""
+    if (module := sys.modules.get(name)) is not None:
+        return inspect.getattr_static(module, "__file__", None), list(inspect.getattr_static(module, "__path__", []))
+    if not name or (specification := importlib.util.find_spec(name)) is None:
+        return None, []
+    path = specification.origin if specification.has_location else None
+    return path, list(specification.submodule_search_locations or [])
+
+
+def list_directory_files(directory: Path) -> Iterator[Path]:
+    """Yield the files below `directory`, except hidden files and bytecode."""
+    for path in sorted(directory.iterdir()):
+        if path.name.startswith(".") or path.name == "__pycache__":
+            continue
+        if path.is_file():
+            yield path
+        elif path.is_dir() and not directory.resolve().is_relative_to(path.resolve()):
+            yield from list_directory_files(path)
+
+
+class ModuleCollector:
+    """Follows imports from the given modules. A regular package is taken whole, with its small data files.
+
+    `paths` maps each file's path on the executor's `sys.path` to its local path. `libraries` has the other imports.
+    """
+
+    def __init__(self) -> None:
+        self.paths: dict[str, Path] = {}
+        self.libraries: set[str] = set()
+        self._visited_names = {"__main__"}
+        self._pending_names: list[str] = []
+
+    def add_module(self, name: str) -> None:
+        self._pending_names.append(name)
+        while self._pending_names:
+            if (name := self._pending_names.pop()) not in self._visited_names:
+                self._visited_names.add(name)
+                self._visit_module(name, is_forced=False)
+
+    def force_module(self, name: str) -> bool:
+        """Add a module even if it is installed on this machine. Return whether it has Python source files."""
+        self._visit_module(name, is_forced=True)
+        self.add_module(name)
+        prefix = name.replace(".", "/")
+        return any(path == f"{prefix}.py" or path.startswith(f"{prefix}/") for path in self.paths)
+
+    def find_assigned_constants(self) -> dict[str, dict[str, str]]:
+        """Return the constants of shipped modules that this process has reassigned, as in `config.YEAR = 2018`."""
+        assigned: dict[str, dict[str, str]] = {}
+        for relative_path, path in sorted(self.paths.items()):
+            module_name = relative_path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
+            if path.suffix != ".py" or module_name not in sys.modules:
+                continue
+            namespace = vars(sys.modules[module_name])
+            constants = _find_constants(path.read_bytes())
+            current = {name: repr(namespace[name]) for name in constants if name in namespace}
+            if not (changed := {name: value for name, value in current.items() if value != constants[name]}):
+                continue
+            is_unedited = path.stat().st_ctime < psutil.Process().create_time()
+            if is_unedited and all(_find_constants(f"_ = {value}".encode()) for value in changed.values()):
+                assigned[module_name] = changed
+            else:
+                message = f"{path} and the imported module differ in {sorted(changed)}; the analysis uses the file"
+                warnings.warn(message, stacklevel=4)
+        return assigned
+
+    def _visit_module(self, name: str, *, is_forced: bool) -> None:
+        top_level, *parts = name.split(".")
+        path, directories = _locate_top_level(top_level)
+        directories = [directory for directory in directories if is_forced or is_local_path(name, directory)]
+        if path is None:
+            for directory in directories:
+                self._visit_namespace_package(Path(directory), top_level, parts, is_forced=is_forced)
+        elif not (is_forced or is_local_path(name, path)):
+            self.libraries.add(top_level)
+        elif directories:
+            self._add_package(Path(path).parent, top_level)
+        elif path.endswith(".py"):
+            self._add_file(Path(path), f"{top_level}.py")
+
+    def _visit_namespace_package(self, directory: Path, prefix: str, parts: list[str], *, is_forced: bool) -> None:
+        """Any directory on `sys.path` can be imported, so only the named members of such a package are taken."""
+        if (directory / "__init__.py").is_file() or (is_forced and not parts and directory.is_dir()):
+            self._add_package(directory, prefix)
+        elif parts and (path := directory / f"{parts[0]}.py").is_file():
+            self._add_file(path, f"{prefix}/{path.name}")
+        elif parts:
+            self._visit_namespace_package(directory / parts[0], f"{prefix}/{parts[0]}", parts[1:], is_forced=is_forced)
+
+    def _add_package(self, directory: Path, prefix: str) -> None:
+        if f"{prefix}/__init__.py" in self.paths:
+            return
+        for path in list_directory_files(directory):
+            is_data = path.name.endswith(_PACKAGE_DATA_SUFFIXES) and path.stat().st_size <= MAX_PACKAGE_DATA_FILE_BYTES
+            if is_data or path.suffix == ".py":
+                self._add_file(path, f"{prefix}/{path.relative_to(directory).as_posix()}")
+
+    def _add_file(self, path: Path, relative_path: str) -> None:
+        if relative_path not in self.paths and path.suffix == ".py":
+            package = relative_path.rpartition("/")[0].replace("/", ".")
+            self._pending_names += _list_source_imports(path.read_bytes(), package)
+        self.paths[relative_path] = path.absolute()

@@ -1,0 +1,261 @@
+"""A worker's executor processes."""
+
+import asyncio
+import functools
+import logging
+import math
+import os
+import resource
+import time
+from collections import Counter
+from collections.abc import Coroutine, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+from livehist.catalog.remote import read_remote_index, read_remote_ranges
+from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
+from livehist.events.sources import join_location
+from livehist.execution import failures
+from livehist.execution.code_store import CodeKey, CodeStore, FetchArtifact
+from livehist.execution.interface import PacketResult
+from livehist.execution.processes import ExecutorProcess, ReadHandler, TemplateProcess
+from livehist.execution.protocol import FileLocation, ReadRemote, RunPacket, TemplateSettings
+from livehist.execution.supervision import PacketSupervisor
+from livehist.model.chunks import Chunk
+from livehist.model.codec import Buffer
+from livehist.model.files import StorageRoot, is_url
+from livehist.model.queries import ChunkFailure, FailureKind, Job
+from livehist.transport.interface import Network
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+MAX_IDLE_EXECUTORS_PER_SLOT = 32
+MAX_IDLE_SECONDS = 600.0
+_COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template do not raise its resident size.
+_RETRY_DELAY_SECONDS = 0.2
+
+
+class ExecutorPool:
+    """Implements `Executors`. An executor serves one (user, code version), for any number of jobs.
+
+    `memory_limit_bytes` bounds what one executor allocates. An executor that retains half of that is recycled, and
+    the idle ones together retain at most half of that per slot.
+    """
+
+    def __init__(
+        self,
+        fetch_artifact: FetchArtifact,
+        *,
+        node_name: str,
+        slot_count: int,
+        storage_roots: Sequence[StorageRoot],
+        network: Network | None,
+        scratch_directory: str | Path,
+        hidden_paths: Sequence[str],
+        memory_limit_bytes: int,
+        execution_log: Path | None = None,
+    ) -> None:
+        self._slot_count = slot_count
+        self._roots = {root.name: _make_absolute(root) for root in storage_roots}
+        self._network = network
+        code_root = Path(scratch_directory).resolve() / "code"
+        self._code_store = CodeStore(code_root, fetch_artifact)
+        root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
+        self._settings = TemplateSettings(
+            node_name,
+            hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root)],
+            readable_paths=[path for path in root_paths if path is not None and not is_url(path)],
+            memory_limit_bytes=memory_limit_bytes,
+            execution_log=None if execution_log is None else os.path.abspath(execution_log),
+        )
+        self._template: TemplateProcess | None = None
+        self._template_lock = asyncio.Lock()
+        self._idle: dict[ExecutorProcess, CodeKey] = {}  # Least recently used first.
+        self._busy: set[ExecutorProcess] = set()
+        self._running_keys: Counter[CodeKey] = Counter()
+        self._lease_deadline = math.inf
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    async def start(self) -> None:
+        """Return once the template is warm. The calling thread must outlive the pool."""
+        # An executor takes five descriptors here, and the usual soft limit is 1,024.
+        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        for root in self._roots.values():
+            if root.index_directory is not None:
+                with suppress(OSError):  # Only an existing directory can be exposed to an executor.
+                    os.makedirs(root.index_directory, exist_ok=True)
+        if self._settings.execution_log is not None:
+            os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
+        await self._code_store.clear()
+        await self._get_template()
+        self._start_task(self._expire_idle_executors())
+
+    async def close(self) -> None:
+        while self._idle:
+            self._idle.popitem()[0].close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        if self._template is not None:
+            await self._template.close()
+        await self._code_store.clear()
+
+    def set_lease_deadline(self, deadline: float) -> None:
+        self._lease_deadline = deadline
+        for executor in self._busy:
+            executor.status.lease_deadline = deadline
+
+    async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
+        packet, unreadable = RunPacket(job, [], []), []
+        for chunk in chunks:
+            try:
+                packet.locations.append(self._locate_file(chunk, servers))
+                packet.chunks.append(chunk)
+            except LivehistError as error:
+                unreadable.append(failures.build_read_failure(chunk, error))
+        read_handler = functools.partial(self._read_remote, {chunk.index: chunk for chunk in chunks}, servers)
+        result = await self.run_located_packet(packet, read_handler) if packet.chunks else PacketResult()
+        result.failures += unreadable
+        return result
+
+    async def run_located_packet(self, packet: RunPacket, read_handler: ReadHandler | None = None) -> PacketResult:
+        """Like `run_packet`, for files whose locations the caller has resolved."""
+        started_at = time.monotonic()
+        key = (packet.job.user, packet.job.code)
+        self._running_keys[key] += 1
+        try:
+            try:
+                executor = await self._acquire_executor(key)
+            except (LivehistError, OSError) as error:
+                return await _report_startup_error(packet.chunks[0], error)
+            startup_seconds = time.monotonic() - started_at
+            executor.read_handler = read_handler
+            result = await self._supervise_packet(executor, key, packet)
+        finally:
+            self._running_keys -= Counter([key])
+        result.usage.startup_seconds += startup_seconds
+        result.usage.slot_seconds = time.monotonic() - started_at
+        return result
+
+    async def _supervise_packet(self, executor: ExecutorProcess, key: CodeKey, packet: RunPacket) -> PacketResult:
+        memory_limit_bytes = self._settings.memory_limit_bytes
+        executor.status.lease_deadline = self._lease_deadline
+        self._busy.add(executor)
+        is_reusable = False
+        try:
+            result = await PacketSupervisor(executor, packet, memory_limit_bytes).run_packet()
+            has_crashed = any(failure.kind is FailureKind.CRASH for failure in result.failures)
+            is_reusable = not has_crashed and executor.is_alive and executor.measure_growth() < memory_limit_bytes // 2
+            return result
+        finally:
+            self._busy.remove(executor)
+            executor.read_handler, executor.last_used_at = None, time.monotonic()
+            if is_reusable:
+                self._idle[executor] = key
+                self._evict_idle_executors()
+            else:
+                self._discard_executor(executor)
+
+    def _locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
+        replica = chunk.file.replicas[0]
+        if (root := self._roots.get(replica)) is not None:
+            return FileLocation(join_location(root.location, chunk.file.name), root.index_directory)
+        if is_url(replica):
+            return FileLocation(replica, None)
+        if replica not in servers:
+            raise ReadError("no node serves this storage root")
+        return None
+
+    async def _read_remote(
+        self, chunks: Mapping[int, Chunk], servers: Mapping[str, str], request: ReadRemote
+    ) -> Buffer | None:
+        chunk = chunks.get(request.chunk_index)
+        if chunk is None or self._network is None or (root := chunk.file.replicas[0]) not in servers:
+            raise ReadError(f"chunk {request.chunk_index} is not a remote chunk of this packet")
+        if request.ranges is None:
+            return await read_remote_index(self._network, servers[root], root, chunk.file)
+        return await read_remote_ranges(self._network, servers[root], root, chunk.file, request.ranges)
+
+    async def _acquire_executor(self, key: CodeKey) -> ExecutorProcess:
+        while True:
+            for executor in [executor for executor, idle_key in reversed(self._idle.items()) if idle_key == key]:
+                del self._idle[executor]
+                if executor.is_alive:
+                    return executor
+                self._discard_executor(executor)
+            # A new executor is idle at first, so that it is not lost if this packet is cancelled.
+            executor = await asyncio.shield(self._start_task(self._add_idle_executor(key)))
+            if self._idle.pop(executor, None) is not None:
+                return executor
+
+    async def _add_idle_executor(self, key: CodeKey) -> ExecutorProcess:
+        directory = await self._code_store.get_directory(key)
+        await self._code_store.evict_directories({key, *self._running_keys, *self._idle.values()})
+        executor = ExecutorProcess(await self._get_template(), directory.path)
+        try:
+            await executor.start(directory.libraries)
+        except BaseException:
+            executor.close()
+            raise
+        self._idle[executor] = key
+        return executor
+
+    async def _get_template(self) -> TemplateProcess:
+        async with self._template_lock:
+            if self._template is not None and not self._template.is_alive:
+                logger.warning("the executor template has exited; starting another")
+                await self._template.close()
+                self._template = None
+            if self._template is None:
+                self._template = TemplateProcess()
+                await self._template.configure(self._settings)
+            return self._template
+
+    def _discard_executor(self, executor: ExecutorProcess) -> None:
+        executor.close()
+        self._start_task(executor.reap(wait_seconds=0))
+
+    def _evict_idle_executors(self) -> None:
+        max_count = MAX_IDLE_EXECUTORS_PER_SLOT * self._slot_count
+        remaining_bytes = self._settings.memory_limit_bytes // 2 * self._slot_count
+        oldest_time = time.monotonic() - MAX_IDLE_SECONDS
+        for count, executor in enumerate(list(reversed(self._idle)), start=1):
+            remaining_bytes -= executor.grown_bytes + _COPIED_PAGE_BYTES
+            is_over_budget = remaining_bytes < 0 and count > self._slot_count
+            if is_over_budget or count > max_count or executor.last_used_at < oldest_time:
+                del self._idle[executor]
+                self._discard_executor(executor)
+
+    async def _expire_idle_executors(self) -> None:
+        while True:
+            await asyncio.sleep(10)
+            for executor in self._idle:
+                executor.measure_growth()
+            self._evict_idle_executors()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+def _make_absolute(root: StorageRoot) -> StorageRoot:
+    """An executor has another working directory."""
+    location = root.location if is_url(root.location) else os.path.realpath(root.location)
+    return StorageRoot(root.name, location, root.index_directory and os.path.realpath(root.index_directory))
+
+
+async def _report_startup_error(chunk: Chunk, error: Exception) -> PacketResult:
+    if isinstance(error, InvalidRequestError):
+        return PacketResult(failures=[ChunkFailure(chunk.index, FailureKind.USER, str(error))])
+    reason = f"it could not be started: {error}"
+    logger.warning("cannot start an executor: %s", error)
+    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+    if isinstance(error, UnavailableError):  # The chunks are issued again, and the outage costs none of their attempts.
+        return PacketResult()
+    return PacketResult(failures=[failures.build_crash_failure(chunk, reason)])

@@ -1,0 +1,186 @@
+"""The daemon's handles on its template and executor processes."""
+
+import asyncio
+import ctypes
+import logging
+import mmap
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from livehist.errors import LivehistError, ProtocolError, ReadError
+from livehist.execution import protocol
+from livehist.execution.channel import AsyncChannel
+from livehist.execution.profile import build_profile_environment
+from livehist.model.codec import Buffer
+
+logger = logging.getLogger(__name__)
+
+MAX_PRINTED_BYTES = 16 << 10
+_READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
+# Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor_memory.md.
+_ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
+
+ReadHandler = Callable[[protocol.ReadRemote], Awaitable[Buffer | None]]
+
+
+class TemplateProcess:
+    """One template process. Calls raise `ConnectionError` once it has died."""
+
+    def __init__(self) -> None:
+        self._channel = AsyncChannel()
+        self._lock = asyncio.Lock()
+        tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in _ALLOCATOR_TUNABLES.items())
+        with self._channel.peer_socket as peer:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "livehist.execution", str(peer.fileno()), str(os.getpid())],
+                env=build_profile_environment() | {"GLIBC_TUNABLES": tunables},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[peer.fileno()],
+                process_group=0,  # Ctrl-C in the daemon's terminal does not reach it.
+            )
+
+    @property
+    def is_alive(self) -> bool:
+        return self._process.poll() is None
+
+    async def configure(self, settings: protocol.TemplateSettings) -> None:
+        await self._channel.send(settings)
+        if (await self._channel.receive(protocol.TemplateReady))[0].isolation is None:
+            logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
+
+    async def call(self, request: object, descriptors: Sequence[int] = ()) -> protocol.ExecutorState:
+        """Must not be cancelled while the template stays in use: the next call would receive this one's reply."""
+        async with self._lock:
+            if not self.is_alive:
+                raise ConnectionResetError("the template process has exited")
+            socket.send_fds(self._channel.socket, [b"\0"], descriptors)
+            await self._channel.send(request)
+            return (await self._channel.receive(protocol.ExecutorState))[0]
+
+    async def close(self) -> None:
+        """Stop the template, which kills its executors."""
+        self._process.terminate()
+        self._process.send_signal(signal.SIGCONT)
+        self._channel.close()
+        await asyncio.to_thread(self._process.wait)
+
+
+class _OutputCapture:
+    """The first `MAX_PRINTED_BYTES` that an executor has written to its standard streams since `take_text`."""
+
+    def __init__(self) -> None:
+        self._descriptor, self.write_descriptor = os.pipe()
+        os.set_blocking(self._descriptor, False)
+        self._data = bytearray()
+        self._byte_count = 0
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._descriptor, self._read_pipe)
+
+    def take_text(self) -> str:
+        self._read_pipe()
+        text = self._data.decode(errors="replace")
+        if omitted_count := self._byte_count - len(self._data):
+            text += f"\n[{omitted_count} more bytes of output were dropped]\n"
+        self._data, self._byte_count = bytearray(), 0
+        return text
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._descriptor)
+        os.close(self._descriptor)
+
+    def _read_pipe(self) -> None:
+        with suppress(BlockingIOError):
+            if not (data := os.read(self._descriptor, 1 << 16)):
+                self._loop.remove_reader(self._descriptor)
+            self._data += data[: MAX_PRINTED_BYTES - len(self._data)]
+            self._byte_count += len(data)
+
+
+class ExecutorProcess:
+    """One executor. It is untrusted: so are its messages and `status`."""
+
+    def __init__(self, template: TemplateProcess, code_directory: Path) -> None:
+        self.code_directory = code_directory
+        self.channel = AsyncChannel()
+        self.output = _OutputCapture()
+        self.read_handler: ReadHandler | None = None
+        self.last_used_at = time.monotonic()
+        self.grown_bytes = 0
+        self._template = template
+        self._pid: int | None = None
+        self._initial_resident_bytes = 0
+        self._status_descriptor = os.memfd_create("livehist-status")
+        os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
+        self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
+        self._read_channels = [AsyncChannel() for _ in range(_READ_CHANNEL_COUNT)]
+        self._read_tasks = [asyncio.create_task(self._serve_reads(channel)) for channel in self._read_channels]
+
+    @property
+    def is_alive(self) -> bool:
+        """Only meaningful between packets."""
+        return self._pid is not None and self.channel.is_idle()
+
+    async def start(self, libraries: list[str]) -> None:
+        peers = [channel.peer_socket.detach() for channel in (self.channel, *self._read_channels)]
+        descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
+        try:
+            request = protocol.ForkExecutor(str(self.code_directory), libraries)
+            self._pid = (await self._template.call(request, descriptors)).pid
+        finally:
+            for descriptor in descriptors:
+                os.close(descriptor)
+        self._initial_resident_bytes, self.grown_bytes = self.measure_growth(), 0
+
+    def measure_growth(self) -> int:
+        """Update and return `grown_bytes`, the increase in anonymous resident memory since the fork."""
+        with suppress(FileNotFoundError, ProcessLookupError), open(f"/proc/{self._pid}/statm", "rb", 0) as file:
+            _, resident, file_backed, *_ = file.read(256).split()
+            self.grown_bytes = (int(resident) - int(file_backed)) * mmap.PAGESIZE - self._initial_resident_bytes
+        return self.grown_bytes
+
+    def kill(self) -> None:
+        if self._pid is not None and self._template.is_alive:
+            with suppress(ProcessLookupError):
+                os.kill(self._pid, signal.SIGKILL)
+
+    async def reap(self, wait_seconds: float) -> int | None:
+        """Kill the executor with its children. Return its exit code if that is known within `wait_seconds`."""
+        pid, self._pid = self._pid, None
+        if pid is not None:
+            with suppress(OSError):
+                return (await self._template.call(protocol.ReapExecutor(pid, wait_seconds))).exit_code
+        return None
+
+    def close(self) -> None:
+        self.kill()
+        for task in self._read_tasks:
+            task.cancel()
+        for channel in (self.channel, *self._read_channels):
+            channel.close()
+        self.output.close()
+
+    async def _serve_reads(self, channel: AsyncChannel) -> None:
+        try:
+            with suppress(ConnectionError, ProtocolError):
+                while True:
+                    await self._serve_read(channel, (await channel.receive(protocol.ReadRemote))[0])
+        finally:
+            channel.close()
+
+    async def _serve_read(self, channel: AsyncChannel, request: protocol.ReadRemote) -> None:
+        try:
+            if self.read_handler is None:
+                raise ReadError("the packet has ended")
+            data = await self.read_handler(request)
+        except LivehistError as error:
+            await channel.send(protocol.ReadReply(str(error)))
+        else:
+            await channel.send(protocol.ReadReply(), [] if data is None else [data])

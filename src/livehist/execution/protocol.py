@@ -1,0 +1,119 @@
+"""Messages between a worker daemon, its template process and its executors. All three run the same installation."""
+
+import ctypes
+
+from msgspec import Struct
+
+from livehist.model.chunks import Chunk
+from livehist.model.queries import ChunkFailure, Job, Usage
+
+ANALYSIS_FORMAT_VERSION = 1
+
+# The contents of an executor's code directory, which belongs to one (user, code version).
+ANALYSIS_FILE = "analysis"
+FILES_DIRECTORY = "files"
+NUMBA_DIRECTORY = "numba"
+TEMPORARY_DIRECTORY = "tmp"
+
+
+class AnalysisHeader(Struct, frozen=True):
+    """The part of an `AnalysisArtifact` that a daemon reads. `libraries` are the installed packages in use."""
+
+    format_version: int
+    libraries: list[str]
+
+
+class AnalysisArtifact(AnalysisHeader, frozen=True):
+    """The artifact that `Code.function_digest` names.
+
+    `source_lines` has, by file name and line number, the source of the code that is pickled by value.
+    `assigned_constants` has, by module and name, the literals that the client assigned in shipped modules.
+    """
+
+    pickled_analysis: bytes
+    source_lines: dict[str, dict[int, str]]
+    assigned_constants: dict[str, dict[str, str]]
+
+
+class TemplateSettings(Struct, frozen=True):
+    node_name: str
+    hidden_paths: list[str]
+    readable_paths: list[str]
+    memory_limit_bytes: int
+    execution_log: str | None
+
+
+class TemplateReady(Struct, frozen=True):
+    """`isolation` names the mechanism that hides paths from executors, or is None if the kernel has none."""
+
+    isolation: str | None
+
+
+class ForkExecutor(Struct, frozen=True, tag=True):
+    """Sent with the executor's file descriptors."""
+
+    code_directory: str
+    libraries: list[str]
+
+
+class ReapExecutor(Struct, frozen=True, tag=True):
+    """Kill the executor's process group, and wait up to `wait_seconds` for its exit code."""
+
+    pid: int
+    wait_seconds: float
+
+
+class ExecutorState(Struct, frozen=True):
+    """The template's reply to `ForkExecutor` and `ReapExecutor`."""
+
+    pid: int
+    exit_code: int | None = None
+
+
+class FileLocation(Struct, frozen=True, array_like=True):
+    """A path or URL that an executor opens itself."""
+
+    location: str
+    index_directory: str | None
+
+
+class RunPacket(Struct, frozen=True, array_like=True):
+    """`locations` has one item per chunk; None means that the executor reads through its daemon."""
+
+    job: Job
+    chunks: list[Chunk]
+    locations: list[FileLocation | None]
+
+
+class PacketReport(Struct, frozen=True, array_like=True):
+    """The reply to `RunPacket`. Its payload is the encoded partial, if any chunk succeeded."""
+
+    failures: list[ChunkFailure]
+    usage: Usage
+
+
+class ReadRemote(Struct, frozen=True, array_like=True):
+    """From an executor: read `ranges`, or the basket index if None, of the file of a chunk in its packet."""
+
+    chunk_index: int
+    ranges: list[tuple[int, int]] | None
+
+
+class ReadReply(Struct, frozen=True, array_like=True):
+    """The payload has the requested bytes, and is empty for an index that does not exist."""
+
+    error: str | None = None
+
+
+class SharedStatus(ctypes.Structure):
+    """Memory that an executor shares with its daemon, so it survives a crash.
+
+    The daemon writes `lease_deadline`, on the monotonic clock. The executor writes the running chunk's position in
+    the packet, and whether a read of that chunk's file is under way.
+    """
+
+    _fields_ = (
+        ("lease_deadline", ctypes.c_double),
+        ("chunk_position", ctypes.c_int64),
+        ("is_reading", ctypes.c_int64),
+    )

@@ -1,0 +1,51 @@
+"""Work that the template does once, so that no executor repeats it: imports, first calls and kernel loading."""
+
+import importlib
+from collections.abc import Iterable
+from contextlib import suppress
+
+import awkward as ak
+import hist
+import numpy as np
+from pyroaring import BitMap
+
+from livehist.outputs import partial
+from livehist.outputs.tree import Outputs
+
+_PRELOADED_MODULES = ("livehist.events.reader", "uproot", "vector", "vector.backends.awkward")
+# Imported when the first analysis needs them. The template runs unconfined, so it imports only from this table.
+_MODULES_BY_LIBRARY = {
+    "coffea": ("livehist.coffea.nanoevents", "coffea.processor", "coffea.analysis_tools"),
+    "correctionlib": ("correctionlib.highlevel",),
+    "scipy": ("scipy.special", "scipy.stats"),
+}
+
+
+def preload_libraries(libraries: Iterable[str]) -> None:
+    for library in libraries:
+        with suppress(ImportError):  # The executor reports it to the user.
+            for name in _MODULES_BY_LIBRARY.get(library, ()):
+                importlib.import_module(name)
+
+
+def warm_up_libraries() -> None:
+    for name in _PRELOADED_MODULES:
+        importlib.import_module(name)
+    partial.warm_up()
+    outputs = Outputs()
+    for rank in range(2):
+        outputs.add_user(_run_sample_analysis(), rank)
+    partial.Partial(BitMap([0, 1]), outputs).encode()
+
+
+def _run_sample_analysis() -> dict[str, object]:
+    values = ak.unflatten(np.arange(5, dtype=np.float32), [2, 0, 3])
+    particles = ak.zip({"pt": values, "eta": values})
+    first, second = ak.unzip(ak.combinations(particles[ak.num(particles) >= 2], 2))
+    mass = np.sqrt(first.pt * second.pt * np.cosh(first.eta - second.eta))
+    leading = ak.fill_none(ak.firsts(mass[ak.argmax(mass, axis=1, keepdims=True)]), 0)
+    return {
+        "mass": hist.Hist.new.Reg(4, 0, 1).Double().fill(ak.flatten(mass[mass > 0])),
+        "leading": hist.Hist.new.Reg(4, 0, 1).Weight().fill(leading, weight=ak.sum(mass, axis=1)),
+        "count": int(ak.sum(ak.any(mass > 0, axis=1))),
+    }
