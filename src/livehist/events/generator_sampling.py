@@ -50,7 +50,7 @@ def _sample_counts(rng: Generator, size: int, compute_ratio: Callable[[int], flo
     """Sample integers whose probabilities satisfy P(k + 1) / P(k) = compute_ratio(k)."""
     weights = itertools.accumulate(range(MAX_MULTIPLICITY), lambda weight, k: weight * compute_ratio(k), initial=1.0)
     cumulative = np.array(list(itertools.accumulate(weights)))
-    return np.searchsorted(cumulative, rng.random(size) * cumulative[-1])
+    return np.asarray(np.searchsorted(cumulative, rng.random(size) * cumulative[-1]))
 
 
 def _evaluate_cosh(square: Column) -> Column:

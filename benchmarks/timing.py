@@ -1,0 +1,23 @@
+"""Wall-clock measurements."""
+
+import statistics
+import time
+
+QUERY_TIMEOUT = 900
+
+
+def time_call(function, *arguments, **options):
+    """Return (seconds, result) of one call."""
+    start = time.perf_counter()
+    result = function(*arguments, **options)
+    return time.perf_counter() - start, result
+
+
+def run_query(client, analysis, dataset_name, **options):
+    """Return the final view and its outputs, whose decoding is part of the time to the result."""
+    view = client.submit(analysis, dataset_name, **options).result(timeout=QUERY_TIMEOUT)
+    return view, view.outputs
+
+
+def format_times(times):
+    return f"{statistics.median(times):.3f} s ({min(times):.3f} to {max(times):.3f})"
