@@ -1,1 +1,130 @@
-"""The control protocol between a parent and a child."""
+"""The control protocol between a parent and a child: master and sub-master, or sub-master and worker.
+
+A `Report` is heartbeat, pull and claim in one, and states everything that the child holds. A `Directive` answers
+it. Both are numbered, and a receiver ignores any that is older than one it has seen, so duplication and reordering
+become loss, which the next exchange repairs.
+"""
+
+from msgspec import Struct, field
+from pyroaring import BitMap
+
+from livehist.model.chunks import Chunk
+from livehist.model.message import Message
+from livehist.model.queries import ChunkFailure, Job, LogRecord, Usage
+
+
+class Capacity(Struct):
+    """The slots and storage roots at or below a node. `servers_by_root` has addresses of file services."""
+
+    site: str
+    profile: dict[str, str]
+    slots_by_worker: dict[str, int]
+    servers_by_root: dict[str, list[str]]
+
+
+class Backlog(Struct, array_like=True):
+    """What the master needs to balance a job between sites. The bitmaps are subsets of `Holding.working`."""
+
+    queued: BitMap = field(default_factory=BitMap)
+    overdue: BitMap = field(default_factory=BitMap)
+    chunk_seconds: float | None = None
+    remote_chunk_seconds: float | None = None
+
+
+class Holding(Struct, array_like=True):
+    """The chunks of one job that a child holds: `working` have no outputs yet, and `finished` do.
+
+    `ready_bytes` is the size of the partial that waits for a credit; `is_final` says that it will not grow.
+    """
+
+    working: BitMap = field(default_factory=BitMap)
+    finished: BitMap = field(default_factory=BitMap)
+    ready_bytes: int = 0
+    is_final: bool = False
+    is_sending: bool = False
+    backlog: Backlog | None = None
+
+
+class Notice(Struct, array_like=True):
+    """What happened to a job before report `sequence`. It is repeated until a directive acknowledges that report."""
+
+    job_id: str
+    sequence: int = 0
+    usage: Usage = field(default_factory=Usage)
+    failures: list[ChunkFailure] = []
+    logs: list[LogRecord] = []
+
+
+class Report(Message):
+    """`acknowledged_sequence` is that of the last directive applied, which came from `parent_incarnation`."""
+
+    name: str
+    address: str
+    incarnation: str
+    sequence: int
+    sent_at: float
+    parent_incarnation: str
+    acknowledged_sequence: int
+    holdings: dict[str, Holding] = {}
+    notices: list[Notice] = []
+    busy_slot_count: int = 0
+    capacity: Capacity | None = None
+
+
+class Assignment(Struct, array_like=True):
+    """A grant or a packet. `servers` has the file service of each storage root that the child cannot read itself."""
+
+    chunks: list[Chunk]
+    servers: dict[str, str] = {}
+    is_cross_site: bool = False
+    is_speculative: bool = False
+
+
+class Collection(Struct, array_like=True):
+    """An edge of a merge tree: take the partial that covers `chunks` from the worker at `address`."""
+
+    address: str
+    chunks: BitMap
+
+
+class Orders(Struct, omit_defaults=True):
+    """A parent's instructions for one job.
+
+    The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
+    that it has not started. It may merge what `claimed` contains. With `has_credit` it delivers its partial.
+    `chunk_seconds` is the time per chunk at the fastest site.
+    """
+
+    job: Job | None = None
+    assignments: list[Assignment] = []
+    collection: Collection | None = None
+    claimed: BitMap | None = None
+    revoked: BitMap | None = None
+    recalled: BitMap | None = None
+    has_credit: bool = False
+    chunk_seconds: float | None = None
+
+
+class Directive(Message):
+    """`lease_deadline` is on the child's clock. `refusing_profile` is the parent's profile, if the child's differs."""
+
+    address: str
+    incarnation: str
+    sequence: int
+    child_incarnation: str
+    acknowledged_sequence: int
+    lease_deadline: float
+    orders: dict[str, Orders] = {}
+    ended_job_ids: list[str] = []
+    needs_capacity: bool = False
+    refusing_profile: dict[str, str] | None = None
+
+
+class Probe(Message):
+    """From a worker to the sub-master of its own site, while it is attached to another."""
+
+    address: str
+
+
+class ProbeReply(Message):
+    """The sub-master is up and holds a lease."""

@@ -1,5 +1,7 @@
 """Calls between nodes that move partials and code."""
 
+from pyroaring import BitMap
+
 from livehist.model.message import Message
 
 
@@ -18,9 +20,10 @@ class Receipt(Message):
 
 
 class TakePartial(Message):
-    """From a worker to another in a merge tree. The response's payload is the callee's merged `Partial`."""
+    """From a worker to another in a merge tree. The response's payload is the `Partial` that covers `chunks`."""
 
     job_id: str
+    chunks: BitMap
 
 
 class GetArtifact(Message):

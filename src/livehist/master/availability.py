@@ -1,0 +1,113 @@
+"""Which chunks of a job can be read, and where. This decides retries and missing ranges (P4)."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+
+from pyroaring import BitMap
+
+from livehist.model.chunks import Chunk, ChunkPlan
+from livehist.model.files import is_url
+from livehist.model.queries import ChunkFailure, FailureKind
+from livehist.scheduling.parent import Child
+
+MAX_CRASH_COUNT = 3
+FIRST_RETRY_SECONDS = 0.5
+MAX_RETRY_SECONDS = 8.0
+MAX_REASON_COUNT = 1000
+MAX_REASON_LENGTH = 1000
+
+
+class Availability:
+    """After `refresh`:
+
+    - `local_by_site`: the chunks that a site's workers can read without leaving the site;
+    - `replicated`: those that are local at two or more sites;
+    - `orphaned`: those that a file service can serve, but which are local at no site;
+    - `blocked`: those with no reachable replica that has never failed.
+    """
+
+    def __init__(self, plan: ChunkPlan) -> None:
+        self.local_by_site: dict[str, BitMap] = {}
+        self.replicated = BitMap()
+        self.orphaned = BitMap()
+        self.readable = BitMap()
+        self.blocked = BitMap()
+        self.abandoned = BitMap()  # Crashed MAX_CRASH_COUNT times.
+        self.failed_once = BitMap()
+        self.blocked_since = math.inf
+        self._plan = plan
+        self._failed_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self._excluded_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)  # Failed, and not being retried.
+        self._crash_counts: Counter[int] = Counter()
+        self._messages: dict[int, str] = {}
+        self._topology_version: int | None = None
+        self._retry_at = math.inf
+        self._retry_seconds = FIRST_RETRY_SECONDS
+
+    def record_failure(self, failure: ChunkFailure, now: float) -> None:
+        index = failure.chunk_index
+        (self.failed_once.discard if index in self._messages else self.failed_once.add)(index)
+        self._messages[index] = failure.message[:MAX_REASON_LENGTH]
+        self._topology_version = None
+        if failure.kind is FailureKind.READ:
+            self._failed_by_replica[failure.replica].add(index)
+            self._excluded_by_replica[failure.replica].add(index)
+            self._retry_at = min(self._retry_at, now + self._retry_seconds)
+        else:
+            self._crash_counts[index] += 1
+            if self._crash_counts[index] >= MAX_CRASH_COUNT:
+                self.abandoned.add(index)
+
+    def refresh(self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float) -> None:
+        if now >= self._retry_at:
+            self._retry_at, self._retry_seconds = math.inf, min(2 * self._retry_seconds, MAX_RETRY_SECONDS)
+            for excluded in self._excluded_by_replica.values():
+                excluded.difference_update(self.blocked)
+        elif topology_version == self._topology_version:
+            return
+        self._topology_version = topology_version
+        blocked = self._plan.all_chunks - self._locate_chunks(sites)
+        if (blocked - self.blocked).intersect(remaining):
+            self.blocked_since = now
+        self.blocked = blocked
+        if any(blocked.intersect(excluded) for excluded in self._excluded_by_replica.values()):
+            self._retry_at = min(self._retry_at, now + self._retry_seconds)
+
+    def list_usable_replicas(self, chunk: Chunk) -> tuple[str, ...]:
+        if chunk.index not in self._messages:
+            return chunk.file.replicas
+        return tuple(item for item in chunk.file.replicas if chunk.index not in self._excluded_by_replica[item])
+
+    def explain_missing(self, chunks: BitMap) -> dict[str, BitMap]:
+        chunks_by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
+        for index in chunks:
+            replicas = ", ".join(self._plan.chunks[index].file.replicas)
+            default = f"no replica is reachable ({replicas})" if self.local_by_site else "no worker is reachable"
+            reason = self._messages.get(index, default)
+            if reason not in chunks_by_reason and len(chunks_by_reason) >= MAX_REASON_COUNT:
+                reason = "every attempt failed" if index in self._messages else "no replica is reachable"
+            chunks_by_reason[reason].add(index)
+        return dict(chunks_by_reason)
+
+    def _locate_chunks(self, sites: Mapping[str, Child]) -> BitMap:
+        """Recompute where chunks can be read, and return those that have a reachable replica with no failure."""
+        self.local_by_site = {name: BitMap() for name, site in sites.items() if site.slot_count}
+        self.readable, healthy = BitMap(), BitMap()
+        for replica, chunks in self._plan.chunks_by_replica.items():
+            names = [
+                name for name, site in sites.items() if replica in site.capacity.servers_by_root or is_url(replica)
+            ]
+            if not names or not self.local_by_site:
+                continue
+            usable = chunks - self.abandoned - self._excluded_by_replica.get(replica, BitMap())
+            healthy |= usable - self._failed_by_replica.get(replica, BitMap())
+            self.readable |= usable
+            for name in self.local_by_site.keys() & names:
+                self.local_by_site[name] |= usable
+        self.replicated, local_anywhere = BitMap(), BitMap()
+        for local in self.local_by_site.values():
+            self.replicated |= local & local_anywhere
+            local_anywhere |= local
+        self.orphaned = self.readable - local_anywhere
+        return healthy

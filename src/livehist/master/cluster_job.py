@@ -1,0 +1,72 @@
+"""The master's scheduling state for one job."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from livehist.master.availability import Availability
+from livehist.model.chunks import ChunkPlan
+from livehist.model.queries import Job, Usage
+from livehist.scheduling.ledger import Ledger
+
+
+@dataclass(slots=True)
+class SiteProgress:
+    """One site's part of a job.
+
+    `reserved` chunks are being recalled from other sites for this one. `remote` were granted for remote reading.
+    `waiting_since` is when the site began to hold outputs that it could not deliver.
+    """
+
+    first_granted_at: float | None = None
+    chunk_seconds: float | None = None
+    remote_chunk_seconds: float | None = None
+    remote: BitMap = field(default_factory=BitMap)
+    reserved: BitMap = field(default_factory=BitMap)
+    reserved_until: float = 0.0
+    partial_bytes: int = 0
+    waiting_since: float | None = None
+
+
+class ClusterJob:
+    def __init__(self, spec: Job, plan: ChunkPlan, saved: BitMap, usage: Usage) -> None:
+        self.spec = spec
+        self.plan = plan
+        self.usage = usage
+        self.ledger = Ledger()
+        self.ledger.add_chunks(plan.all_chunks - saved)
+        self.availability = Availability(plan)
+        self.sites: defaultdict[str, SiteProgress] = defaultdict(SiteProgress)
+        self.is_ending = False
+        self.is_processed = False
+
+    @property
+    def fastest_chunk_seconds(self) -> float | None:
+        return min((site.chunk_seconds for site in self.sites.values() if site.chunk_seconds), default=None)
+
+    def estimate_chunk_seconds(self, site: str, now: float) -> float:
+        """A site that has finished no chunk takes at least as long for one as it has had so far."""
+        progress = self.sites[site]
+        waited_seconds = 0.0 if progress.first_granted_at is None else now - progress.first_granted_at
+        return progress.chunk_seconds or max(self.fastest_chunk_seconds or 0.0, waited_seconds, 1e-3)
+
+    def compute_queued(self, site: str) -> BitMap:
+        """Return the chunks that `site` holds and, as far as the master knows, has not started."""
+        if (holder := self.ledger.holders.get(site)) is None:
+            return BitMap()
+        queued = holder.reported.backlog.queued.copy() if holder.reported.backlog else BitMap()
+        for _, chunks in holder.unconfirmed:
+            queued |= chunks
+        return queued
+
+    def compute_unfinished(self, site: str) -> BitMap:
+        holder = self.ledger.holders.get(site)
+        return BitMap() if holder is None else holder.held - holder.reported.finished
+
+    def compute_reserved_for_others(self, site: str) -> BitMap:
+        reserved = BitMap()
+        for name, progress in self.sites.items():
+            if progress.reserved and name != site:
+                reserved |= progress.reserved
+        return reserved

@@ -1,0 +1,101 @@
+"""Saves the batches of one running job: those of one interval become one blob and one commit."""
+
+import asyncio
+import contextlib
+import math
+from collections import Counter
+
+from livehist import metrics
+from livehist.errors import OutputError
+from livehist.master.cluster_job import ClusterJob
+from livehist.master.machine import EndQuery, MasterMachine
+from livehist.master.stored_query import StoredQuery
+from livehist.model.queries import Status
+from livehist.outputs.partial import Partial, merge_partials
+from livehist.tasks import get_time, run_sized
+
+
+class Committer:
+    """While it runs, it is the only writer of its query's state."""
+
+    def __init__(self, query: StoredQuery, job: ClusterJob, machine: MasterMachine) -> None:
+        self.query = query
+        self.job = job
+        self.backlog_bytes = 0
+        self._machine = machine
+        self._batches: list[Partial] = []
+        self._event_count_by_site: Counter[str] = Counter()
+        self._end_command: EndQuery | None = None
+        self._wakeup = asyncio.Event()
+        self._next_commit_at = -math.inf
+
+    def add_batch(self, site: str, batch: Partial) -> None:
+        """Queue a batch that the state machine has accepted."""
+        if not self._batches and self._next_commit_at == -math.inf:
+            self.query.record_event("first batch received")
+        if self._has_all_batches():
+            self.query.record_event("last batch received")
+        self._batches.append(batch)
+        self._event_count_by_site[site] += self.job.plan.count_events(batch.coverage)
+        self.backlog_bytes += batch.byte_count
+        self._wakeup.set()
+
+    def request_end(self, command: EndQuery) -> None:
+        self._end_command = self._end_command or command
+        self._wakeup.set()
+
+    async def run(self) -> None:
+        """Return once a final status is committed."""
+        async with self.query.lock:
+            await self.query.load_total()
+        while not self.query.status.is_final:
+            await self._wait_until_due()
+            async with self.query.lock:
+                if self._end_command is not None:
+                    self._machine.end_job(self.job.spec.id)
+                if self._batches:
+                    await self._commit_batches()
+                elif self._end_command is not None:
+                    await self._commit_end(self._end_command)
+                else:
+                    await self.query.commit_status(Status.COMPLETE)
+
+    def _has_all_batches(self) -> bool:
+        return len(self.job.ledger.received) == len(self.job.ledger.owned)
+
+    async def _wait_until_due(self) -> None:
+        while self._end_command is None and not self._has_all_batches():
+            delay = self._next_commit_at - get_time() if self._batches else None
+            if delay is not None and delay <= 0.001:
+                return
+            self._wakeup.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay):
+                    await self._wakeup.wait()
+
+    async def _commit_batches(self) -> None:
+        batches, self._batches = self._batches, []
+        event_count_by_site, self._event_count_by_site = self._event_count_by_site, Counter()
+        byte_count = self.backlog_bytes
+        is_first = not self.query.state.coverage
+        self._next_commit_at = get_time() + self.job.spec.options.view_interval
+        try:
+            with metrics.COMMIT_SECONDS.time():
+                delta = await run_sized(byte_count, merge_partials, batches)
+                batches.clear()
+                coverage = delta.coverage.copy()
+                await self.query.commit_delta(delta, event_count_by_site)
+        except OutputError as error:
+            await self.query.commit_status(Status.FAILED, str(error))
+            return
+        self.backlog_bytes -= byte_count
+        self._machine.remove_chunks(self.job.spec.id, coverage)
+        if is_first:
+            self.query.record_event("first view")
+
+    async def _commit_end(self, command: EndQuery) -> None:
+        # A late batch may have saved some of the missing chunks since the decision.
+        coverage = self.query.state.coverage
+        missing = {reason: chunks - coverage for reason, chunks in command.missing_chunks_by_reason.items()}
+        missing = {reason: chunks for reason, chunks in missing.items() if chunks}
+        await self.query.commit_status(command.status, command.error, missing)

@@ -1,0 +1,117 @@
+"""Which chunks a site should get: its own data first, then a share of another site's queue, then duplicates."""
+
+import math
+from collections.abc import Mapping
+
+from pyroaring import BitMap
+
+from livehist.master.cluster_job import ClusterJob
+from livehist.scheduling.parent import Child
+
+MAX_QUEUED_CHUNKS = 10_000
+MIN_QUEUED_SECONDS = 0.25  # Hides the round trip to the master.
+MIN_RECALL_SECONDS = 0.4  # A queue that drains sooner is left alone.
+MIN_REMOTE_SECONDS = 1.5
+RESERVATION_SECONDS = 0.5
+LINK_BYTES_PER_SECOND = 30e6  # What event data or one batch may expect of a link between sites.
+MIN_STALL_SECONDS = 2.5
+
+
+def select_local_grant(job: ClusterJob, site: Child, sites: Mapping[str, Child], now: float) -> BitMap:
+    """Return the chunks that only `site` stores, then enough replicated ones for half of its share of the rest."""
+    available = job.ledger.pending & job.availability.local_by_site[site.name]
+    if not available:
+        return available
+    available -= job.compute_reserved_for_others(site.name)
+    queued_count = len(job.compute_queued(site.name))
+    if 2 * queued_count > MAX_QUEUED_CHUNKS:
+        return BitMap()
+    grant = (available - job.availability.replicated) | (available & job.sites[site.name].reserved)
+    target_count = _compute_queue_target(job, site, sites, now)
+    if 2 * (queued_count + len(grant)) <= target_count:
+        grant |= (available - grant)[: target_count - queued_count - len(grant)]
+    return grant[: MAX_QUEUED_CHUNKS - queued_count]
+
+
+def select_remote_grant(job: ClusterJob, site: Child, now: float) -> BitMap:
+    """Return chunks whose site has no workers, or that were recalled for `site`, as far as its link allows."""
+    reserved = job.sites[site.name].reserved & job.availability.readable
+    available = job.ledger.pending & (job.availability.orphaned | reserved)
+    return available[: _count_remote_capacity(job, site, now)] if available else available
+
+
+def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now: float) -> str | None:
+    """Reserve for `site`, whose queue is empty, part of the queue that would drain last. Return that queue's site."""
+    progress = job.sites[site.name]
+    rates = _estimate_rates(job, sites, now)
+    queues = {name: job.compute_queued(name) - job.compute_reserved_for_others(name) for name in rates}
+    overhead_seconds = site.slot_count / rates[site.name]
+    if not job.compute_unfinished(site.name):  # More work would cost the site another batch.
+        overhead_seconds += progress.partial_bytes / LINK_BYTES_PER_SECOND
+    for victim in sorted(rates, key=lambda name: -len(queues[name]) / rates[name]):
+        gain_seconds = len(queues[victim]) / rates[victim] - overhead_seconds
+        if gain_seconds < MIN_RECALL_SECONDS:
+            break
+        idle_rate = sum(rate for name, rate in rates.items() if not queues[name])
+        count = math.ceil(len(queues[victim]) * rates[site.name] / (idle_rate + rates[victim]))
+        chunks = queues[victim] & job.availability.local_by_site[site.name]
+        if not chunks and gain_seconds > MIN_REMOTE_SECONDS + (progress.remote_chunk_seconds or 0.0):
+            chunks = queues[victim] & job.availability.local_by_site[victim]
+            count = min(count, _count_remote_capacity(job, site, now))
+        if chunks and count:
+            progress.reserved = chunks[max(0, len(chunks) - count) :]
+            progress.reserved_until = now + RESERVATION_SECONDS
+            return victim
+    return None
+
+
+def select_duplicates(job: ClusterJob, site: Child, now: float) -> BitMap:
+    """Return chunks of another site that the idle slots of `site` should also process. The first claim wins."""
+    idle_count = site.slot_count - max(site.report.busy_slot_count, len(job.compute_unfinished(site.name)))
+    if idle_count <= 0 or not job.spec.options.speculation:
+        return BitMap()
+    ledger = job.ledger
+    chunk_seconds = job.estimate_chunk_seconds(site.name, now)
+    for name, holder in ledger.holders.items():
+        if name == site.name:
+            continue
+        backlog = holder.reported.backlog
+        if backlog and (overdue := (backlog.overdue & ledger.owned & job.availability.readable) - ledger.duplicated):
+            return overdue[: idle_count * math.ceil(1.0 / chunk_seconds)]
+        # Outputs that a slow link or a full disk holds back are recomputed once the wait has cost as much as that would.
+        progress = job.sites[name]
+        if progress.waiting_since is not None and holder.claimed:
+            expected_seconds = MIN_STALL_SECONDS + 2 * progress.partial_bytes / LINK_BYTES_PER_SECOND
+            redo_seconds = len(holder.claimed) * chunk_seconds / idle_count
+            is_stalled = now - progress.waiting_since > expected_seconds + redo_seconds
+            if is_stalled and holder.claimed.issubset(job.availability.local_by_site[site.name] - ledger.duplicated):
+                return ledger.yield_claims(name)
+    return BitMap()
+
+
+def _estimate_rates(job: ClusterJob, sites: Mapping[str, Child], now: float) -> dict[str, float]:
+    """Return the chunks per second of each site that has workers."""
+    names = job.availability.local_by_site
+    return {name: sites[name].slot_count / job.estimate_chunk_seconds(name, now) for name in names}
+
+
+def _compute_queue_target(job: ClusterJob, site: Child, sites: Mapping[str, Child], now: float) -> int:
+    if job.fastest_chunk_seconds is None:
+        return 3 * site.slot_count if len(job.ledger.owned) > 3 * site.slot_count * len(sites) else site.slot_count
+    rates = _estimate_rates(job, sites, now)
+    unstarted_count = len(job.ledger.pending) + sum(len(job.compute_queued(name)) for name in rates)
+    share = unstarted_count * rates[site.name] / sum(rates.values())
+    return math.ceil(max(share / 2, min(share, max(2 * site.slot_count, MIN_QUEUED_SECONDS * rates[site.name]))))
+
+
+def _count_remote_capacity(job: ClusterJob, site: Child, now: float) -> int:
+    """Return how many more chunks `site` may read remotely, which caps the bytes in flight on its links."""
+    usage = job.usage
+    chunk_seconds = job.fastest_chunk_seconds or job.estimate_chunk_seconds(site.name, now)
+    chunks_per_second = site.slot_count / chunk_seconds
+    if byte_count := usage.node_bytes + usage.site_bytes + usage.remote_bytes:
+        chunks_per_second = min(chunks_per_second, LINK_BYTES_PER_SECOND * usage.chunk_count / byte_count)
+    limit = (
+        math.ceil(chunks_per_second * (chunk_seconds + MIN_QUEUED_SECONDS)) if usage.chunk_count else site.slot_count
+    )
+    return max(0, limit - job.compute_unfinished(site.name).intersection_cardinality(job.sites[site.name].remote))

@@ -1,0 +1,200 @@
+"""What a master does during one term as leader. Nothing here outlives the term."""
+
+import asyncio
+from dataclasses import dataclass
+
+from livehist import metrics
+from livehist.catalog import catalog
+from livehist.errors import InvalidRequestError, NotLeaderError
+from livehist.execution.profile import check_profile
+from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
+from livehist.master.query_runner import QueryRunner
+from livehist.master.query_table import QueryTable
+from livehist.master.tokens import TokenTable
+from livehist.master.views import ViewPublisher
+from livehist.model import client_messages as messages
+from livehist.model.codec import Buffer, decode
+from livehist.model.control_messages import Report
+from livehist.model.node_messages import DeliverPartial, GetArtifact, Receipt
+from livehist.model.queries import Status
+from livehist.outputs.partial import Partial
+from livehist.scheduling.commands import Send
+from livehist.storage.fenced import FencedStore
+from livehist.storage.replication import ReplicatedBlobStore
+from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
+from livehist.transport.interface import Network, Reply, Request
+
+TICK_SECONDS = 0.05
+ISOLATION_TIMEOUT_SECONDS = 6.0  # A leader that hears from no sub-master for this long resigns.
+MAX_EXPIRY_INTERVAL_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class LeaderSettings:
+    name: str
+    address: str
+    is_sole_master: bool
+    site_names: list[str]
+    admin_token: str
+    profile: dict[str, str]
+    memory_limit_bytes: int
+    retention_seconds: float
+
+
+class Leader:
+    def __init__(
+        self, settings: LeaderSettings, store: FencedStore, blobs: ReplicatedBlobStore, network: Network
+    ) -> None:
+        self.tasks = TaskSet()
+        self.tokens = TokenTable(store, settings.admin_token)
+        self.catalog = catalog.Catalog(store, blobs, network, self._locate_sites)
+        self.is_loaded = False
+        self._settings = settings
+        self._store = store
+        self._blobs = blobs
+        self._network = network
+        self._machine = MasterMachine(settings.address, store.term, settings.profile, settings.site_names)
+        self._table = QueryTable(store, blobs, self.catalog)
+        self._runner = QueryRunner(
+            self._table,
+            self._machine,
+            self.tasks,
+            settings.profile,
+            settings.memory_limit_bytes,
+            self._execute_commands,
+        )
+        self._views = ViewPublisher()
+        self._topology_version = 0
+        self._heard_at = 0.0
+
+    async def start(self) -> None:
+        """Load every committed record, and only then serve: a job that this leader does not know counts as ended."""
+        await asyncio.gather(self.tokens.load(), self.catalog.load(), self._table.load())
+        await asyncio.gather(*map(self._runner.add_query, self._table.queries.values()))
+        self.is_loaded, self._heard_at = True, get_time()
+        self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
+        self.tasks.spawn(self._runner.admit_queries())
+        self.tasks.spawn(self._expire_queries())
+        self.tasks.spawn(
+            self._blobs.maintain(self._store, lambda: self.catalog.list_blobs() | self._table.list_blobs())
+        )
+
+    def receive_report(self, report: Report) -> None:
+        self._heard_at = get_time()
+        for notice in self._machine.receive_report(report, self._heard_at):
+            self._table.queries[self._machine.jobs[notice.job_id].spec.query_id].logs.extend(notice.logs)
+        self._execute_commands()
+
+    async def handle_request(self, request: Request) -> Reply:
+        if request.user is not None:
+            return await self._handle_user_request(request, request.user)
+        match request.message:
+            case DeliverPartial(job_id, sender):
+                return Reply(
+                    Receipt(self._machine.incarnation, await self._receive_batch(job_id, sender, request.payload))
+                )
+            case GetArtifact(digest):
+                return Reply(payload=[await self._table.get_artifact(digest)])
+        raise InvalidRequestError(f"a master does not serve {type(request.message).__name__} to nodes")
+
+    async def _handle_user_request(self, request: Request, user: str) -> Reply:
+        match message := request.message:
+            case messages.Submit():
+                return await self._submit_query(message, request.payload, user)
+            case messages.GetView(query_id):
+                query = self._table.get_query(query_id, user)
+                reply = await self._views.get_view(query, message)
+                if query.status.is_final:
+                    self._runner.retain_result(query)
+                return reply
+            case messages.ControlQuery(query_id, action):
+                query = self._table.get_query(query_id, user)
+                if action == "resume":
+                    await self._runner.resume_query(query)
+                else:
+                    await self._runner.end_query(query, Status.STOPPED if action == "stop" else Status.CANCELLED)
+                return Reply(messages.Queries([query.info]))
+            case messages.ListQueries(None, limit):
+                return Reply(messages.Queries(self._table.list_queries(user, limit)))
+            case messages.ListQueries(str(query_id)):
+                return Reply(messages.Queries([self._table.get_query(query_id, user).info]))
+            case messages.GetLogs(query_id):
+                query = self._table.get_query(query_id, user)
+                return Reply(messages.Logs(list(query.logs), query.timeline))
+            case messages.GetClusterStatus():
+                return Reply(self._describe_cluster())
+            case messages.CreateToken():
+                await self.tokens.create_token(user, message.user, message.token)
+                return Reply()
+            case messages.RevokeTokens():
+                await self.tokens.revoke_tokens(user, message.user)
+                return Reply()
+        if isinstance(message, catalog.REQUEST_TYPES):
+            return await self.catalog.handle_request(request)
+        raise InvalidRequestError(f"a master does not serve {type(message).__name__} to clients")
+
+    async def _submit_query(self, request: messages.Submit, payload: Buffer, user: str) -> Reply:
+        check_profile(self._settings.profile, request.profile, "the client")
+        artifacts = decode(payload, dict[str, bytes])
+        if digests := self._table.list_missing_artifacts(request, artifacts):
+            return Reply(messages.MissingArtifacts(digests))
+        await self._runner.submit_query(request, artifacts, user)
+        return Reply(messages.Queries([self._table.get_query(request.query_id, user).info]))
+
+    async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:
+        batch = await run_sized(len(payload), Partial.decode, payload)
+        is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
+        metrics.record_delivery(len(payload), is_accepted)
+        if is_accepted:
+            self._runner.committers[self._machine.jobs[job_id].spec.query_id].add_batch(site, batch)
+        return is_accepted
+
+    def _tick(self) -> None:
+        machine, now = self._machine, get_time()
+        if not self._settings.is_sole_master and now - self._heard_at > ISOLATION_TIMEOUT_SECONDS:
+            raise NotLeaderError(f"no sub-master has reported for {ISOLATION_TIMEOUT_SECONDS:g} s")
+        machine.backlog_bytes = sum(committer.backlog_bytes for committer in self._runner.committers.values())
+        machine.tick(now)
+        self._execute_commands()
+        sites = machine.children.values()
+        if self._topology_version != machine.topology_version:
+            self._topology_version = machine.topology_version
+            self.tasks.spawn(
+                self.catalog.remember_roots([root for site in sites for root in site.capacity.servers_by_root])
+            )
+        busy_slot_count = sum(site.report.busy_slot_count for site in sites)
+        metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, machine.credits.in_flight_bytes)
+        metrics.QUERIES.labels(Status.RUNNING).set(len(self._runner.committers))
+        metrics.QUERIES.labels(Status.QUEUED).set(len(self._runner.list_queued()))
+
+    def _execute_commands(self) -> None:
+        for command in self._machine.take_commands(get_time()):
+            match command:
+                case Send(address, message):
+                    self._network.send(address, message)
+                case EndQuery(job):
+                    self._runner.committers[job.spec.query_id].request_end(command)
+                case RecordEvent(query_id, text):
+                    self._table.queries[query_id].record_event(text)
+
+    async def _expire_queries(self) -> None:
+        while True:
+            await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_SECONDS, self._settings.retention_seconds / 2))
+            await self._table.expire_queries(self._settings.retention_seconds)
+
+    def _locate_sites(self) -> dict[str, catalog.SiteLocation | None]:
+        locations: dict[str, catalog.SiteLocation | None] = dict.fromkeys(self._settings.site_names)
+        for name, site in self._machine.children.items():
+            locations[name] = catalog.SiteLocation(site.report.address, list(site.capacity.servers_by_root))
+        return locations
+
+    def _describe_cluster(self) -> messages.ClusterStatus:
+        sites = {name: messages.SiteStatus(name, False, {}, 0, []) for name in self._settings.site_names}
+        for name, site in self._machine.children.items():
+            roots = list(site.capacity.servers_by_root)
+            sites[name] = messages.SiteStatus(
+                name, True, site.capacity.slots_by_worker, site.report.busy_slot_count, roots
+            )
+        queries = [*(committer.query for committer in self._runner.committers.values()), *self._runner.list_queued()]
+        infos = [query.info for query in queries]
+        return messages.ClusterStatus(self._settings.name, self._store.term, list(sites.values()), infos)

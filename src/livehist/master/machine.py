@@ -1,0 +1,202 @@
+"""The leader's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
+
+import math
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.master import grant_policy
+from livehist.master.cluster_job import ClusterJob
+from livehist.model.control_messages import Assignment, Capacity, Notice, Orders
+from livehist.model.queries import FailureKind, Status
+from livehist.scheduling.commands import Send
+from livehist.scheduling.parent import Child, Parent
+
+BATCH_BUDGET_BYTES = 600_000_000
+PERIODIC_BYTES_PER_SECOND = 20e6
+ADOPTION_SECONDS = 1.5  # A new leader waits this long for the holdings of every site before it grants chunks.
+MAX_REPORT_AGE_SECONDS = 1.0
+MAX_ABANDONED_WITHOUT_SUCCESS = 20
+
+
+@dataclass(slots=True)
+class EndQuery:
+    """Commit `status`. The job gets no more grants."""
+
+    job: ClusterJob
+    status: Status
+    error: str | None = None
+    missing_chunks_by_reason: dict[str, BitMap] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class RecordEvent:
+    """Add `text` to the timeline of a query."""
+
+    query_id: str
+    text: str
+
+
+Command = Send | EndQuery | RecordEvent
+
+
+class MasterMachine(Parent[ClusterJob]):
+    def __init__(self, address: str, term: int, profile: dict[str, str], site_names: list[str]) -> None:
+        super().__init__(address, f"{address}/{term}", profile, BATCH_BUDGET_BYTES)
+        self.topology_version = 0
+        self.backlog_bytes = 0  # Of batches that wait for their commit.
+        self._unheard_sites = set(site_names)
+        self._adoption_deadline = math.inf
+        self._commands: list[Command] = []
+
+    def start_job(self, job: ClusterJob, now: float) -> None:
+        self.jobs[job.spec.id] = job
+        self.credits.add_job(job.spec.id, job.spec.options)
+        for site in sorted(self.children.values(), key=lambda site: site.report.busy_slot_count - site.slot_count):
+            self._grant_chunks(job, site, now)
+
+    def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
+        if not super().accept_delivery(job_id, sender, coverage):
+            return False
+        self.jobs[job_id].sites[sender].waiting_since = None
+        return True
+
+    def tick(self, now: float) -> None:
+        self._remove_silent_children(now)
+        self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
+        if now >= self._adoption_deadline:
+            self._unheard_sites.clear()
+        for job in self.jobs.values():
+            if self._prepare_job(job, now):
+                self._end_if_blocked(job, now)
+        self._send_credits(self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now))
+
+    def take_commands(self, now: float) -> list[Command]:
+        self._send_credits(self.credits.grant_final(self.backlog_bytes))
+        commands, self._commands = self._commands, []
+        return [*commands, *self.take_directives(math.inf, now)]
+
+    def _set_capacity(self, child: Child, capacity: Capacity) -> None:
+        super()._set_capacity(child, capacity)
+        self.topology_version += 1
+
+    def _serve_child(self, child: Child, notices: list[Notice], now: float) -> None:
+        self._unheard_sites.discard(child.name)
+        for notice in notices:
+            self._apply_notice(self.jobs[notice.job_id], notice, now)
+        for job in self.jobs.values():
+            self._update_progress(job, child, now)
+            self._grant_chunks(job, child, now)
+
+    def _complete_orders(self, child: Child, job: ClusterJob, orders: Orders) -> None:
+        super()._complete_orders(child, job, orders)
+        orders.chunk_seconds = job.fastest_chunk_seconds
+        if queued := job.compute_queued(child.name):
+            recalled = queued & job.availability.readable
+            if child.name in job.availability.local_by_site:  # Keep what the site can still read.
+                recalled -= job.availability.local_by_site[child.name] | job.sites[child.name].remote
+            orders.recalled = recalled | (queued & job.compute_reserved_for_others(child.name)) or None
+
+    def _apply_notice(self, job: ClusterJob, notice: Notice, now: float) -> None:
+        job.usage.add(notice.usage)
+        for failure in notice.failures:
+            if failure.kind is FailureKind.USER:
+                self._end_query(EndQuery(job, Status.FAILED, failure.message))
+            elif failure.chunk_index in job.ledger.owned:
+                job.availability.record_failure(failure, now)
+                if len(job.availability.abandoned) >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.usage.chunk_count:
+                    self._end_query(EndQuery(job, Status.FAILED, f"no chunk has succeeded: {failure.message}"))
+
+    def _update_progress(self, job: ClusterJob, site: Child, now: float) -> None:
+        if (holding := site.report.holdings.get(job.spec.id)) is None:
+            return
+        progress = job.sites[site.name]
+        progress.partial_bytes = holding.ready_bytes or progress.partial_bytes
+        if holding.backlog is not None:
+            if progress.chunk_seconds is None and holding.backlog.chunk_seconds is not None:
+                self._commands.append(RecordEvent(job.spec.query_id, f"first packet finished at {site.name}"))
+            progress.chunk_seconds = holding.backlog.chunk_seconds or progress.chunk_seconds
+            progress.remote_chunk_seconds = holding.backlog.remote_chunk_seconds
+        if not holding.is_sending:
+            progress.waiting_since = None
+        elif progress.waiting_since is None:
+            progress.waiting_since = now
+        ledger = job.ledger
+        if not job.is_processed and len(ledger.claimed) + len(ledger.received) == len(ledger.owned):
+            job.is_processed = True
+            self._commands.append(RecordEvent(job.spec.query_id, "all chunks processed"))
+
+    def _prepare_job(self, job: ClusterJob, now: float) -> bool:
+        """Bring the job's availability up to date, and return whether it may be scheduled."""
+        if job.is_ending or self._unheard_sites:
+            return False
+        job.availability.refresh(self.children, self.topology_version, job.ledger.owned, now)
+        for progress in job.sites.values():
+            if now >= progress.reserved_until:
+                progress.reserved.clear()
+        return True
+
+    def _grant_chunks(self, job: ClusterJob, site: Child, now: float) -> None:
+        if not self._prepare_job(job, now) or not site.slot_count or now - site.heard_at > MAX_REPORT_AGE_SECONDS:
+            return
+        self._send_grant(job, site, grant_policy.select_local_grant(job, site, self.children, now), now)
+        self._send_grant(job, site, grant_policy.select_remote_grant(job, site, now), now)
+        if job.sites[site.name].reserved or job.compute_queued(site.name):
+            return
+        if victim := grant_policy.reserve_chunks(job, site, self.children, now):
+            self._orders.setdefault(victim, {})
+        else:
+            self._send_grant(job, site, grant_policy.select_duplicates(job, site, now), now, is_speculative=True)
+
+    def _send_grant(
+        self, job: ClusterJob, site: Child, chunks: BitMap, now: float, is_speculative: bool = False
+    ) -> None:
+        if not chunks:
+            return
+        progress = job.sites[site.name]
+        if all(other.first_granted_at is None for other in job.sites.values()):
+            self._commands.append(RecordEvent(job.spec.query_id, "first grant"))
+        if progress.first_granted_at is None:
+            progress.first_granted_at = now
+        remote = chunks - job.availability.local_by_site[site.name]
+        progress.reserved -= chunks
+        progress.remote = (progress.remote - chunks) | remote
+        for part in filter(None, (chunks - remote, remote)):
+            grant = Assignment([], is_cross_site=part is remote, is_speculative=is_speculative)
+            for index in part:
+                self._add_chunk(grant, job, index)
+            self._assign(site, job, part, grant)
+
+    def _add_chunk(self, grant: Assignment, job: ClusterJob, index: int) -> None:
+        chunk = job.plan.chunks[index]
+        replicas = job.availability.list_usable_replicas(chunk)
+        if grant.is_cross_site:
+            sources = [
+                (replica, address)
+                for replica in replicas
+                for site in self.children.values()
+                for address in site.capacity.servers_by_root.get(replica, ())
+            ]
+            replica, address = sources[index % len(sources)]
+            grant.servers.setdefault(replica, address)
+            replicas = (replica,)
+        if replicas != chunk.file.replicas:
+            chunk = replace(chunk, file=replace(chunk.file, replicas=replicas))
+        grant.chunks.append(chunk)
+
+    def _end_if_blocked(self, job: ClusterJob, now: float) -> None:
+        """End the query as incomplete once every unsaved chunk has been blocked for `unavailable_timeout`."""
+        ledger, availability = job.ledger, job.availability
+        if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
+            return
+        if not ledger.owned.issubset(availability.abandoned):
+            is_retrying = ((ledger.owned - ledger.pending) & availability.readable).intersect(availability.failed_once)
+            if is_retrying or now - availability.blocked_since < job.spec.options.unavailable_timeout:
+                return
+        self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
+
+    def _end_query(self, command: EndQuery) -> None:
+        if not command.job.is_ending:
+            command.job.is_ending = True
+            self._commands.append(command)

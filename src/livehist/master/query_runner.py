@@ -1,0 +1,162 @@
+"""Admits queries by memory, runs their jobs, and applies stop, cancel and resume."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable
+
+from livehist.errors import InvalidRequestError, VersionMismatchError
+from livehist.execution.profile import check_profile
+from livehist.master.cluster_job import ClusterJob
+from livehist.master.committer import Committer
+from livehist.master.machine import EndQuery, MasterMachine
+from livehist.master.query_table import PLAN_BYTES_PER_CHUNK, QueryTable
+from livehist.master.stored_query import StoredQuery
+from livehist.model.client_messages import Submit
+from livehist.model.queries import Job, Status
+from livehist.tasks import TaskSet, get_time
+
+MAX_RUNNING_QUERIES = 100
+MAX_QUEUED_QUERIES_PER_USER = 1000
+RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, in multiples of the encoded result.
+MIN_RESULT_BYTES = 1024**2
+FINISHED_MEMORY_FRACTION = 0.1
+
+
+class QueryRunner:
+    """`on_change` is called after the state machine has been given a job or has lost one."""
+
+    def __init__(
+        self,
+        table: QueryTable,
+        machine: MasterMachine,
+        tasks: TaskSet,
+        profile: dict[str, str],
+        memory_limit_bytes: int,
+        on_change: Callable[[], None],
+    ) -> None:
+        self.committers: dict[str, Committer] = {}  # By query ID.
+        self._table = table
+        self._machine = machine
+        self._tasks = tasks
+        self._profile = profile
+        self._memory_limit_bytes = memory_limit_bytes
+        self._on_change = on_change
+        self._queued: dict[str, StoredQuery] = {}
+        self._starting_count = 0
+        self._finished: dict[str, StoredQuery] = {}  # Those with a loaded total, least recently used first.
+        self._wakeup = asyncio.Event()
+
+    async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str) -> None:
+        if sum(query.state.info.user == user for query in self._queued.values()) >= MAX_QUEUED_QUERIES_PER_USER:
+            raise InvalidRequestError(f"user {user!r} already has {MAX_QUEUED_QUERIES_PER_USER} queued queries")
+        is_admitted = not self._queued and self._has_capacity()
+        self._starting_count += is_admitted
+        try:
+            status = Status.RUNNING if is_admitted else Status.QUEUED
+            if query := await self._table.create_query(request, artifacts, user, status):
+                await self.add_query(query)
+        finally:
+            self._starting_count -= is_admitted
+            self._wakeup.set()
+
+    async def add_query(self, query: StoredQuery) -> None:
+        """Take charge of a query that was just submitted or loaded."""
+        async with query.lock:
+            if query.status is Status.RUNNING:
+                await self._start_job(query)
+            elif query.status is Status.QUEUED:
+                self._enqueue(query)
+
+    async def resume_query(self, query: StoredQuery) -> None:
+        async with query.lock:
+            if query.status.is_final and query.status is not Status.COMPLETE and query.id in self._table.queries:
+                check_profile(self._profile, query.definition.profile, f"query {query.id}")
+                await query.commit_status(Status.QUEUED)
+                self._enqueue(query)
+
+    async def end_query(self, query: StoredQuery, status: Status) -> None:
+        async with query.lock:
+            if query.status is Status.QUEUED:
+                self._queued.pop(query.id, None)
+                await query.commit_status(status)
+        if committer := self.committers.get(query.id):
+            committer.request_end(EndQuery(committer.job, status))
+            while self.committers.get(query.id) is committer and not query.status.is_final:
+                await query.wait_for_commit(timeout=1.0)
+
+    def list_queued(self) -> list[StoredQuery]:
+        """Return the queued queries in admission order: users with fewer running queries first, then oldest first."""
+        running_counts = Counter(committer.job.spec.user for committer in self.committers.values())
+        return sorted(self._queued.values(), key=lambda query: running_counts[query.state.info.user])
+
+    def retain_result(self, query: StoredQuery) -> None:
+        """Keep the total of a finished query in memory, and unload the least recently used ones."""
+        self._finished.pop(query.id, None)
+        self._finished[query.id] = query
+        excess_bytes = sum(map(_estimate_result_bytes, self._finished.values()))
+        excess_bytes -= int(self._memory_limit_bytes * FINISHED_MEMORY_FRACTION)
+        while excess_bytes > 0 and len(self._finished) > 1:
+            oldest = self._finished.pop(next(iter(self._finished)))
+            excess_bytes -= _estimate_result_bytes(oldest)
+            if oldest.status.is_final:
+                oldest.unload()
+
+    async def admit_queries(self) -> None:
+        while True:
+            await self._wakeup.wait()
+            self._wakeup.clear()
+            while self._queued and self._has_capacity():
+                self._starting_count += 1
+                self._tasks.spawn(self._admit_query(self._queued.pop(self.list_queued()[0].id)))
+
+    def _enqueue(self, query: StoredQuery) -> None:
+        self._queued[query.id] = query
+        self._wakeup.set()
+
+    def _has_capacity(self) -> bool:
+        used_bytes = sum(
+            RESULT_COPY_COUNT * _estimate_result_bytes(item.query) + PLAN_BYTES_PER_CHUNK * len(item.job.plan.chunks)
+            for item in self.committers.values()
+        )
+        used_bytes += self._starting_count * RESULT_COPY_COUNT * MIN_RESULT_BYTES
+        return (
+            len(self.committers) + self._starting_count < MAX_RUNNING_QUERIES and used_bytes < self._memory_limit_bytes
+        )
+
+    async def _admit_query(self, query: StoredQuery) -> None:
+        async with query.lock:
+            if query.status is Status.QUEUED:
+                await query.commit_status(Status.RUNNING)
+                await self._start_job(query)
+        self._starting_count -= 1
+        self._wakeup.set()
+
+    async def _start_job(self, query: StoredQuery) -> None:
+        definition, state = query.definition, query.state
+        try:
+            check_profile(self._profile, definition.profile, f"query {query.id}")
+        except VersionMismatchError as error:  # The cluster was upgraded while the query ran.
+            await query.commit_status(Status.FAILED, str(error))
+            return
+        plan = await self._table.get_plan(definition.datasets, state.info.options)
+        job_id = f"{query.id}.{state.attempt}"
+        spec = Job(
+            job_id, query.id, state.info.user, definition.code, state.info.options, definition.metadata_by_dataset
+        )
+        job = ClusterJob(spec, plan, state.coverage, query.usage)
+        self.committers[query.id] = Committer(query, job, self._machine)
+        self._tasks.spawn(self._run_job(self.committers[query.id]))
+        self._machine.start_job(job, get_time())
+        self._on_change()
+
+    async def _run_job(self, committer: Committer) -> None:
+        await committer.run()
+        del self.committers[committer.query.id]
+        self._machine.end_job(committer.job.spec.id)
+        self.retain_result(committer.query)
+        self._wakeup.set()
+        self._on_change()
+
+
+def _estimate_result_bytes(query: StoredQuery) -> int:
+    return max(MIN_RESULT_BYTES, 0 if query.total is None else query.total.byte_count)

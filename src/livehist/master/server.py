@@ -1,0 +1,104 @@
+"""A master: it stores blobs, stands for election, and passes requests to its `Leader` while it leads."""
+
+import asyncio
+import logging
+
+from livehist import metrics
+from livehist.errors import NotLeaderError, UnavailableError
+from livehist.master.leader import Leader, LeaderSettings
+from livehist.model import client_messages
+from livehist.model.control_messages import Report
+from livehist.model.message import Message
+from livehist.outputs.partial import warm_up
+from livehist.storage import replication
+from livehist.storage.election import Election
+from livehist.storage.fenced import FencedStore
+from livehist.storage.interface import BlobStore, MetadataStore
+from livehist.transport.interface import Network, Reply, Request
+
+RESIGNATION_PAUSE_SECONDS = 0.5
+UNVERIFIED_USER = ""  # Only the leader knows the tokens. Another master tells a client only where the leader is.
+
+logger = logging.getLogger(__name__)
+
+
+class MasterServer:
+    def __init__(
+        self,
+        *,
+        name: str,
+        address: str,
+        master_addresses: list[str],
+        site_names: list[str],
+        admin_token: str,
+        profile: dict[str, str],
+        network: Network,
+        metadata: MetadataStore,
+        blobs: BlobStore,
+        memory_limit_bytes: int,
+        retention_seconds: float,
+    ) -> None:
+        is_sole_master = len(master_addresses) == 1
+        self._settings = LeaderSettings(
+            name, address, is_sole_master, site_names, admin_token, profile, memory_limit_bytes, retention_seconds
+        )
+        self._master_addresses = master_addresses
+        self._network = network
+        self._blobs = blobs
+        self._election = Election(metadata, name, address, is_sole_master)
+        self._leader: Leader | None = None
+
+    @property
+    def leader(self) -> Leader | None:
+        """The leader of the current term, once it can serve and for as long as no other master can have taken over."""
+        is_serving = self._leader is not None and self._leader.is_loaded and self._election.has_lease
+        return self._leader if is_serving else None
+
+    async def run(self) -> None:
+        await asyncio.to_thread(warm_up)
+        while True:
+            store = await self._election.acquire()
+            try:
+                await self._lead(store)
+            except UnavailableError as error:
+                logger.warning("%s resigns from term %d: %s", self._settings.name, store.term, error)
+            await self._election.resign(store)
+            await asyncio.sleep(RESIGNATION_PAUSE_SECONDS)
+
+    def handle_message(self, message: Message) -> None:
+        if isinstance(message, Report) and (leader := self.leader):
+            leader.receive_report(message)
+
+    async def handle_request(self, request: Request) -> Reply:
+        if isinstance(request.message, client_messages.GetLeader):
+            return Reply(client_messages.Leader(self._election.leader_address, self._master_addresses))
+        if isinstance(request.message, replication.REQUEST_TYPES):
+            return await replication.handle_blob_request(self._blobs, request)
+        leader = self.leader
+        if leader is None or request.user == UNVERIFIED_USER:
+            raise NotLeaderError(f"{self._settings.name} does not lead")
+        # The request belongs to the term: a caller that disconnects cannot interrupt a commit, but the term's end does.
+        return await leader.tasks.call(leader.handle_request(request), NotLeaderError("the leader's term has ended"))
+
+    async def authenticate_user(self, token: str) -> str:
+        leader = self.leader
+        return UNVERIFIED_USER if leader is None else leader.tokens.authenticate_user(token)
+
+    async def _lead(self, store: FencedStore) -> None:
+        """Serve until the term ends, which raises `UnavailableError`."""
+        address = self._settings.address
+        blobs = replication.ReplicatedBlobStore(self._blobs, self._network, address, self._master_addresses, store.term)
+        self._leader = Leader(self._settings, store, blobs, self._network)
+        self._leader.tasks.spawn(self._hold_lease(store))
+        self._leader.tasks.spawn(self._leader.start())
+        metrics.IS_LEADER.set(1)
+        try:
+            await self._leader.tasks.supervise()
+        finally:
+            metrics.IS_LEADER.set(0)
+            self._leader.catalog.close()
+            self._leader = None
+
+    async def _hold_lease(self, store: FencedStore) -> None:
+        await self._election.hold(store)
+        raise NotLeaderError(store.end_reason)

@@ -1,0 +1,65 @@
+"""Revocable per-user tokens. Only their SHA-256 digests are stored."""
+
+import hashlib
+import hmac
+
+from msgspec import Struct
+
+from livehist.catalog.catalog import ADMIN_USER
+from livehist.errors import AuthenticationError, InvalidRequestError
+from livehist.model.codec import decode, encode
+from livehist.storage.fenced import FencedStore
+
+TOKEN_PREFIX = "tokens/"
+TOKEN_FORMAT_VERSION = 1
+MIN_TOKEN_LENGTH = 16
+MAX_USER_LENGTH = 100
+
+
+class _TokenRecord(Struct):
+    format_version: int
+    user: str
+
+
+def _compute_key(token: str) -> str:
+    return TOKEN_PREFIX + hashlib.sha256(token.encode()).hexdigest()
+
+
+def _require_admin(caller: str) -> None:
+    if caller != ADMIN_USER:
+        raise AuthenticationError("only the administrator may create or revoke tokens")
+
+
+class TokenTable:
+    def __init__(self, store: FencedStore, admin_token: str) -> None:
+        self._store = store
+        self._admin_key = _compute_key(admin_token)
+        self._users_by_key: dict[str, str] = {}
+
+    async def load(self) -> None:
+        for key, value in (await self._store.get_prefix(TOKEN_PREFIX)).items():
+            self._users_by_key[key] = decode(value, _TokenRecord).user
+
+    def authenticate_user(self, token: str) -> str:
+        key = _compute_key(token)
+        if hmac.compare_digest(key, self._admin_key):
+            return ADMIN_USER
+        if key not in self._users_by_key:
+            raise AuthenticationError("the token is unknown or has been revoked")
+        return self._users_by_key[key]
+
+    async def create_token(self, caller: str, user: str, token: str) -> None:
+        _require_admin(caller)
+        if not 0 < len(user) <= MAX_USER_LENGTH or not user.isprintable():
+            raise InvalidRequestError(f"user must have 1 to {MAX_USER_LENGTH} printable characters")
+        if len(token) < MIN_TOKEN_LENGTH:
+            raise InvalidRequestError(f"token must have at least {MIN_TOKEN_LENGTH} characters")
+        await self._store.commit({_compute_key(token): encode(_TokenRecord(TOKEN_FORMAT_VERSION, user))})
+        self._users_by_key[_compute_key(token)] = user
+
+    async def revoke_tokens(self, caller: str, user: str) -> None:
+        _require_admin(caller)
+        keys = [key for key, owner in self._users_by_key.items() if owner == user]
+        await self._store.commit(dict.fromkeys(keys))
+        for key in keys:
+            self._users_by_key.pop(key, None)

@@ -1,0 +1,121 @@
+"""Flow control: which children may deliver their partials now."""
+
+from dataclasses import dataclass, field
+
+from livehist.model.queries import QueryOptions
+
+SMALL_PARTIAL_BYTES = 256 * 1024  # Smaller partials do not count against the byte budget.
+MIN_FLUSH_SPACING_SECONDS = 0.01
+MAX_FLUSH_SPACING_SECONDS = 3.0  # Keeps the gap between views under 5 s, whatever the rate budget.
+MAX_JOB_BYTES_PER_SECOND = 40e6
+BURST_SECONDS = 0.1
+
+Key = tuple[str, str]  # (job ID, child name)
+
+
+@dataclass(slots=True)
+class _ReadyPartial:
+    since: float
+    byte_count: int
+
+
+@dataclass(slots=True)
+class _JobQueue:
+    options: QueryOptions
+    ready: dict[str, _ReadyPartial] = field(default_factory=dict)  # Oldest first.
+    next_flush_at: float | None = None
+
+
+class Credits:
+    """A final partial goes as soon as `budget_bytes` allows. Growing ones go oldest first, at a limited rate."""
+
+    def __init__(self, budget_bytes: int) -> None:
+        self._budget_bytes = budget_bytes
+        self._queues: dict[str, _JobQueue] = {}
+        self._small_final: dict[Key, None] = {}
+        self._large_final: dict[Key, None] = {}
+        self._in_flight: dict[Key, int] = {}
+
+    @property
+    def in_flight_bytes(self) -> int:
+        return sum(self._in_flight.values())
+
+    def add_job(self, job_id: str, options: QueryOptions) -> None:
+        self._queues[job_id] = _JobQueue(options)
+
+    def remove_job(self, job_id: str) -> None:
+        for name in [*self._queues[job_id].ready, *(key[1] for key in self._in_flight)]:
+            self.release((job_id, name))
+        del self._queues[job_id]
+
+    def request(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
+        """Record that a child has a partial to deliver, and none in flight."""
+        ready = self._queues[key[0]].ready.setdefault(key[1], _ReadyPartial(now, byte_count))
+        ready.byte_count = byte_count
+        self._clear_flags(key)
+        if is_final:
+            (self._small_final if byte_count < SMALL_PARTIAL_BYTES else self._large_final)[key] = None
+
+    def release(self, key: Key) -> None:
+        """Record that a child has nothing to deliver, and nothing in flight."""
+        self._queues[key[0]].ready.pop(key[1], None)
+        self._clear_flags(key)
+
+    def revoke_final(self, key: Key) -> None:
+        """Record that a child was given more chunks, so its partial will grow."""
+        self._small_final.pop(key, None)
+        self._large_final.pop(key, None)
+
+    def list_waiting_final(self) -> list[Key]:
+        return list(self._large_final)
+
+    def grant_final(self, backlog_bytes: int) -> list[Key]:
+        """`backlog_bytes` were delivered and still wait to be merged or committed."""
+        granted = [self._grant(key) for key in list(self._small_final)]
+        while self._large_final and self._has_budget(backlog_bytes):
+            granted.append(self._grant(next(iter(self._large_final))))
+        return granted
+
+    def grant_periodic(self, backlog_bytes: int, bytes_per_second: float, now: float) -> list[Key]:
+        """The jobs with large partials share `bytes_per_second` equally."""
+        granted = []
+        queues = {job_id: queue for job_id, queue in self._queues.items() if queue.ready}
+        large_count = sum(next(iter(q.ready.values())).byte_count >= SMALL_PARTIAL_BYTES for q in queues.values())
+        for job_id, queue in sorted(queues.items(), key=lambda item: item[1].next_flush_at or 0.0):
+            while queue.ready:
+                name, ready = next(iter(queue.ready.items()))
+                is_within_budget = ready.byte_count < SMALL_PARTIAL_BYTES or self._has_budget(backlog_bytes)
+                if not (is_within_budget and _is_flush_due(queue, ready, now)):
+                    break
+                spacing = _compute_spacing(ready.byte_count, bytes_per_second / max(1, large_count))
+                queue.next_flush_at = max(queue.next_flush_at or 0.0, now - BURST_SECONDS) + spacing
+                granted.append(self._grant((job_id, name)))
+        return granted
+
+    def _has_budget(self, backlog_bytes: int) -> bool:
+        return self.in_flight_bytes + backlog_bytes < self._budget_bytes
+
+    def _clear_flags(self, key: Key) -> None:
+        self._in_flight.pop(key, None)
+        self.revoke_final(key)
+
+    def _grant(self, key: Key) -> Key:
+        byte_count = self._queues[key[0]].ready[key[1]].byte_count
+        self.release(key)
+        if byte_count >= SMALL_PARTIAL_BYTES:
+            self._in_flight[key] = byte_count
+        return key
+
+
+def _is_flush_due(queue: _JobQueue, ready: _ReadyPartial, now: float) -> bool:
+    age = now - ready.since
+    if queue.next_flush_at is None:
+        return age >= min(1.0, queue.options.view_interval) / 8
+    if queue.options.flush_interval is not None:
+        return age >= queue.options.flush_interval
+    return now >= queue.next_flush_at and age >= queue.options.view_interval / 2
+
+
+def _compute_spacing(byte_count: int, bytes_per_second: float) -> float:
+    spacing = min(byte_count / bytes_per_second, MAX_FLUSH_SPACING_SECONDS)
+    return max(spacing, byte_count / MAX_JOB_BYTES_PER_SECOND, MIN_FLUSH_SPACING_SECONDS)

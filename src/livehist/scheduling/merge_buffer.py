@@ -1,0 +1,70 @@
+"""The partials of one job that a node has accepted and not yet sent to its parent."""
+
+from pyroaring import BitMap
+
+from livehist.outputs.partial import Partial
+from livehist.scheduling.commands import Merge
+
+
+class MergeBuffer:
+    """Any two partials are merged at once, so several merges can run in parallel, until a credit arrives."""
+
+    def __init__(self, job_id: str) -> None:
+        self.coverage = BitMap()
+        self.ready_bytes = 0  # The size of the largest partial, which estimates that of their sum.
+        self._job_id = job_id
+        self.has_credit = False
+        self._partials: list[Partial] = []
+        self._merges: list[Merge] = []
+
+    @property
+    def merging_bytes(self) -> int:
+        return sum(merge.byte_count for merge in self._merges)
+
+    def add_partial(self, partial: Partial) -> None:
+        self._partials.append(partial)
+        self.coverage |= partial.coverage
+        self.ready_bytes = max(self.ready_bytes, partial.byte_count, 1)
+
+    def grant_credit(self) -> None:
+        self.has_credit = bool(self.coverage)
+
+    def start_merge(self) -> Merge | None:
+        if self.has_credit or len(self._partials) < 2:
+            return None
+        self._merges.append(self._take_partials())
+        return self._merges[-1]
+
+    def finish_merge(self, merge: Merge, partial: Partial) -> None:
+        if merge in self._merges:  # Otherwise it was discarded while it ran.
+            self._merges.remove(merge)
+            self.add_partial(partial)
+
+    def take_all(self) -> Merge | None:
+        """Empty the buffer unless a merge is running. The caller performs the last merge."""
+        if self._merges:
+            return None
+        merge = self._take_partials()
+        self._remove_coverage(merge.coverage)
+        return merge
+
+    def discard_overlapping(self, chunks: BitMap) -> BitMap:
+        """Drop every partial that overlaps `chunks`, and return all that they covered."""
+        discarded = BitMap()
+        for coverage in [item.coverage for item in self._partials] + [item.coverage for item in self._merges]:
+            if coverage.intersect(chunks):
+                discarded |= coverage
+        self._partials = [item for item in self._partials if not item.coverage.intersect(chunks)]
+        self._merges = [item for item in self._merges if not item.coverage.intersect(chunks)]
+        self._remove_coverage(discarded)
+        return discarded
+
+    def _take_partials(self) -> Merge:
+        partials, self._partials = self._partials, []
+        coverage = BitMap().union(*(partial.coverage for partial in partials))
+        return Merge(self._job_id, partials, coverage, sum(partial.byte_count for partial in partials))
+
+    def _remove_coverage(self, chunks: BitMap) -> None:
+        self.coverage -= chunks
+        if not self.coverage:
+            self.ready_bytes, self.has_credit = 0, False

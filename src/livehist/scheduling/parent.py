@@ -1,0 +1,211 @@
+"""A parent's side of the control protocol, shared by the master and the sub-master."""
+
+import math
+from abc import ABC, abstractmethod
+from dataclasses import dataclass, field
+from typing import Generic, Protocol, TypeVar
+
+from pyroaring import BitMap
+
+from livehist.model.control_messages import Assignment, Capacity, Directive, Holding, Notice, Orders, Report
+from livehist.model.queries import Job
+from livehist.scheduling.commands import Send
+from livehist.scheduling.credits import Credits, Key
+from livehist.scheduling.ledger import Ledger
+
+LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
+SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
+MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
+
+
+class ScheduledJob(Protocol):
+    spec: Job
+    ledger: Ledger
+
+
+J = TypeVar("J", bound=ScheduledJob)
+
+
+@dataclass(slots=True)
+class Child:
+    """`job_ids` are the jobs in which it is a holder; `credit_sequences` has the last directive with a credit."""
+
+    report: Report
+    heard_at: float
+    capacity: Capacity
+    slot_count: int = 0
+    acknowledged_sequence: int = 0
+    job_ids: dict[str, None] = field(default_factory=dict)
+    credit_sequences: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def name(self) -> str:
+        return self.report.name
+
+
+class Parent(ABC, Generic[J]):
+    """Tracks children and their holdings. A subclass decides which chunks each child gets."""
+
+    def __init__(self, address: str, incarnation: str, profile: dict[str, str], budget_bytes: int) -> None:
+        self.incarnation = incarnation
+        self.children: dict[str, Child] = {}
+        self.jobs: dict[str, J] = {}
+        self.slot_count = 0
+        self.credits = Credits(budget_bytes)
+        self._address = address
+        self._profile = profile
+        self._sequence = 1  # The number of the directives being prepared.
+        self._orders: dict[str, dict[str, Orders]] = {}  # By child name, then job ID.
+        self._unattached: list[Report] = []
+        self._ticked_at = math.inf
+
+    def receive_report(self, report: Report, now: float) -> list[Notice]:
+        """Apply `report` and return its notices that are new."""
+        child = self.children.get(report.name)
+        if child is not None and child.report.incarnation != report.incarnation:
+            self._remove_child(child)
+            child = None
+        previous_sequence = 0 if child is None else child.report.sequence
+        if report.sequence <= previous_sequence:
+            return []
+        if child is None:
+            if report.capacity is None or report.capacity.profile != self._profile:
+                self._unattached.append(report)
+                return []
+            child = self.children[report.name] = Child(report, now, Capacity("", {}, {}, {}))
+        child.report, child.heard_at = report, now
+        if report.parent_incarnation == self.incarnation:
+            child.acknowledged_sequence = report.acknowledged_sequence
+        if report.capacity is not None and report.capacity != child.capacity:
+            self._set_capacity(child, report.capacity)
+        self._orders.setdefault(child.name, {})
+        for job_id in {**child.job_ids, **report.holdings}:
+            if job := self.jobs.get(job_id):
+                self._reconcile(child, job, report.holdings.get(job_id) or Holding(), now)
+        notices = [item for item in report.notices if item.sequence > previous_sequence and item.job_id in self.jobs]
+        self._serve_child(child, notices, now)
+        return notices
+
+    def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
+        job = self.jobs.get(job_id)
+        if job is None or not job.ledger.accept_delivery(sender, coverage):
+            return False
+        self._notify_holders(job)
+        return True
+
+    def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
+        if job := self.jobs.get(job_id):
+            job.ledger.remove_chunks(chunks)
+            self._notify_holders(job)
+
+    def end_job(self, job_id: str) -> None:
+        if job := self.jobs.pop(job_id, None):
+            self.credits.remove_job(job_id)
+            for name in job.ledger.holders:
+                self._detach_job(self.children[name], job_id)
+                self._orders.setdefault(name, {}).pop(job_id, None)
+
+    def take_directives(self, lease_seconds: float, now: float) -> list[Send]:
+        """Return a directive for every child that reported or has new orders."""
+        commands = [Send(report.address, self._build_refusal(report)) for report in self._unattached]
+        for name, orders in self._orders.items():
+            child = self.children[name]
+            for job_id in child.job_ids:
+                self._complete_orders(child, self.jobs[job_id], self._get_orders(name, job_id))
+            lease = min(LEASE_SECONDS, now - child.heard_at + lease_seconds)
+            directive = self._build_directive(child.report, lease)
+            directive.orders = orders
+            directive.ended_job_ids = [job_id for job_id in child.report.holdings if job_id not in self.jobs]
+            commands.append(Send(child.report.address, directive))
+        if commands:
+            self._sequence += 1
+            self._orders, self._unattached = {}, []
+        return commands
+
+    @abstractmethod
+    def _serve_child(self, child: Child, notices: list[Notice], now: float) -> None:
+        """Learn from a child's new notices and give it work."""
+
+    def _set_capacity(self, child: Child, capacity: Capacity) -> None:
+        slot_count = sum(capacity.slots_by_worker.values())
+        self.slot_count += slot_count - child.slot_count
+        child.capacity, child.slot_count = capacity, slot_count
+
+    def _remove_child(self, child: Child) -> None:
+        for job_id in child.job_ids:
+            self.jobs[job_id].ledger.remove_holder(child.name)
+            self.credits.release((job_id, child.name))
+        self._set_capacity(child, Capacity("", {}, {}, {}))
+        self._orders.pop(child.name, None)
+        del self.children[child.name]
+
+    def _remove_silent_children(self, now: float) -> None:
+        gap, self._ticked_at = now - self._ticked_at, now
+        for child in list(self.children.values()):
+            if gap > MAX_TICK_GAP_SECONDS:
+                child.heard_at = min(now, child.heard_at + gap)
+            elif now - child.heard_at > SILENCE_TIMEOUT_SECONDS:
+                self._remove_child(child)
+
+    def _assign(self, child: Child, job: J, chunks: BitMap, assignment: Assignment) -> None:
+        job.ledger.assign_chunks(child.name, chunks, self._sequence)
+        child.job_ids[job.spec.id] = None
+        self.credits.revoke_final((job.spec.id, child.name))
+        orders = self._get_orders(child.name, job.spec.id)
+        orders.assignments.append(assignment)
+        if job.spec.id not in child.report.holdings:
+            orders.job = job.spec
+
+    def _send_credits(self, keys: list[Key]) -> None:
+        for job_id, name in keys:
+            self._get_orders(name, job_id).has_credit = True
+            self.children[name].credit_sequences[job_id] = self._sequence
+
+    def _get_orders(self, name: str, job_id: str) -> Orders:
+        orders = self._orders.setdefault(name, {})
+        if job_id not in orders:
+            orders[job_id] = Orders()
+        return orders[job_id]
+
+    def _complete_orders(self, child: Child, job: J, orders: Orders) -> None:
+        """Add the orders that follow from the ledger. Every directive repeats them until the child has complied."""
+        orders.revoked = job.ledger.compute_revoked(job.ledger.holders[child.name]) or None
+
+    def _reconcile(self, child: Child, job: J, holding: Holding, now: float) -> None:
+        job_id = job.spec.id
+        job.ledger.reconcile(child.name, holding, child.acknowledged_sequence)
+        self._notify_holders(job)
+        holder = job.ledger.holders.get(child.name)
+        if holder is None:
+            self._detach_job(child, job_id)
+            self.credits.release((job_id, child.name))
+            return
+        child.job_ids[job_id] = None
+        if holding.is_sending or child.credit_sequences.get(job_id, 0) > child.acknowledged_sequence:
+            return
+        if holding.ready_bytes:
+            is_final = holding.is_final and not holder.unconfirmed
+            self._request_credit((job_id, child.name), holding.ready_bytes, is_final, now)
+        else:
+            self.credits.release((job_id, child.name))
+
+    def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
+        self.credits.request(key, byte_count, is_final, now)
+
+    def _detach_job(self, child: Child, job_id: str) -> None:
+        child.job_ids.pop(job_id, None)
+        child.credit_sequences.pop(job_id, None)
+
+    def _notify_holders(self, job: J) -> None:
+        for name in job.ledger.take_holders_to_notify():
+            self._orders.setdefault(name, {})
+
+    def _build_directive(self, report: Report, lease_seconds: float) -> Directive:
+        deadline = report.sent_at + lease_seconds
+        return Directive(self._address, self.incarnation, self._sequence, report.incarnation, report.sequence, deadline)
+
+    def _build_refusal(self, report: Report) -> Directive:
+        directive = self._build_directive(report, 0.0)
+        directive.needs_capacity = True
+        directive.refusing_profile = None if report.capacity is None else self._profile
+        return directive

@@ -1,0 +1,119 @@
+"""Which chunks a worker should read, and from which replica."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.model.chunks import Chunk
+from livehist.model.control_messages import Assignment
+from livehist.model.files import is_url
+from livehist.scheduling.parent import Child
+from livehist.submaster.site_job import SiteJob
+
+MAX_READERS_PER_SERVER = 4
+MIN_STEAL_WAIT_SECONDS = 0.3
+FLUSH_BYTES_PER_SECOND = 40e6
+STEAL_SAMPLE_COUNT = 3
+SAMPLE_STRIDE = 7919
+
+
+class Locality:
+    """The storage roots of a site's workers, and the number of packets that read from each worker remotely."""
+
+    def __init__(self) -> None:
+        self.workers_by_root: dict[str, dict[str, Child]] = {}
+        self._reader_counts: Counter[str] = Counter()
+        self._sample_position = 0
+
+    def add_worker(self, worker: Child) -> None:
+        for root in worker.capacity.servers_by_root:
+            self.workers_by_root.setdefault(root, {})[worker.name] = worker
+
+    def remove_worker(self, worker: Child) -> None:
+        for root in worker.capacity.servers_by_root:
+            del self.workers_by_root[root][worker.name]
+            if not self.workers_by_root[root]:
+                del self.workers_by_root[root]
+
+    def add_readers(self, assignment: Assignment, count: int) -> None:
+        for address in assignment.servers.values():
+            self._reader_counts[address] += count
+
+    def has_local_chunks(self, job: SiteJob, worker: Child) -> bool:
+        return any(job.ledger.pending.intersect(chunks) for _, chunks in _list_local_sources(job, worker))
+
+    def select_local_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
+        """Return the pending chunks of the first source that `worker` reads without another worker's help."""
+        for root, chunks in _list_local_sources(job, worker):
+            if pending := chunks & job.ledger.pending:
+                job.issued_at_by_root[root] = now
+                return pending
+        return BitMap()
+
+    def select_stolen_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
+        """Return up to half of the pending chunks on another worker's disk, if they would wait there for long.
+
+        Sampling pending chunks finds the fullest disks most often, at a cost that does not grow with the site.
+        """
+        pending = job.ledger.pending
+        min_wait_seconds = MIN_STEAL_WAIT_SECONDS + (job.times.estimate_seconds(worker.name) or 0.0) / 2
+        holder = job.ledger.holders.get(worker.name)
+        if holder is None or not holder.reported.ready_bytes:
+            min_wait_seconds += job.partial_bytes / FLUSH_BYTES_PER_SECOND
+        for _ in range(min(STEAL_SAMPLE_COUNT, len(pending))):
+            self._sample_position += SAMPLE_STRIDE
+            for root in job.chunks[pending[self._sample_position % len(pending)]].file.replicas:
+                if server := self._select_server(root):
+                    chunks = job.chunks_by_root[root] & pending
+                    slot_count = server.slot_count * len(self.workers_by_root[root])
+                    backlog_seconds = len(chunks) * (job.times.estimate_seconds(server.name) or 0.0) / slot_count
+                    idle_seconds = now - max(job.granted_at, job.issued_at_by_root.get(root, job.granted_at))
+                    if max(backlog_seconds, idle_seconds) > min_wait_seconds:
+                        return chunks[len(chunks) // 2 :]
+        return BitMap()
+
+    def build_assignment(
+        self, job: SiteJob, worker: Child, indexes: Iterable[int], avoided_replicas: Collection[str] = ()
+    ) -> Assignment | None:
+        """Narrow each chunk to one replica. Return None if `worker` cannot read one of the chunks now."""
+        assignment = Assignment([])
+        for index in indexes:
+            chunk = job.chunks[index]
+            replica = self._select_replica(job, worker, chunk, avoided_replicas, assignment)
+            if replica is None:
+                return None
+            if len(chunk.file.replicas) > 1:
+                chunk = replace(chunk, file=replace(chunk.file, replicas=(replica,)))
+            assignment.chunks.append(chunk)
+        return assignment
+
+    def _select_replica(
+        self, job: SiteJob, worker: Child, chunk: Chunk, avoided: Collection[str], assignment: Assignment
+    ) -> str | None:
+        """Return the nearest replica, and add its file service to `assignment` if it needs one."""
+        own_roots = worker.capacity.servers_by_root
+        for replica in sorted(chunk.file.replicas, key=lambda item: (item not in own_roots, item in avoided)):
+            if replica in own_roots or replica in assignment.servers or is_url(replica):
+                return replica
+            if chunk.index in job.unplaced and replica in job.remote_servers:
+                assignment.servers[replica] = job.remote_servers[replica]
+                assignment.is_cross_site = True
+                return replica
+            if server := self._select_server(replica):
+                assignment.servers[replica] = server.report.address
+                assignment.is_cross_site |= server.capacity.site != worker.capacity.site
+                return replica
+        return None
+
+    def _select_server(self, root: str) -> Child | None:
+        servers = self.workers_by_root.get(root, {}).values()
+        return next(
+            (item for item in servers if self._reader_counts[item.report.address] < MAX_READERS_PER_SERVER), None
+        )
+
+
+def _list_local_sources(job: SiteJob, worker: Child) -> list[tuple[str, BitMap]]:
+    roots = [root for root in worker.capacity.servers_by_root if root in job.chunks_by_root]
+    return [*((root, job.chunks_by_root[root]) for root in roots), ("", job.unplaced)]

@@ -1,0 +1,245 @@
+"""The sub-master's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.model.codec import Buffer
+from livehist.model.control_messages import Backlog, Capacity, Directive, Holding, Notice, Orders, Report
+from livehist.model.node_messages import Receipt
+from livehist.model.queries import ChunkFailure
+from livehist.outputs.partial import Partial
+from livehist.scheduling.commands import Merge, Send
+from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
+from livehist.scheduling.uplink import Uplink
+from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
+from livehist.submaster.packetizer import Packetizer
+
+HEARTBEAT_SECONDS = 0.2
+REPORT_SPACING_SECONDS_PER_JOB = 0.002  # Bounds the master's time per site, since a report lists every job.
+LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
+RETRY_SECONDS = 0.5
+MAX_SERVERS_PER_ROOT = 8
+
+
+@dataclass(slots=True)
+class LogBatch:
+    """Perform `merge`, fsync the result as `batch`, and call `finish_logging` or `fail_logging`."""
+
+    batch: Batch
+    merge: Merge
+
+
+@dataclass(slots=True)
+class DeliverBatch:
+    """Send `batch` to the master at `address`, and call `finish_delivery`."""
+
+    batch: Batch
+    address: str
+
+
+@dataclass(slots=True)
+class DeleteBatches:
+    names: list[str]
+
+
+Command = Send | Merge | LogBatch | DeliverBatch | DeleteBatches
+
+
+class SubmasterMachine:
+    """`capacity` describes the sub-master without its workers."""
+
+    def __init__(self, address: str, incarnation: str, master_addresses: list[str], capacity: Capacity) -> None:
+        self.packetizer = Packetizer(address, incarnation, capacity.profile)
+        self.uplink = Uplink(capacity.site, address, incarnation, capacity)
+        self._own_capacity = capacity
+        self._master_addresses = master_addresses
+        self._outboxes: dict[str, Outbox] = {}
+        self._changed_job_ids: dict[str, None] = {}
+        self._commands: list[Command] = []
+        self._batch_count = 0
+        self._capacity_version = 0
+        self._merging_bytes = 0
+        self._is_report_due = False
+        self._reported_queue_lengths: dict[str, int] = {}
+
+    def recover_batch(self, name: str, coverage: BitMap) -> None:
+        """Take over a batch that an earlier incarnation logged. Call this before any other input."""
+        job_id = parse_job_id(name)
+        self._get_outbox(job_id).batches.append(Batch(name, job_id, coverage))
+
+    def receive_report(self, report: Report, now: float) -> None:
+        for notice in self.packetizer.receive_report(report, now):
+            self.uplink.add_notice(notice)
+            queue_length = len(self.packetizer.jobs[notice.job_id].ledger.pending)
+            if notice.failures or 2 * queue_length < self._reported_queue_lengths.get(notice.job_id, 0):
+                self._is_report_due = True
+
+    def receive_directive(self, directive: Directive, now: float) -> None:
+        if not self.uplink.accept_directive(directive, now):
+            return
+        for job_id in directive.ended_job_ids:
+            self.packetizer.end_job(job_id)
+            self._discard(job_id, self._get_outbox(job_id).compute_coverage())
+            del self._outboxes[job_id]
+        for job_id, orders in directive.orders.items():
+            self._apply_orders(job_id, orders)
+        # The lease is renewed only now that the saved chunks are gone.
+        self.packetizer.lease_deadline = directive.lease_deadline
+        for orders in directive.orders.values():
+            if orders.job is not None:
+                self._get_outbox(orders.job.id)
+                self.packetizer.add_grants(orders.job, orders.assignments, now)
+                self._is_report_due = True
+        self._is_report_due |= directive.needs_capacity
+
+    def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
+        if not self.packetizer.accept_delivery(job_id, sender, partial.coverage):
+            return False
+        self._get_outbox(job_id).buffer.add_partial(partial)
+        self._is_report_due |= self._is_final(job_id)
+        return True
+
+    def finish_merge(self, merge: Merge, partial: Partial) -> None:
+        if merge.job_id in self._outboxes:
+            self._get_outbox(merge.job_id).buffer.finish_merge(merge, partial)
+
+    def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
+        if merge.job_id in self._outboxes:
+            self._discard(merge.job_id, merge.coverage)
+            self.uplink.add_notice(Notice(merge.job_id, failures=[failure]))
+
+    def finish_logging(self, batch: Batch, content: list[Buffer]) -> None:
+        batch.content = content
+        self._release_batch(batch)
+
+    def fail_logging(self, batch: Batch, partial: Partial, now: float) -> None:
+        """Keep `partial` in memory until the disk accepts it."""
+        if outbox := self._release_batch(batch):
+            outbox.batches.remove(batch)
+            outbox.buffer.add_partial(partial)
+            outbox.retry_at = now + RETRY_SECONDS
+
+    def finish_delivery(self, batch: Batch, receipt: Receipt | None, now: float) -> None:
+        """`receipt` is None if the outcome is unknown."""
+        batch.content = None
+        if outbox := self._release_batch(batch):
+            if receipt is None:
+                outbox.retry_at = now + RETRY_SECONDS
+            elif receipt.is_accepted:
+                batch.receiver_incarnation = receipt.incarnation
+                self._is_report_due |= bool(outbox.buffer.coverage)
+            else:
+                self._discard(batch.job_id, batch.coverage)
+
+    def tick(self, now: float) -> None:
+        self.packetizer.tick(self._merging_bytes, now)
+        self._changed_job_ids = dict.fromkeys(self._outboxes)
+        self._is_report_due |= now - self.uplink.reported_at >= HEARTBEAT_SECONDS
+
+    def take_commands(self, now: float) -> list[Command]:
+        if self._changed_job_ids:
+            for job_id in self._changed_job_ids:
+                if outbox := self._outboxes.get(job_id):
+                    self._advance_outbox(job_id, outbox, now)
+            self._changed_job_ids = {}
+            self._merging_bytes = sum(outbox.buffer.merging_bytes for outbox in self._outboxes.values())
+        commands, self._commands = self._commands, []
+        commands += self.packetizer.take_commands(self._merging_bytes, now)
+        spacing = REPORT_SPACING_SECONDS_PER_JOB * (len(self._outboxes) - 1)
+        if self._is_report_due and now - self.uplink.reported_at >= spacing:
+            report = self._build_report(now)
+            is_attached = now - self.uplink.heard_at < LEADER_SEARCH_SECONDS
+            addresses = [self.uplink.parent_address] if is_attached else self._master_addresses
+            commands += [Send(address, report) for address in addresses]
+        return commands
+
+    def _get_outbox(self, job_id: str) -> Outbox:
+        """Return the job's outbox, and mark it for the next `take_commands`."""
+        if job_id not in self._outboxes:
+            self._outboxes[job_id] = Outbox(job_id)
+        self._changed_job_ids[job_id] = None
+        return self._outboxes[job_id]
+
+    def _apply_orders(self, job_id: str, orders: Orders) -> None:
+        if job_id not in self._outboxes:
+            return
+        if orders.revoked:
+            self._discard(job_id, orders.revoked)
+        if orders.has_credit:
+            self._get_outbox(job_id).buffer.grant_credit()
+        if job := self.packetizer.jobs.get(job_id):
+            job.fastest_site_chunk_seconds = orders.chunk_seconds
+            if orders.recalled and (recalled := orders.recalled & job.ledger.pending):
+                self.packetizer.remove_chunks(job_id, recalled)
+                self._is_report_due = True
+
+    def _discard(self, job_id: str, chunks: BitMap) -> None:
+        """Give up `chunks` and all that is merged with them. The master grants again whatever it still needs."""
+        coverage, batches = self._get_outbox(job_id).discard_overlapping(chunks)
+        self.packetizer.remove_chunks(job_id, chunks | coverage)
+        if names := [batch.name for batch in batches if not batch.is_busy]:
+            self._commands.append(DeleteBatches(names))
+
+    def _release_batch(self, batch: Batch) -> Outbox | None:
+        """End the I/O on `batch`. Return its outbox, or None if the batch was discarded meanwhile."""
+        batch.is_busy = False
+        if batch.job_id in self._outboxes and batch in self._outboxes[batch.job_id].batches:
+            return self._get_outbox(batch.job_id)
+        self._commands.append(DeleteBatches([batch.name]))
+        return None
+
+    def _is_final(self, job_id: str) -> bool:
+        job = self.packetizer.jobs.get(job_id)
+        return job is None or len(job.ledger.owned) == len(job.ledger.received)
+
+    def _advance_outbox(self, job_id: str, outbox: Outbox, now: float) -> None:
+        buffer = outbox.buffer
+        undelivered = outbox.list_undelivered(self.uplink.parent_incarnation)
+        if now >= outbox.retry_at:
+            if buffer.ready_bytes < SMALL_PARTIAL_BYTES and self._is_final(job_id):
+                buffer.grant_credit()  # A small final batch does not wait a round trip for its credit.
+            if buffer.has_credit and (merge := buffer.take_all()):
+                self._batch_count += 1
+                name = format_batch_name(job_id, self.packetizer.incarnation, self._batch_count)
+                outbox.batches.append(Batch(name, job_id, merge.coverage, is_busy=True))
+                self._commands.append(LogBatch(outbox.batches[-1], merge))
+            for batch in undelivered:
+                if not batch.is_busy and now < self.uplink.lease_deadline:
+                    batch.is_busy = True
+                    self._commands.append(DeliverBatch(batch, self.uplink.parent_address))
+        if merge := buffer.start_merge():
+            self._commands.append(merge)
+
+    def _build_report(self, now: float) -> Report:
+        self._is_report_due = False
+        if self._capacity_version != self.packetizer.capacity_version:
+            self._capacity_version = self.packetizer.capacity_version
+            slots = {name: worker.slot_count for name, worker in self.packetizer.children.items()}
+            servers = {root: items[:MAX_SERVERS_PER_ROOT] for root, items in self.list_servers_by_root().items()}
+            self.uplink.set_capacity(replace(self._own_capacity, slots_by_worker=slots, servers_by_root=servers))
+        self._reported_queue_lengths = {key: len(job.ledger.pending) for key, job in self.packetizer.jobs.items()}
+        holdings = {job_id: self._build_holding(job_id, outbox) for job_id, outbox in self._outboxes.items()}
+        return self.uplink.build_report(holdings, self.packetizer.count_busy_slots(), now)
+
+    def list_servers_by_root(self) -> dict[str, list[str]]:
+        """Return the file services of each storage root. The sub-master serves a root only if no worker does."""
+        return self._own_capacity.servers_by_root | {
+            root: [worker.report.address for worker in workers.values()]
+            for root, workers in self.packetizer.locality.workers_by_root.items()
+        }
+
+    def _build_holding(self, job_id: str, outbox: Outbox) -> Holding:
+        holding = Holding(
+            finished=outbox.compute_coverage(),
+            ready_bytes=outbox.buffer.ready_bytes,
+            is_final=self._is_final(job_id),
+            is_sending=outbox.buffer.has_credit or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
+        )
+        if job := self.packetizer.jobs.get(job_id):
+            holding.finished |= job.ledger.claimed
+            holding.working = job.ledger.owned - holding.finished
+            overdue = job.overdue & holding.working
+            holding.backlog = Backlog(job.ledger.pending.copy(), overdue, job.times.median, job.remote_times.median)
+        return holding

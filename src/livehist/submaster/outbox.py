@@ -1,0 +1,55 @@
+"""The outputs of one job at a sub-master, from their delivery by workers until the master has committed them."""
+
+import math
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from livehist.model.codec import Buffer
+from livehist.scheduling.merge_buffer import MergeBuffer
+
+
+@dataclass(slots=True, eq=False)
+class Batch:
+    """A sealed partial. `name` is its unique name in the batch log.
+
+    `content` is kept only between the fsync and the first delivery; a repeated delivery reads the log.
+    `receiver_incarnation` is that of the master which accepted it. `is_busy` while it is being written or sent.
+    """
+
+    name: str
+    job_id: str
+    coverage: BitMap
+    content: list[Buffer] | None = None
+    receiver_incarnation: str | None = None
+    is_busy: bool = False
+
+
+def format_batch_name(job_id: str, incarnation: str, number: int) -> str:
+    return f"{job_id}_{incarnation}_{number}"
+
+
+def parse_job_id(batch_name: str) -> str:
+    return batch_name.partition("_")[0]
+
+
+class Outbox:
+    def __init__(self, job_id: str) -> None:
+        self.buffer = MergeBuffer(job_id)
+        self.batches: list[Batch] = []
+        self.retry_at = -math.inf
+
+    def compute_coverage(self) -> BitMap:
+        return BitMap().union(self.buffer.coverage, *(batch.coverage for batch in self.batches))
+
+    def list_undelivered(self, master_incarnation: str) -> list[Batch]:
+        return [batch for batch in self.batches if batch.receiver_incarnation != master_incarnation]
+
+    def discard_overlapping(self, chunks: BitMap) -> tuple[BitMap, list[Batch]]:
+        """Drop every partial and batch that overlaps `chunks`. Return all that they covered, and the batches."""
+        discarded = [batch for batch in self.batches if batch.coverage.intersect(chunks)]
+        self.batches = [batch for batch in self.batches if batch not in discarded]
+        coverage = self.buffer.discard_overlapping(chunks)
+        for batch in discarded:
+            coverage |= batch.coverage
+        return coverage, discarded

@@ -1,0 +1,248 @@
+"""The half of a sub-master that faces its workers: packets, speculation and flush credits."""
+
+import math
+
+from pyroaring import BitMap
+
+from livehist.model.control_messages import Assignment, Capacity, Collection, Notice, Orders
+from livehist.model.queries import Job
+from livehist.scheduling.commands import Send
+from livehist.scheduling.credits import Key
+from livehist.scheduling.fair_share import FairShare
+from livehist.scheduling.packet_size import MAX_PACKET_SECONDS, compute_packet_size
+from livehist.scheduling.parent import Child, Parent
+from livehist.submaster import speculation
+from livehist.submaster.locality import Locality
+from livehist.submaster.site_job import Packet, SiteJob
+
+FLUSH_BUDGET_BYTES = 300_000_000
+PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
+COLLECTION_TIMEOUT_SECONDS = 3.0
+MAX_REPORT_AGE_SECONDS = 1.0  # A worker that has missed a heartbeat gets no packets.
+
+
+class Packetizer(Parent[SiteJob]):
+    def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
+        super().__init__(address, incarnation, profile, FLUSH_BUDGET_BYTES)
+        self.locality = Locality()
+        self.lease_deadline = -math.inf
+        self.capacity_version = 0
+        self._fair_share = FairShare()
+        self._packets: dict[str, list[Packet]] = {}  # By worker, in the order of issue.
+        self._idle_workers: dict[str, Child] = {}  # Those with a free slot.
+        self._collection_deadlines: dict[Key, float] = {}
+
+    def add_grants(self, spec: Job, grants: list[Assignment], now: float) -> None:
+        if spec.id not in self.jobs:
+            self.jobs[spec.id] = SiteJob(spec, now)
+            self.credits.add_job(spec.id, spec.options)
+        for grant in grants:
+            self.jobs[spec.id].add_grant(grant, now)
+        self._fill_idle_slots(now)
+
+    def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
+        if job := self.jobs.get(job_id):
+            job.forget_chunks(chunks & job.ledger.owned)
+        super().remove_chunks(job_id, chunks)
+
+    def count_busy_slots(self) -> int:
+        return self.slot_count - sum(self._count_free_slots(worker) for worker in self._idle_workers.values())
+
+    def tick(self, backlog_bytes: int, now: float) -> None:
+        self._remove_silent_children(now)
+        self._expire_collections(now)
+        self._fair_share.advance_floor(job.spec.user for job in self.jobs.values() if job.ledger.pending)
+        if self.jobs:
+            self._fill_idle_slots(now)
+            self._speculate(now)
+            bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
+            self._send_credits(self.credits.grant_periodic(backlog_bytes, bytes_per_second, now))
+            self._pair_waiting_workers(now)
+
+    def take_commands(self, backlog_bytes: int, now: float) -> list[Send]:
+        self._send_credits(self.credits.grant_final(backlog_bytes))
+        return self.take_directives(self.lease_deadline - now, now)
+
+    def _serve_child(self, child: Child, notices: list[Notice], now: float) -> None:
+        ended_packets = self._remove_ended_packets(child, now)
+        for notice in notices:
+            job, usage = self.jobs[notice.job_id], notice.usage
+            if usage.chunk_count:
+                is_cross_site = any(packet.job is job and packet.assignment.is_cross_site for packet in ended_packets)
+                for times in (job.times, job.remote_times) if is_cross_site else (job.times,):
+                    times.add_sample(child.name, (usage.slot_seconds - usage.startup_seconds) / usage.chunk_count)
+            if notice.failures:  # The master decides what happens to a failed chunk.
+                failed = BitMap(failure.chunk_index for failure in notice.failures)
+                self.remove_chunks(notice.job_id, failed & job.ledger.pending)
+        while self._issue_packet(child, now):
+            pass
+        self._update_slots(child, now)
+
+    def _set_capacity(self, child: Child, capacity: Capacity) -> None:
+        self.locality.remove_worker(child)
+        super()._set_capacity(child, capacity)
+        self.locality.add_worker(child)
+        self._packets.setdefault(child.name, [])
+        self.capacity_version += 1
+
+    def _remove_child(self, child: Child) -> None:
+        super()._remove_child(child)
+        self._idle_workers.pop(child.name, None)
+        for packet in self._packets.pop(child.name):
+            self.locality.add_readers(packet.assignment, -1)
+
+    def _complete_orders(self, child: Child, job: SiteJob, orders: Orders) -> None:
+        super()._complete_orders(child, job, orders)
+        orders.claimed = job.ledger.holders[child.name].claimed.copy() or None
+
+    def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
+        self.jobs[key[0]].partial_bytes = byte_count
+        if key not in self._collection_deadlines:
+            super()._request_credit(key, byte_count, is_final, now)
+
+    def _count_free_slots(self, worker: Child) -> int:
+        return worker.slot_count - len(self._packets[worker.name])
+
+    def _remove_ended_packets(self, worker: Child, now: float) -> list[Packet]:
+        ended = []
+        for packet in list(self._packets[worker.name]):
+            holding = worker.report.holdings.get(packet.job.spec.id)
+            is_working = holding is not None and packet.chunks.issubset(holding.working)
+            if packet.directive_sequence <= worker.acknowledged_sequence and not is_working:
+                self._packets[worker.name].remove(packet)
+                self.locality.add_readers(packet.assignment, -1)
+                slot_seconds = 0.0 if packet.started_at is None else now - packet.started_at
+                self._fair_share.charge_user(packet.job.spec.user, slot_seconds - packet.charged_seconds)
+                ended.append(packet)
+        return ended
+
+    def _update_slots(self, worker: Child, now: float) -> None:
+        for packet in self._packets[worker.name][: worker.slot_count]:
+            if packet.started_at is None:
+                packet.started_at = now
+        if self._count_free_slots(worker) > 0:
+            self._idle_workers[worker.name] = worker
+        else:
+            self._idle_workers.pop(worker.name, None)
+
+    def _fill_idle_slots(self, now: float) -> None:
+        """Issue one packet per worker and round, so that a small job spreads over the site."""
+        workers = list(self._idle_workers.values())
+        while workers and any(job.ledger.pending for job in self.jobs.values()):
+            workers = [item for item in workers if item.name in self._idle_workers and self._issue_packet(item, now)]
+
+    def _issue_packet(self, worker: Child, now: float) -> bool:
+        free_slot_count = self._count_free_slots(worker)
+        if not self._is_eligible(worker, now) or free_slot_count <= -math.ceil(worker.slot_count / 2):
+            return False
+        jobs = [job for job in self.jobs.values() if job.ledger.pending]
+        if free_slot_count <= 0 and not self._should_prefetch(jobs):
+            return False
+        if len(jobs) > 1:
+            jobs.sort(key=lambda job: self._compute_priority(job, worker))
+        for job in jobs:
+            chunks = self.locality.select_local_chunks(job, worker, now)
+            if not chunks and free_slot_count > 0:
+                chunks = self.locality.select_stolen_chunks(job, worker, now)
+            if chunks:
+                pending_count = len(job.ledger.pending)
+                size = compute_packet_size(job.times, worker.name, pending_count, self.slot_count, job.partial_bytes)
+                chunks = chunks[:size]
+                if assignment := self.locality.build_assignment(job, worker, chunks):
+                    self._add_packet(worker, job, chunks, assignment, now)
+                    return True
+        return False
+
+    def _is_eligible(self, worker: Child, now: float) -> bool:
+        return now < self.lease_deadline and now - worker.heard_at < MAX_REPORT_AGE_SECONDS
+
+    def _should_prefetch(self, jobs: list[SiteJob]) -> bool:
+        """A packet that waits at its worker hides the round trip, but would delay other jobs and a job's tail."""
+        return (
+            len(jobs) == 1
+            and len(jobs[0].ledger.pending) > 2 * self.slot_count
+            and (jobs[0].times.median or math.inf) < MAX_PACKET_SECONDS
+        )
+
+    def _compute_priority(self, job: SiteJob, worker: Child) -> tuple[float, float]:
+        remaining_seconds = job.remaining_seconds
+        has_affinity = job.spec.id in worker.job_ids
+        is_local = self.locality.has_local_chunks(job, worker)
+        priority = self._fair_share.compute_priority(job.spec.user, remaining_seconds, has_affinity, is_local)
+        return priority, remaining_seconds
+
+    def _add_packet(self, worker: Child, job: SiteJob, chunks: BitMap, assignment: Assignment, now: float) -> None:
+        self._assign(worker, job, chunks, assignment)
+        expected_seconds = len(chunks) * (job.times.estimate_seconds(worker.name) or MAX_PACKET_SECONDS)
+        self._fair_share.charge_user(job.spec.user, expected_seconds)
+        self.locality.add_readers(assignment, 1)
+        self._packets[worker.name].append(
+            Packet(job, worker.name, chunks, assignment, self._sequence, expected_seconds)
+        )
+        self._update_slots(worker, now)
+
+    def _speculate(self, now: float) -> None:
+        """Duplicate overdue packets on idle workers, and mark the others for the master to duplicate elsewhere."""
+        for job in self.jobs.values():
+            job.overdue = BitMap()
+        if not self._idle_workers and all(job.ledger.pending for job in self.jobs.values()):
+            return
+        packets = [packet for worker_packets in self._packets.values() for packet in worker_packets]
+        budget = math.ceil(self.slot_count * speculation.MAX_SPECULATIVE_SLOT_FRACTION)
+        budget -= sum(packet.assignment.is_speculative for packet in packets)
+        for packet in packets:
+            job = packet.job
+            if packet.is_duplicated or job.spec.id not in self.jobs or not job.spec.options.speculation:
+                continue
+            # A packet that waits for a slot is as late as the oldest packet ahead of it.
+            timed = packet if packet.started_at is not None else self._packets[packet.worker][0]
+            if budget > 0 and speculation.is_overdue_at_site(timed, now) and self._duplicate_packet(packet, now):
+                budget -= 1
+            elif speculation.is_overdue_in_cluster(timed, now):
+                job.overdue |= packet.chunks
+
+    def _duplicate_packet(self, packet: Packet, now: float) -> bool:
+        job = packet.job
+        chunks = (packet.chunks & job.ledger.owned) - job.ledger.claimed - job.ledger.received
+        if not chunks or packet.assignment.is_speculative:
+            return False
+        replicas = {chunk.file.replicas[0] for chunk in packet.assignment.chunks}
+        workers = [
+            worker
+            for name, worker in self._idle_workers.items()
+            if name != packet.worker and self._is_eligible(worker, now) and not speculation.is_slow_worker(job, name)
+        ]
+        other_replicas = set(job.chunks[chunks.min()].file.replicas) - replicas
+        worker = min(workers, key=lambda item: other_replicas.isdisjoint(item.capacity.servers_by_root), default=None)
+        if worker is None or (assignment := self.locality.build_assignment(job, worker, chunks, replicas)) is None:
+            return False
+        assignment.is_speculative = packet.is_duplicated = True
+        self._add_packet(worker, job, chunks, assignment, now)
+        return True
+
+    def _pair_waiting_workers(self, now: float) -> None:
+        """Grow the merge tree: of two workers whose final partials wait for a credit, one collects the other's."""
+        unpaired: dict[str, str] = {}
+        for job_id, name in self.credits.list_waiting_final():
+            job = self.jobs[job_id]
+            if not job.spec.options.merge_tree or not job.ledger.holders[name].claimed:
+                continue
+            collector = unpaired.pop(job_id, None)
+            if collector is None:
+                unpaired[job_id] = name
+                continue
+            chunks = job.ledger.yield_claims(name)
+            job.ledger.assign_chunks(collector, chunks, self._sequence)
+            self._get_orders(collector, job_id).collection = Collection(self.children[name].report.address, chunks)
+            self._collection_deadlines[job_id, name] = now + COLLECTION_TIMEOUT_SECONDS
+            self.credits.release((job_id, name))
+            self.credits.revoke_final((job_id, collector))
+
+    def _expire_collections(self, now: float) -> None:
+        """Let a worker whose partial was not collected claim it again, and deliver it directly."""
+        for (job_id, name), deadline in list(self._collection_deadlines.items()):
+            holder = self.jobs[job_id].ledger.holders.get(name) if job_id in self.jobs else None
+            if holder is None or not holder.yielded or now >= deadline:
+                del self._collection_deadlines[job_id, name]
+                if holder is not None:
+                    holder.yielded.clear()

@@ -1,0 +1,168 @@
+"""Performs the I/O that the sub-master's state machine asks for."""
+
+import asyncio
+import logging
+import secrets
+
+from livehist import metrics
+from livehist.catalog.file_service import FileService
+from livehist.catalog.site_scan import handle_site_request
+from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
+from livehist.model.catalog_messages import ScanSite
+from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
+from livehist.model.message import Message
+from livehist.model.node_messages import DeliverPartial, GetArtifact, Receipt
+from livehist.outputs.partial import Partial, warm_up
+from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, is_refusal, perform_merge
+from livehist.scheduling.commands import Merge, Send
+from livehist.storage.interface import BlobStore
+from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
+from livehist.submaster.outbox import Batch
+from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
+from livehist.transport.interface import Network, Reply, Request
+
+TICK_SECONDS = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+class SubmasterServer:
+    def __init__(
+        self,
+        *,
+        site: str,
+        address: str,
+        master_addresses: list[str],
+        profile: dict[str, str],
+        network: Network,
+        batch_log: BlobStore,
+        file_service: FileService,
+    ) -> None:
+        capacity = Capacity(site, profile, {}, {root: [address] for root in file_service.root_names})
+        self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity)
+        self._profile = profile
+        self._network = network
+        self._batch_log = batch_log
+        self._file_service = file_service
+        self._artifacts = ArtifactCache(network, self._machine.uplink)
+        self._tasks = TaskSet()
+        self._deliveries: dict[asyncio.Timeout, str] = {}  # The master address of each running delivery.
+        self._is_recovered = False
+
+    async def run(self) -> None:
+        await asyncio.to_thread(warm_up)
+        await self._recover_batches()
+        self._is_recovered = True
+        self._tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
+        await self._tasks.supervise()
+
+    def handle_message(self, message: Message) -> None:
+        if not self._is_recovered:
+            return
+        match message:
+            case Report():
+                self._machine.receive_report(message, get_time())
+            case Directive() if not is_refusal(message, self._profile, self._tasks):
+                self._machine.receive_directive(message, get_time())
+                self._cancel_stale_deliveries()
+            case Probe() if get_time() < self._machine.uplink.lease_deadline:
+                self._network.send(message.address, ProbeReply())
+        self._execute_commands()
+
+    async def handle_request(self, request: Request) -> Reply:
+        match request.message:
+            case DeliverPartial(job_id, sender):
+                partial = await run_sized(len(request.payload), Partial.decode, request.payload)
+                is_accepted = self._machine.receive_partial(job_id, sender, partial)
+                metrics.record_delivery(len(request.payload), is_accepted)
+                if is_accepted:
+                    self._execute_commands()
+                return Reply(Receipt(self._machine.packetizer.incarnation, is_accepted))
+            case GetArtifact(digest):
+                return Reply(payload=[await self._artifacts.get_artifact(digest)])
+            case ScanSite():
+                return await handle_site_request(request, self._network, self._machine.list_servers_by_root())
+        return await self._file_service.handle_request(request)
+
+    async def authenticate_user(self, token: str) -> str:
+        raise AuthenticationError("this node is a sub-master; clients connect to a master")
+
+    async def _recover_batches(self) -> None:
+        for name in sorted(await self._batch_log.list_names()):
+            try:
+                partial = await asyncio.to_thread(Partial.decode, await self._batch_log.read(name))
+            except (NotFoundError, ProtocolError) as error:
+                logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", name, error)
+                await self._delete_batches([name])
+            else:
+                self._machine.recover_batch(name, partial.coverage)
+
+    def _tick(self) -> None:
+        self._machine.tick(get_time())
+        self._execute_commands()
+        site = self._machine.packetizer
+        metrics.record_capacity(
+            len(site.children), site.slot_count, site.count_busy_slots(), site.credits.in_flight_bytes
+        )
+
+    def _execute_commands(self) -> None:
+        for command in self._machine.take_commands(get_time()):
+            match command:
+                case Send(address, message):
+                    self._network.send(address, message)
+                case Merge():
+                    self._tasks.spawn(self._merge_partials(command))
+                case LogBatch(batch, merge):
+                    self._tasks.spawn(self._log_batch(batch, merge))
+                case DeliverBatch(batch, address):
+                    self._tasks.spawn(self._deliver_batch(batch, address))
+                case DeleteBatches(names):
+                    self._tasks.spawn(self._delete_batches(names))
+
+    async def _merge_partials(self, merge: Merge) -> None:
+        if (partial := await perform_merge(self._machine, merge)) is not None:
+            self._machine.finish_merge(merge, partial)
+        self._execute_commands()
+
+    async def _log_batch(self, batch: Batch, merge: Merge) -> None:
+        if (partial := await perform_merge(self._machine, merge)) is not None:
+            content = await run_sized(partial.byte_count, partial.encode)
+            try:
+                await self._batch_log.write(batch.name, content)
+            except OSError as error:
+                logger.error("cannot log batch %s: %s", batch.name, error)
+                self._machine.fail_logging(batch, partial, get_time())
+            else:
+                self._machine.finish_logging(batch, content)
+        self._execute_commands()
+
+    async def _deliver_batch(self, batch: Batch, address: str) -> None:
+        receipt = None
+        try:
+            async with asyncio.timeout(None) as deadline:
+                self._deliveries[deadline] = address
+                content = batch.content or [await self._batch_log.read(batch.name)]
+                message = DeliverPartial(batch.job_id, self._machine.uplink.name)
+                response = await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
+            receipt = response.get_message(Receipt)
+        except NotFoundError as error:
+            logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", batch.name, error)
+            receipt = Receipt("", is_accepted=False)
+        except (LivehistError, TimeoutError) as error:
+            logger.info("delivery of batch %s to %s failed: %r", batch.name, address, error)
+        self._deliveries.pop(deadline, None)
+        self._machine.finish_delivery(batch, receipt, get_time())
+        self._execute_commands()
+
+    def _cancel_stale_deliveries(self) -> None:
+        """Stop waiting for a master that no longer leads, so that its batches go to the new leader at once."""
+        for deadline, address in list(self._deliveries.items()):
+            if address != self._machine.uplink.parent_address:
+                del self._deliveries[deadline]
+                deadline.reschedule(get_time())
+
+    async def _delete_batches(self, names: list[str]) -> None:
+        try:
+            await self._batch_log.delete(names)
+        except OSError as error:
+            logger.error("cannot delete batches %s: %s", names, error)

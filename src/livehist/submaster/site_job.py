@@ -1,0 +1,72 @@
+"""A sub-master's state for one job, and the packets that it has issued."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from livehist.model.chunks import Chunk
+from livehist.model.control_messages import Assignment
+from livehist.model.files import is_url
+from livehist.model.queries import Job
+from livehist.scheduling.ledger import Ledger
+from livehist.scheduling.packet_size import ChunkTimes
+
+
+class SiteJob:
+    """`unplaced` chunks are read from a URL or another site, so they suit every worker equally."""
+
+    def __init__(self, spec: Job, now: float) -> None:
+        self.spec = spec
+        self.ledger = Ledger()
+        self.times = ChunkTimes()
+        self.remote_times = ChunkTimes()
+        self.chunks: dict[int, Chunk] = {}
+        self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self.unplaced = BitMap()
+        self.remote_servers: dict[str, str] = {}
+        self.granted_at = now
+        self.issued_at_by_root: dict[str, float] = {}
+        self.partial_bytes = 0
+        self.fastest_site_chunk_seconds: float | None = None
+        self.overdue = BitMap()
+
+    @property
+    def remaining_seconds(self) -> float:
+        """The slot time of the pending chunks. An unmeasured job counts as short until it has issued a few."""
+        if self.times.median is None:
+            return len(self.ledger.holders) / 4
+        return len(self.ledger.pending) * self.times.median
+
+    def add_grant(self, grant: Assignment, now: float) -> None:
+        indexes = BitMap(chunk.index for chunk in grant.chunks)
+        self.forget_chunks(indexes & self.ledger.owned)
+        for chunk in grant.chunks:
+            self.chunks[chunk.index] = chunk
+            for replica in chunk.file.replicas:
+                is_unplaced = grant.is_cross_site or is_url(replica)
+                (self.unplaced if is_unplaced else self.chunks_by_root[replica]).add(chunk.index)
+        self.remote_servers.update(grant.servers)
+        self.ledger.add_chunks(indexes)
+        self.granted_at = now
+
+    def forget_chunks(self, indexes: BitMap) -> None:
+        self.unplaced -= indexes
+        for index in indexes:
+            for replica in self.chunks.pop(index).file.replicas:
+                if replica in self.chunks_by_root:
+                    self.chunks_by_root[replica].discard(index)
+
+
+@dataclass(slots=True, eq=False)
+class Packet:
+    """`started_at` is None while the packet waits for a slot. `charged_seconds` is what its user has paid for it."""
+
+    job: SiteJob
+    worker: str
+    chunks: BitMap
+    assignment: Assignment
+    directive_sequence: int
+    charged_seconds: float
+    started_at: float | None = None
+    is_duplicated: bool = False

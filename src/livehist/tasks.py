@@ -1,0 +1,73 @@
+"""asyncio plumbing that the three servers share."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any, ParamSpec, TypeVar
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+MAX_INLINE_BYTES = 64 * 1024
+
+
+def get_time() -> float:
+    return asyncio.get_running_loop().time()
+
+
+async def run_sized(byte_count: int, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    """Call `function` in a thread, unless it handles so few bytes that the hand-over would cost more."""
+    if byte_count <= MAX_INLINE_BYTES:
+        return function(*args, **kwargs)
+    return await asyncio.to_thread(function, *args, **kwargs)
+
+
+async def call_periodically(function: Callable[[], None], interval_seconds: float) -> None:
+    while True:
+        function()
+        await asyncio.sleep(interval_seconds)
+
+
+class TaskSet:
+    """Background tasks that callbacks can add to at any time, which `asyncio.TaskGroup` does not allow."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._errors: asyncio.Queue[BaseException] = asyncio.Queue()
+        self._is_closed = False
+
+    def spawn(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = self._create_task(coroutine)
+        task.add_done_callback(self._report_error)
+        return task
+
+    async def call(self, coroutine: Coroutine[Any, Any, T], cancellation_error: Exception) -> T:
+        """Run `coroutine` as a task of this set that the caller cannot cancel. Its errors go to the caller alone."""
+        task = self._create_task(coroutine)
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise cancellation_error
+        return task.result()
+
+    def fail(self, error: BaseException) -> None:
+        self._errors.put_nowait(error)
+
+    async def supervise(self) -> None:
+        """Raise the first error of any task. On error or cancellation, cancel every task."""
+        try:
+            raise await self._errors.get()
+        finally:
+            self._is_closed = True
+            for task in self._tasks:
+                task.cancel()
+
+    def _create_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
+        if self._is_closed:
+            task.cancel()
+        return task
+
+    def _report_error(self, task: asyncio.Task[Any]) -> None:
+        if not task.cancelled() and (error := task.exception()):
+            self.fail(error)

@@ -1,0 +1,224 @@
+"""The worker's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
+
+import math
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Holding, Notice, Orders, Probe
+from livehist.model.queries import ChunkFailure, Job
+from livehist.outputs.partial import Partial
+from livehist.scheduling.commands import Merge, Send
+from livehist.scheduling.merge_buffer import MergeBuffer
+from livehist.scheduling.parent import SILENCE_TIMEOUT_SECONDS
+from livehist.scheduling.uplink import Uplink
+
+HEARTBEAT_SECONDS = 0.4
+FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
+NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
+DRAIN_TIMEOUT_SECONDS = 10.0
+
+
+@dataclass(slots=True, eq=False)
+class Work:
+    """Run a packet, or collect another worker's partial, and call `finish_work`."""
+
+    job: Job
+    chunks: BitMap
+    source: Assignment | Collection
+
+
+@dataclass(slots=True)
+class CancelWork:
+    """Interrupt `work`. Its slot is free once `finish_work` has been called."""
+
+    work: Work
+
+
+@dataclass(slots=True)
+class Deliver:
+    """Perform `merge`, send the result to the sub-master at `address`, and call `finish_delivery`."""
+
+    merge: Merge
+    address: str
+
+
+Command = Send | Merge | Work | CancelWork | Deliver
+
+
+class _WorkerJob:
+    """Outputs move from `unclaimed`, where each packet is kept apart, to `buffer`, to `deliveries`."""
+
+    def __init__(self, spec: Job) -> None:
+        self.spec = spec
+        self.work: list[Work] = []
+        self.unclaimed: list[Partial] = []
+        self.buffer = MergeBuffer(spec.id)
+        self.deliveries: list[Merge] = []
+
+    def build_holding(self) -> Holding:
+        holding = Holding(finished=self.buffer.coverage.copy(), ready_bytes=self.buffer.ready_bytes)
+        for work in self.work:
+            holding.working |= work.chunks
+        for partial in self.unclaimed:
+            holding.finished |= partial.coverage
+            holding.ready_bytes = max(holding.ready_bytes, partial.byte_count, 1)
+        for merge in self.deliveries:
+            holding.finished |= merge.coverage
+        holding.is_final = not self.work
+        holding.is_sending = bool(self.deliveries) or self.buffer.has_credit
+        return holding
+
+
+class WorkerMachine:
+    """`submaster_addresses` begins with the sub-master of the worker's own site."""
+
+    def __init__(
+        self, name: str, address: str, incarnation: str, submaster_addresses: list[str], capacity: Capacity
+    ) -> None:
+        self.uplink = Uplink(name, address, incarnation, capacity)
+        self._address = address
+        self._slot_count = capacity.slots_by_worker[name]
+        self._submaster_addresses = submaster_addresses
+        self._submaster_index = 0
+        self._attach_deadline: float | None = None
+        self._drain_deadline = math.inf  # Finite while the worker prepares to return to its own sub-master.
+        self._jobs: dict[str, _WorkerJob] = {}
+        self._queued: list[Work] = []
+        self._running: list[Work] = []
+        self._commands: list[Command] = []
+        self._is_report_due = False
+        self._probed_at = -math.inf
+
+    @property
+    def busy_slot_count(self) -> int:
+        return len(self._running)
+
+    def receive_directive(self, directive: Directive, now: float) -> None:
+        if not self.uplink.accept_directive(directive, now):
+            return
+        self._attach_deadline = now + SILENCE_TIMEOUT_SECONDS
+        self._is_report_due |= directive.needs_capacity
+        for job_id in directive.ended_job_ids:
+            if job := self._jobs.get(job_id):
+                holding = job.build_holding()
+                self._discard(job, holding.working | holding.finished)
+        for job_id, orders in directive.orders.items():
+            if job_id not in self._jobs and orders.job is not None:
+                self._jobs[job_id] = _WorkerJob(orders.job)
+            if job := self._jobs.get(job_id):
+                self._apply_orders(job, orders)
+            else:
+                self._is_report_due |= bool(orders.assignments)
+
+    def receive_probe_reply(self, now: float) -> None:
+        if self._submaster_index != 0:
+            self._drain_deadline = min(self._drain_deadline, now + DRAIN_TIMEOUT_SECONDS)
+
+    def finish_work(self, work: Work, partial: Partial | None, notice: Notice | None) -> None:
+        if work in self._running:
+            self._running.remove(work)
+        if notice is not None:
+            self.uplink.add_notice(notice)
+        job = self._jobs.get(work.job.id)
+        if job is not None and work in job.work:
+            job.work.remove(work)
+            # A claim names chunks, not packets, so a second copy of a chunk must not wait beside the first.
+            if partial is not None and not partial.coverage.intersect(job.build_holding().finished):
+                job.unclaimed.append(partial)
+        self._is_report_due = True
+
+    def finish_merge(self, merge: Merge, partial: Partial) -> None:
+        if job := self._jobs.get(merge.job_id):
+            job.buffer.finish_merge(merge, partial)
+
+    def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
+        if job := self._jobs.get(merge.job_id):
+            self._discard(job, merge.coverage)
+            self.uplink.add_notice(Notice(merge.job_id, failures=[failure]))
+
+    def finish_delivery(self, merge: Merge) -> None:
+        self._jobs[merge.job_id].deliveries.remove(merge)
+        self._is_report_due = True
+
+    def has_partial(self, job_id: str, chunks: BitMap) -> bool:
+        job = self._jobs.get(job_id)
+        return job is not None and job.buffer.coverage == chunks
+
+    def hand_over_partial(self, job_id: str) -> Merge | None:
+        """Give up the job's merged outputs for another worker to deliver. Return None while a merge is running."""
+        self._is_report_due = True
+        return self._jobs[job_id].buffer.take_all()
+
+    def tick(self, now: float, is_stalled: bool) -> None:
+        """`is_stalled` says that the worker itself did not run, so the silence is not the sub-master's."""
+        if self._attach_deadline is None:
+            self._attach_deadline = now + FIRST_ATTACH_TIMEOUT_SECONDS
+        elif is_stalled:
+            self._attach_deadline = max(self._attach_deadline, now + SILENCE_TIMEOUT_SECONDS)
+        if now >= self._drain_deadline or (self._drain_deadline < math.inf and not self._jobs):
+            self._attach(0, now)
+        elif now >= self._attach_deadline:
+            self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
+        self._is_report_due |= now - self.uplink.reported_at >= HEARTBEAT_SECONDS
+        if self._submaster_index != 0 and now - self._probed_at >= HEARTBEAT_SECONDS:
+            self._probed_at = now
+            self._commands.append(Send(self._submaster_addresses[0], Probe(self._address)))
+
+    def take_commands(self, now: float) -> list[Command]:
+        commands, self._commands = self._commands, []
+        address = self._submaster_addresses[self._submaster_index]
+        while self._queued and len(self._running) < self._slot_count and now < self.uplink.lease_deadline:
+            self._running.append(self._queued.pop(0))
+            commands.append(self._running[-1])
+        for job in self._jobs.values():
+            if job.buffer.has_credit and (merge := job.buffer.take_all()):
+                job.deliveries.append(merge)
+                commands.append(Deliver(merge, address))
+            elif merge := job.buffer.start_merge():
+                commands.append(merge)
+        if self._is_report_due:
+            self._is_report_due = False
+            holdings = {job_id: job.build_holding() for job_id, job in self._jobs.items()}
+            holdings = {job_id: holding for job_id, holding in holdings.items() if holding.working or holding.finished}
+            self._jobs = {job_id: self._jobs[job_id] for job_id in holdings}
+            commands.append(Send(address, self.uplink.build_report(holdings, len(self._running), now)))
+        return commands
+
+    def _attach(self, submaster_index: int, now: float) -> None:
+        self._submaster_index = submaster_index
+        self._attach_deadline = now + NEXT_ATTACH_TIMEOUT_SECONDS
+        self._drain_deadline = math.inf
+        self._is_report_due = True
+
+    def _apply_orders(self, job: _WorkerJob, orders: Orders) -> None:
+        if orders.revoked:
+            self._discard(job, orders.revoked)
+        if orders.claimed:
+            for partial in job.unclaimed:
+                if partial.coverage.issubset(orders.claimed):
+                    job.buffer.add_partial(partial)
+            job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(orders.claimed)]
+        if orders.has_credit:
+            job.buffer.grant_credit()
+        if orders.collection is not None:
+            job.work.append(Work(job.spec, orders.collection.chunks, orders.collection))
+            self._commands.append(job.work[-1])
+        if self._drain_deadline == math.inf:
+            for assignment in orders.assignments:
+                job.work.append(Work(job.spec, BitMap(chunk.index for chunk in assignment.chunks), assignment))
+                self._queued.append(job.work[-1])
+
+    def _discard(self, job: _WorkerJob, chunks: BitMap) -> None:
+        """Drop every packet and partial that overlaps `chunks`, apart from a partial that is being delivered."""
+        overlapping = [work for work in job.work if work.chunks.intersect(chunks)]
+        for work in overlapping:
+            job.work.remove(work)
+            if work in self._queued:
+                self._queued.remove(work)
+            else:
+                self._commands.append(CancelWork(work))
+        unclaimed = [partial for partial in job.unclaimed if not partial.coverage.intersect(chunks)]
+        if job.buffer.discard_overlapping(chunks) or overlapping or len(unclaimed) < len(job.unclaimed):
+            self._is_report_due = True
+        job.unclaimed = unclaimed
