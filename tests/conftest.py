@@ -1,6 +1,13 @@
+import os
+import shutil
 from pathlib import Path
 
 import pytest
+
+
+def pytest_xdist_auto_num_workers():
+    """Most tests start several processes, so one test per core would overload the machine."""
+    return max(1, len(os.sched_getaffinity(0)) // 3)
 
 
 @pytest.fixture(scope="session")
@@ -9,3 +16,16 @@ def public_files():
     if not directory.is_dir():
         pytest.skip(f"the public sample files are absent from {directory}")
     return directory
+
+
+@pytest.fixture(scope="session")
+def require_program():
+    """Return a function that finds a program on PATH. A missing one skips the test, or fails it in CI."""
+
+    def find_program(name):
+        path = shutil.which(name)
+        if path is None:
+            (pytest.fail if os.environ.get("CI") else pytest.skip)(f"{name} is not installed")
+        return path
+
+    return find_program

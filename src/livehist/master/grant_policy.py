@@ -78,7 +78,7 @@ def select_duplicates(job: ClusterJob, site: Child, now: float) -> BitMap:
         backlog = holder.reported.backlog
         if backlog and (overdue := (backlog.overdue & ledger.owned & job.availability.readable) - ledger.duplicated):
             return overdue[: idle_count * math.ceil(1.0 / chunk_seconds)]
-        # Outputs that a slow link or a full disk holds back are recomputed once the wait has cost as much as that would.
+        # Outputs behind a slow link or a full disk are recomputed once the wait has cost as much as that would.
         progress = job.sites[name]
         if progress.waiting_since is not None and holder.claimed:
             expected_seconds = MIN_STALL_SECONDS + 2 * progress.partial_bytes / LINK_BYTES_PER_SECOND

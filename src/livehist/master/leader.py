@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from livehist import metrics
 from livehist.catalog import catalog
 from livehist.errors import InvalidRequestError, NotLeaderError
-from livehist.execution.profile import check_profile
+from livehist.execution.profile import check_client_profile
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.query_runner import QueryRunner
 from livehist.master.query_table import QueryTable
@@ -134,7 +134,7 @@ class Leader:
         raise InvalidRequestError(f"a master does not serve {type(message).__name__} to clients")
 
     async def _submit_query(self, request: messages.Submit, payload: Buffer, user: str) -> Reply:
-        check_profile(self._settings.profile, request.profile, "the client")
+        check_client_profile(self._settings.profile, request.profile, "the client")
         artifacts = decode(payload, dict[str, bytes])
         if digests := self._table.list_missing_artifacts(request, artifacts):
             return Reply(messages.MissingArtifacts(digests))
