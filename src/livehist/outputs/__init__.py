@@ -1,0 +1,1 @@
+"""Mergeable outputs of an analysis: exact sums, their data-only representation and their encoding."""

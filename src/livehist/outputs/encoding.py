@@ -1,0 +1,211 @@
+"""The stored and transmitted form of a partial.
+
+A fixed prefix is followed by a MessagePack header, with the coverage and the nodes, and by a body, with the sections
+that the header's arrays and segments describe, in the same order. The header and each section are padded to 8 bytes.
+Numbers are little-endian. A compressed body is one zstd frame.
+"""
+
+import struct
+from typing import Annotated, Any
+
+import msgspec
+import numpy as np
+import zstandard
+from msgspec import Meta, Struct
+from pyroaring import BitMap
+
+from livehist.errors import OutputError, ProtocolError
+from livehist.model.chunks import MAX_CHUNK_COUNT
+from livehist.model.codec import Buffer
+from livehist.outputs.exact import ExactArray, ExactScalar, drop_zero_terms, iter_pairs
+from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
+from livehist.outputs.mapping import AnyNode
+from livehist.outputs.nodes import Segment, check_format
+from livehist.outputs.packing import compute_max_packed_size, decompress_frame, pack_terms, unpack_terms
+from livehist.outputs.plain import decode_integer, encode_integer
+
+FORMAT_VERSION = 1
+_MAGIC = b"LHPT"
+_PREFIX = struct.Struct("<4sHHQQ")  # Magic, version, is_compressed, header size, uncompressed body size.
+_MIN_PACKED_LENGTH = 2048
+_MAX_JOINED_BYTES = 2**16  # Smaller sections are copied into one buffer, to save system calls.
+_MAX_TERM_COUNT = 256
+
+Size = Annotated[int, Meta(ge=0, le=MAX_DECODED_BYTES)]
+
+
+class _Header(Struct, array_like=True):
+    coverage: bytes
+    root: AnyNode | None
+
+
+class _ScalarRecord(Struct, array_like=True):
+    numerator: Annotated[bytes, Meta(max_length=MAX_INTEGER_BITS // 4)]
+    shift: Annotated[int, Meta(ge=0, le=1074)]
+    non_finite: float
+
+
+class _SegmentRecord(Struct, array_like=True):
+    rank: int
+    size: Size
+
+
+class _ArrayRecord(Struct, array_like=True):
+    """`packed_sizes` has the sizes of the two sections of each pair of terms; if it is empty, each term is dense."""
+
+    length: Size
+    term_count: Annotated[int, Meta(ge=0, le=_MAX_TERM_COUNT)]
+    has_carries: bool
+    packed_sizes: list[tuple[Size, Size]]
+
+    @property
+    def decoded_size(self) -> int:
+        return 8 * self.length * (self.term_count + self.has_carries)
+
+    def compute_body_size(self) -> int:
+        if not self.packed_sizes:
+            return self.decoded_size
+        sizes = [size for pair in self.packed_sizes for size in pair]
+        check_format(len(self.packed_sizes) == (self.term_count + 1) // 2, "term count")
+        check_format(max(sizes) <= compute_max_packed_size(self.length), "packed size")
+        return sum(map(_pad_size, sizes)) + 8 * self.length * self.has_carries
+
+
+class _BodyWriter:
+    def __init__(self, dense: bool) -> None:
+        self.buffers: list[Buffer] = []
+        self.decoded_size = 0
+        self._dense = dense
+
+    def write_field(self, field: ExactScalar | Segment | ExactArray) -> Struct:
+        """Append the sections of a node's field to the body, and return the field's record for the header."""
+        if isinstance(field, ExactScalar):
+            return _ScalarRecord(encode_integer(field.numerator), field.shift, field.non_finite)
+        if isinstance(field, Segment):
+            self._write_section(field.data)
+            return _SegmentRecord(field.rank, len(field.data))
+        terms = drop_zero_terms(field.terms)
+        record = _ArrayRecord(field.length, len(terms), field.carries is not None, [])
+        self.decoded_size += record.decoded_size
+        if self._dense or field.length < _MIN_PACKED_LENGTH:
+            for term in terms:
+                self._write_section(term.data)
+        else:
+            for pair in iter_pairs(terms):
+                tags, data = pack_terms(*pair)
+                record.packed_sizes.append((self._write_section(tags), self._write_section(data)))
+        if field.carries is not None:
+            self._write_section(field.carries.tobytes())
+        return record
+
+    def _write_section(self, data: Buffer) -> int:
+        section = memoryview(data).cast("B")
+        for part in (section, bytes(-len(section) % 8)):
+            if len(part) > _MAX_JOINED_BYTES:
+                self.buffers.append(part)
+            elif self.buffers and isinstance(self.buffers[-1], bytearray):
+                self.buffers[-1].extend(part)
+            elif part:
+                self.buffers.append(bytearray(part))
+        return len(section)
+
+
+class _BodyReader:
+    """Creates empty fields while the header is decoded, and fills them once their total size has been checked."""
+
+    def __init__(self) -> None:
+        self._fields: list[tuple[Any, _SegmentRecord | _ArrayRecord]] = []
+        self._remaining = memoryview(b"")
+        self.output_size = 0
+        self.decoded_size = 0
+        self.body_size = 0
+
+    def create_field(self, field_class: type, raw_record: Any) -> Any:
+        if field_class is ExactScalar:
+            scalar = msgspec.convert(raw_record, _ScalarRecord)
+            return ExactScalar(decode_integer(scalar.numerator), scalar.shift, scalar.non_finite)
+        if field_class is Segment:
+            segment = msgspec.convert(raw_record, _SegmentRecord)
+            self._fields.append((Segment(segment.rank, b""), segment))
+            self.output_size += segment.size
+            self.body_size += _pad_size(segment.size)
+        else:
+            array = msgspec.convert(raw_record, _ArrayRecord)
+            self._fields.append((ExactArray(array.length), array))
+            self.output_size += 8 * array.length
+            self.decoded_size += array.decoded_size
+            self.body_size += array.compute_body_size()
+        return self._fields[-1][0]
+
+    def fill_fields(self, body: memoryview) -> None:
+        self._remaining = body
+        for field, record in self._fields:
+            if isinstance(record, _SegmentRecord):
+                field.data = bytes(self._read_section(record.size))
+                continue
+            for tags_size, data_size in record.packed_sizes:
+                tags, data = self._read_section(tags_size), self._read_section(data_size)
+                field.buffers += unpack_terms(tags, data, record.length, min(2, record.term_count - len(field.buffers)))
+            if not record.packed_sizes:
+                field.buffers = [self._read_dense(record.length, np.float64) for _ in range(record.term_count)]
+            if record.has_carries:
+                field.carries = self._read_dense(record.length, np.int64)
+
+    def _read_section(self, size: int) -> memoryview:
+        section, self._remaining = self._remaining[:size], self._remaining[_pad_size(size) :]
+        return section
+
+    def _read_dense(self, length: int, dtype: type) -> Any:
+        values: Any = np.frombuffer(self._read_section(8 * length), dtype)
+        # A small array is copied, so that it does not keep a large payload alive.
+        is_shared = length >= _MIN_PACKED_LENGTH and values.flags.writeable and values.flags.aligned
+        return values if is_shared else values.copy()
+
+
+def _pad_size(size: int) -> int:
+    return size + -size % 8
+
+
+def encode_partial(coverage: BitMap, root: AnyNode | None, compress: bool, dense: bool) -> list[Buffer]:
+    writer = _BodyWriter(dense)
+    header = msgspec.msgpack.encode(_Header(coverage.serialize(), root), enc_hook=writer.write_field)
+    if writer.decoded_size > MAX_DECODED_BYTES:
+        raise OutputError(f"the exact sums need {writer.decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
+    body, body_size = writer.buffers, sum(map(len, writer.buffers))
+    if compress:
+        compressor = zstandard.ZstdCompressor(level=1).compressobj(size=body_size)
+        body = [*filter(None, map(compressor.compress, body)), compressor.flush()]
+    prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, compress, len(header), body_size)
+    return [b"".join([prefix, header, bytes(-len(header) % 8)]), *body]
+
+
+def decode_partial(buffer: Buffer) -> tuple[BitMap, AnyNode | None]:
+    try:
+        return _decode_partial(memoryview(buffer).cast("B"))
+    except (msgspec.DecodeError, ValueError, TypeError, IndexError, RecursionError, struct.error) as error:
+        raise ProtocolError(f"malformed partial: {error}") from error
+
+
+def _decode_partial(data: memoryview) -> tuple[BitMap, AnyNode | None]:
+    magic, version, is_compressed, header_size, body_size = _PREFIX.unpack_from(data)
+    check_format(magic == _MAGIC, "magic number")
+    if version != FORMAT_VERSION:
+        raise ProtocolError(f"the partial has format version {version}; this release reads version {FORMAT_VERSION}")
+    body_start = _PREFIX.size + _pad_size(header_size)
+    check_format(is_compressed <= 1 and body_start <= len(data), "prefix")
+    reader = _BodyReader()
+    header_data = data[_PREFIX.size : _PREFIX.size + header_size]
+    header = msgspec.msgpack.decode(header_data, type=_Header, dec_hook=reader.create_field)
+    for size, limit in ((reader.output_size, MAX_OUTPUT_BYTES), (reader.decoded_size, MAX_DECODED_BYTES)):
+        if size > limit:
+            raise ProtocolError(f"the partial expands to {size:,} bytes; the limit is {limit:,} bytes")
+    check_format(body_size == reader.body_size, "body size")
+    body = decompress_frame(data[body_start:], body_size).data if is_compressed else data[body_start:]
+    check_format(len(body) == body_size, "body size")
+    reader.fill_fields(body)
+    coverage = BitMap.deserialize(header.coverage)
+    check_format(not coverage or coverage.max() < MAX_CHUNK_COUNT, "chunk index")
+    if header.root is not None:
+        header.root.validate(0)
+        check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
+    return coverage, header.root

@@ -1,0 +1,215 @@
+"""Sums without rounding error, which are therefore independent of the order of their addends."""
+
+import functools
+import importlib
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Offsets = NDArray[np.int64]
+
+ABSENT_TERM: Floats = np.empty(0)
+ZERO_OFFSET: Offsets = np.zeros(1, np.int64)
+CONTIGUOUS: Offsets = np.empty(0, np.int64)
+_CARRY_EXPONENT = 1000
+
+
+@functools.cache
+def load_kernels() -> Any:
+    """Import numba on first use: a client that receives only small outputs never needs it."""
+    return importlib.import_module("livehist.outputs.kernels")
+
+
+class ExactScalar:
+    """The immutable value `numerator / 2**shift + non_finite`, where `non_finite` is zero, infinite or NaN."""
+
+    __slots__ = ("non_finite", "numerator", "shift")
+
+    def __init__(self, numerator: int = 0, shift: int = 0, non_finite: float = 0.0) -> None:
+        self.numerator = numerator
+        self.shift = shift
+        self.non_finite = non_finite
+
+    @classmethod
+    def from_float(cls, value: float) -> "ExactScalar":
+        if not math.isfinite(value):
+            return cls(non_finite=value)
+        numerator, denominator = value.as_integer_ratio()
+        return cls(numerator, denominator.bit_length() - 1)
+
+    def __add__(self, other: "ExactScalar") -> "ExactScalar":
+        shift = max(self.shift, other.shift)
+        numerator = (self.numerator << (shift - self.shift)) + (other.numerator << (shift - other.shift))
+        return ExactScalar(numerator, shift, self.non_finite + other.non_finite)
+
+    def to_float(self) -> float:
+        if self.non_finite:
+            return math.nan if math.isnan(self.non_finite) else self.non_finite
+        try:
+            return self.numerator / (1 << self.shift)
+        except OverflowError:
+            return math.inf if self.numerator > 0 else -math.inf
+
+
+class Rows(NamedTuple):
+    """Rows of `length` elements within a flat array: element (i, j) is at `offsets[i] + columns[j]`."""
+
+    offsets: Offsets
+    length: int
+    columns: Offsets = CONTIGUOUS
+
+
+def iter_pairs(terms: Sequence[Floats]) -> Iterator[tuple[Floats, Floats]]:
+    return itertools.zip_longest(terms[::2], terms[1::2], fillvalue=ABSENT_TERM)
+
+
+def find_filled_rows(terms: Sequence[Floats], rows: Rows) -> NDArray[np.bool_]:
+    """Return a mask of the rows that are non-zero in any of `terms`."""
+    is_filled = np.zeros(len(rows.offsets), np.uint8)
+    for term in terms:
+        load_kernels().mark_filled_rows(term, rows.offsets, rows.columns, rows.length, is_filled)
+    return is_filled.view(np.bool_)
+
+
+def drop_zero_terms(terms: Sequence[Floats]) -> list[Floats]:
+    return [term for term in terms if find_filled_rows([term], Rows(ZERO_OFFSET, len(term)))[0]]
+
+
+class ExactArray:
+    """A flat array whose value is the unrounded sum of its float64 terms, plus `carries * 2**1000`.
+
+    Two terms nearly always suffice; more appear on demand. `carries` exists only after a finite sum has overflowed.
+    `buffers` holds the terms, followed by zeros where `grow` has reserved capacity.
+    """
+
+    __slots__ = ("buffers", "carries", "length")
+
+    def __init__(self, length: int, terms: Sequence[Floats] = (), carries: Offsets | None = None) -> None:
+        self.length = length
+        self.buffers = list(terms)
+        self.carries = carries
+
+    @classmethod
+    def from_numpy(cls, values: NDArray[Any]) -> "ExactArray":
+        """Wrap a flat array of booleans, integers or floats. Native float64 values are not copied."""
+        if values.dtype.kind in "iu" and values.size and max(int(values.max()), -int(values.min())) > 2**53:
+            low_bits = values & 0xFFFFFFFF
+            return cls(len(values), [(values - low_bits).astype(np.float64), low_bits.astype(np.float64)])
+        return cls(len(values), [values.astype(np.float64, order="C", copy=not values.flags.aligned)])
+
+    @property
+    def terms(self) -> list[Floats]:
+        return [buffer[: self.length] for buffer in self.buffers]
+
+    def list_components(self) -> list[Floats]:
+        """Return arrays that are all zero only where the value is zero."""
+        return self.terms if self.carries is None else [*self.terms, self.carries.astype(np.float64)]
+
+    def estimate_encoded_size(self) -> int:
+        term_count = len(self.buffers)
+        return self.length * (9 if term_count == 2 else 8 * min(term_count, 2))
+
+    def copy(self) -> "ExactArray":
+        carries = None if self.carries is None else self.carries.copy()
+        return ExactArray(self.length, [term + 0.0 for term in self.terms], carries)  # Turns -0.0 into 0.0.
+
+    def grow(self, length: int) -> None:
+        """Append zeros up to `length`, in amortized linear time."""
+        for index, buffer in enumerate(self.buffers):
+            if len(buffer) < length:
+                self.buffers[index] = np.zeros(max(length, len(buffer) * 3 // 2))
+                self.buffers[index][: self.length] = buffer[: self.length]
+        if self.carries is not None:
+            self.carries = np.pad(self.carries, (0, length - self.length))
+        self.length = length
+
+    def add(self, other: "ExactArray") -> None:
+        self.add_rows(ZERO_OFFSET, other, Rows(ZERO_OFFSET, self.length))
+
+    def add_rows(self, targets: Offsets, other: "ExactArray", rows: Rows) -> None:
+        """Add the `rows` of `other` to the contiguous rows at the offsets `targets`, which may repeat."""
+        for pair in iter_pairs(other.buffers):
+            self._add_pair(targets, pair, rows)
+        if other.carries is not None:
+            columns = rows.columns if len(rows.columns) else np.arange(rows.length)
+            self._add_carries(targets, other.carries[rows.offsets[:, None] + columns])
+
+    def _add_pair(self, targets: Offsets, pair: Any, rows: Rows) -> None:
+        """Add two terms to the first two of this array, their residuals to the next two, and so on."""
+        for level in itertools.count(0, 2):
+            while len(self.buffers) < level + 2:
+                self.buffers.append(np.zeros(self.length))
+            high, low = self.buffers[level : level + 2]
+            residuals = load_kernels().add_rows(high, low, targets, *pair, rows.offsets, rows.columns, rows.length)
+            if not len(residuals):
+                return
+            if max(residuals.max(), -residuals.min()) >= 2.0**_CARRY_EXPONENT:
+                carries = np.trunc(np.ldexp(residuals, -_CARRY_EXPONENT))
+                residuals -= np.ldexp(carries, _CARRY_EXPONENT)
+                self._add_carries(targets, carries.astype(np.int64).reshape(2, -1, rows.length).sum(axis=0))
+            pair = residuals.reshape(2, -1)
+            rows = Rows(np.arange(len(targets)) * rows.length, rows.length)
+
+    def _add_carries(self, targets: Offsets, carries_by_row: Offsets) -> None:
+        if self.carries is None:
+            self.carries = np.zeros(self.length, np.int64)
+        np.add.at(self.carries, targets[:, None] + np.arange(carries_by_row.shape[1]), carries_by_row)
+
+    def round(self) -> "ExactArray":
+        return ExactArray(self.length, [self.to_floats()] if self.buffers or self.carries is not None else [])
+
+    @np.errstate(all="ignore")
+    def to_floats(self) -> Floats:
+        """Return a new array of correctly rounded values, with one bit pattern for NaN and no negative zero."""
+        terms = self.terms or [np.zeros(self.length)]
+        result: Floats = terms[0] + (terms[1] if len(terms) > 1 else 0.0)
+        if len(terms) > 2 or self.carries is not None:
+            carries = np.zeros(self.length, np.int64) if self.carries is None else self.carries
+            indexes = np.flatnonzero(functools.reduce(np.logical_or, terms[2:], carries != 0))
+            result[indexes] = _round_terms([term[indexes] for term in terms])
+            for index in indexes[~np.isfinite(result[indexes]) | (carries[indexes] != 0)]:
+                carry = ExactScalar(int(carries[index]) << _CARRY_EXPONENT)
+                result[index] = sum((ExactScalar.from_float(term[index]) for term in terms), carry).to_float()
+        if np.isnan(result.max(initial=0.0)):
+            result[np.isnan(result)] = np.nan
+        return result
+
+    def to_canonical_terms(self, term_count: int) -> list[Floats]:
+        """Return the rounded value, the rounded remainder and so on. Unlike `terms`, these ignore the merge order."""
+        terms = [self.to_floats()]
+        if len(self.buffers) < 2 and self.carries is None:
+            return terms + [np.zeros(self.length)] * (term_count - 1)
+        remainder = self.copy()
+        while len(terms) < term_count:
+            remainder.add(ExactArray(self.length, [-terms[-1]]))
+            terms.append(np.where(np.isfinite(terms[0]), remainder.to_floats(), 0.0))
+        return terms
+
+    def to_integers(self) -> NDArray[Any]:
+        """Return a sum of integers as int64, or as Python integers if int64 cannot hold it."""
+        high, low = self.to_canonical_terms(2)
+        if np.abs(high).max(initial=0.0) < 2.0**63:
+            return high.astype(np.int64) + low.astype(np.int64)
+        values = [int(high_value) + int(low_value) for high_value, low_value in zip(high, low, strict=True)]
+        return np.array(values, np.int64 if min(values) >= -(2**63) and max(values) < 2**63 else object)
+
+
+def _round_terms(terms: list[Floats]) -> Floats:
+    """Return the correctly rounded sum of `terms`, or NaN where an intermediate value is not finite."""
+    terms = terms + [np.zeros_like(terms[0])] * (3 - len(terms))
+    has_changed = True
+    while has_changed:  # At the fixed point, each term is at most half an ulp of the one before it.
+        has_changed = False
+        for index in reversed(range(len(terms) - 1)):
+            total, error = load_kernels().two_sum(terms[index], terms[index + 1])
+            has_changed = has_changed or bool(((total != terms[index]) & np.isfinite(total)).any())
+            terms[index : index + 2] = total, error
+    high, low, tiebreaker = terms[:3]
+    neighbor = high + 2 * low
+    is_past_tie = (neighbor - high == 2 * low) & (np.sign(low) == np.sign(tiebreaker))
+    return np.where(np.isfinite(sum(terms)), np.where(is_past_tie, neighbor, high), np.nan)

@@ -1,0 +1,197 @@
+"""The interface of a node in the output tree, and the leaves other than histograms.
+
+The fields of the nodes are part of the stored format: changing them needs a new `encoding.FORMAT_VERSION`.
+"""
+
+import itertools
+import math
+from collections.abc import Iterator
+from typing import Annotated, Any, Literal, Self
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from livehist.errors import OutputError, ProtocolError
+from livehist.outputs.exact import ExactArray, ExactScalar
+from livehist.outputs.limits import MAX_OUTPUT_BYTES
+
+Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
+SequenceContainer = Literal["list", "tuple", "list_accumulator", "Column", "column_accumulator"]
+
+
+def iter_orders(rank: int) -> Iterator[int]:
+    """Yield sort keys for the dict keys or categories of one chunk, by `rank` and then by position."""
+    return itertools.count(rank << 32)
+
+
+def check_equal(property_name: str, left: object, right: object) -> None:
+    if left != right:
+        raise OutputError(f"the {property_name} differs between chunks: {left!s:.300} and {right!s:.300}")
+
+
+def check_size(byte_count: int) -> None:
+    if byte_count > MAX_OUTPUT_BYTES:
+        raise OutputError(f"the value has {byte_count:,} bytes; the limit is {MAX_OUTPUT_BYTES:,} bytes")
+
+
+def check_format(is_valid: bool, subject: str) -> None:
+    if not is_valid:
+        raise ProtocolError(f"malformed partial: invalid {subject}")
+
+
+class Node(Struct, array_like=True, tag=True):
+    """One output. The default methods are those of a node without contents."""
+
+    def get_size(self) -> int:
+        """Return the bytes that count toward `MAX_OUTPUT_BYTES`."""
+        return 0
+
+    def estimate_encoded_size(self) -> int:
+        return self.get_size()
+
+    def check_merge(self, other: Self) -> int:
+        """Return how much merging `other` would add to `get_size`, or raise `OutputError`. Changes nothing."""
+        return 0
+
+    def merge(self, other: Self) -> None:
+        """Add `other`, which has passed `check_merge`, without sharing mutable memory with it."""
+
+    def copy(self) -> Self:
+        return replace(self)
+
+    def round(self) -> Self:
+        """Return a copy that converts to the same user value, with as few terms as possible."""
+        return self.copy()
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "none"}
+
+    def validate(self, depth: int) -> None:
+        """Raise `ProtocolError` unless the decoded fields are consistent."""
+
+
+class NoneNode(Node):
+    """`None`: the identity, which merges with a node of any type."""
+
+
+class NumberNode(Node):
+    total: ExactScalar
+    is_integer: bool
+
+    def get_size(self) -> int:
+        return 8
+
+    def merge(self, other: Self) -> None:
+        self.total += other.total
+        self.is_integer &= other.is_integer
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "number"}
+
+
+class ArrayNode(Node):
+    """A numpy array that is summed element by element."""
+
+    shape: Annotated[tuple[Count, ...], Meta(max_length=64)]
+    total: ExactArray
+    is_integer: bool
+
+    def get_size(self) -> int:
+        return 8 * self.total.length
+
+    def estimate_encoded_size(self) -> int:
+        return self.total.estimate_encoded_size()
+
+    def check_merge(self, other: Self) -> int:
+        check_equal("shape of a summed array (livehist.Column concatenates instead)", self.shape, other.shape)
+        return 0
+
+    def merge(self, other: Self) -> None:
+        self.total.add(other.total)
+        self.is_integer &= other.is_integer
+
+    def copy(self) -> Self:
+        return replace(self, total=self.total.copy())
+
+    def round(self) -> Self:
+        return self.copy() if self.is_integer else replace(self, total=self.total.round())
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "array", "shape": list(self.shape)}
+
+    def validate(self, depth: int) -> None:
+        check_format(math.prod(self.shape) == self.total.length, "array shape")
+
+
+class SetNode(Node):
+    """A union of items, each encoded by `encode_plain`. `size` is their total length."""
+
+    container: Literal["set", "frozenset", "set_accumulator"]
+    items: dict[bytes, None]  # Unlike a set, a dict encodes in an order that is independent of the hash seed.
+    size: int
+
+    def get_size(self) -> int:
+        return self.size
+
+    def check_merge(self, other: Self) -> int:
+        return sum(len(item) for item in other.items if item not in self.items)
+
+    def merge(self, other: Self) -> None:
+        self.container = max(self.container, other.container)
+        self.size += self.check_merge(other)
+        self.items.update(other.items)
+
+    def copy(self) -> Self:
+        return replace(self, items=self.items.copy())
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "set", "length": len(self.items)}
+
+    def validate(self, depth: int) -> None:
+        check_format(self.size == sum(map(len, self.items)), "set size")
+
+
+class Segment:
+    """The immutable part of a list or column that the chunk with `rank` returned, encoded by `encode_plain`."""
+
+    __slots__ = ("data", "rank")
+
+    def __init__(self, rank: int, data: bytes) -> None:
+        self.rank = rank
+        self.data = data
+
+
+class SequenceNode(Node):
+    """A list or column of `length` items. Its segments, of `size` bytes in all, are sorted only for the user."""
+
+    container: SequenceContainer
+    item_type: str
+    segments: list[Segment]
+    length: int
+    size: int
+
+    @property
+    def is_column(self) -> bool:
+        return self.container in ("Column", "column_accumulator")
+
+    def get_size(self) -> int:
+        return self.size
+
+    def check_merge(self, other: Self) -> int:
+        check_equal("item type", self.item_type, other.item_type)
+        return other.size
+
+    def merge(self, other: Self) -> None:
+        self.container = max(self.container, other.container)
+        self.segments += other.segments
+        self.length += other.length
+        self.size += other.size
+
+    def copy(self) -> Self:
+        return replace(self, segments=self.segments.copy())
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "column" if self.is_column else "list", "length": self.length}
+
+    def validate(self, depth: int) -> None:
+        check_format(0 < self.size == sum(len(segment.data) for segment in self.segments), "sequence size")

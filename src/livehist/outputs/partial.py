@@ -1,0 +1,75 @@
+"""Coverage together with the outputs of exactly those chunks."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from livehist.errors import LivehistError
+from livehist.model.codec import Buffer
+from livehist.outputs.encoding import decode_partial, encode_partial
+from livehist.outputs.exact import load_kernels
+from livehist.outputs.tree import Outputs
+
+
+class OverlapError(LivehistError):
+    """Merging two partials would count a chunk twice."""
+
+
+def are_disjoint(left: "BitMap | Partial", right: "BitMap | Partial") -> bool:
+    """The rule on which exactly-once counting rests: two partials merge only if they share no chunk."""
+    left_coverage, right_coverage = (side.coverage if isinstance(side, Partial) else side for side in (left, right))
+    return not left_coverage.intersect(right_coverage)
+
+
+@dataclass(slots=True, eq=False)
+class Partial:
+    coverage: BitMap = field(default_factory=BitMap)
+    outputs: Outputs = field(default_factory=Outputs)
+
+    def merge(self, other: "Partial") -> None:
+        """Add `other`. After an `OverlapError` or an `OutputError`, this partial is unchanged."""
+        if not are_disjoint(self.coverage, other.coverage):
+            overlap = self.coverage & other.coverage
+            raise OverlapError(f"both partials cover {len(overlap)} chunks, of which the first is {overlap.min()}")
+        self.outputs.merge(other.outputs)
+        self.coverage = self.coverage | other.coverage
+
+    def copy(self) -> "Partial":
+        return Partial(self.coverage.copy(), self.outputs.copy())
+
+    @property
+    def byte_count(self) -> int:
+        """An estimate of the encoded size."""
+        return (
+            64 + min(2 * len(self.coverage), self.coverage.max() // 8 if self.coverage else 0) + self.outputs.byte_count
+        )
+
+    def encode(self, compress: bool = False, *, dense: bool = False) -> list[Buffer]:
+        """Return buffers whose concatenation `decode` accepts. They stay valid after a merge, unless `dense` is set.
+
+        `compress` adds zstd. It shrinks columns, lists and unweighted counts, but not packed weighted sums, so it is
+        off by default; set it for slow links. `dense` makes the buffers views of the arrays, so that neither side
+        packs or copies. It doubles the size, so set it only for shared memory. See journal/output_encoding.md.
+        """
+        return encode_partial(self.coverage, self.outputs.root, compress, dense)
+
+    @classmethod
+    def decode(cls, buffer: Buffer) -> "Partial":
+        """Validate and decode `buffer`, or raise `ProtocolError`. Takes ownership of a writable buffer."""
+        coverage, root = decode_partial(buffer)
+        return cls(coverage, Outputs(root))
+
+
+def merge_partials(partials: Iterable[Partial]) -> Partial:
+    """Return the sum of `partials`, which must not be used afterwards: the result reuses their memory."""
+    iterator = iter(partials)
+    total = next(iterator, None) or Partial()
+    for partial in iterator:
+        total.merge(partial)
+    return total
+
+
+def warm_up() -> None:
+    """Load the kernels now, so that the first merge does not wait for numba."""
+    load_kernels()

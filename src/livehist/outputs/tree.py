@@ -1,0 +1,105 @@
+"""The accumulator for the return values of an analysis."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from livehist.errors import OutputError
+from livehist.model.client_messages import OutputSelection
+from livehist.outputs.limits import MAX_OUTPUT_BYTES
+from livehist.outputs.mapping import (
+    AnyNode,
+    check_nodes,
+    format_path,
+    iter_leaves,
+    merge_nodes,
+    prefix_error,
+    select_nodes,
+    to_path_key,
+)
+from livehist.outputs.nodes import NoneNode
+from livehist.outputs.user_values import build_value, convert_value
+
+
+class Outputs:
+    """A data-only, exact sum of return values, independent of merge order. `Outputs()` is the identity.
+
+    Only `add_user` and `merge` mutate, and they change nothing if they raise `OutputError`. The other methods may
+    run in several threads at once, and their results share no mutable memory with this object.
+    """
+
+    def __init__(self, root: AnyNode | None = None) -> None:
+        self.root = root
+        self._size = 0 if root is None else root.get_size()
+
+    @classmethod
+    def from_user(cls, value: Any, rank: int) -> "Outputs":
+        outputs = cls()
+        outputs.add_user(value, rank)
+        return outputs
+
+    def add_user(self, value: Any, rank: int) -> None:
+        """Add the return value of the chunk at position `rank` of the sequential order. Keeps no reference to it."""
+        try:
+            source = convert_value(value, rank)
+        except OutputError as error:
+            raise prefix_error(error, ()) from None
+        self._merge_root(source)
+
+    def merge(self, other: "Outputs") -> None:
+        if other.root is not None:
+            self._merge_root(other.root)
+
+    def check_merge(self, other: "Outputs") -> None:
+        """Raise the `OutputError` that `merge` would raise, without reading bin contents or changing anything."""
+        if other.root is not None:
+            self._compute_merged_size(other.root)
+
+    def _merge_root(self, source: AnyNode) -> None:
+        self._size = self._compute_merged_size(source)
+        self.root = merge_nodes(self.root or NoneNode(), source)
+
+    def _compute_merged_size(self, source: AnyNode) -> int:
+        target = self.root or NoneNode()
+        try:
+            size = self._size + check_nodes(target, source)
+        except OutputError as error:
+            raise prefix_error(error, ()) from None
+        if size > MAX_OUTPUT_BYTES:
+            raise OutputError(
+                f"{_name_largest_output(target, source)} is the largest of outputs that total {size:,} bytes; "
+                f"the limit is {MAX_OUTPUT_BYTES:,} bytes"
+            )
+        return size
+
+    def copy(self) -> "Outputs":
+        return Outputs(self.root and self.root.copy())
+
+    @property
+    def byte_count(self) -> int:
+        """An estimate of the encoded size that assumes that every stored bin is non-zero."""
+        return 0 if self.root is None else self.root.estimate_encoded_size()
+
+    def round(self) -> "Outputs":
+        """Return smaller outputs with the same `to_user()`, for a view. Sums of rounded outputs are not exact."""
+        return Outputs(self.root and self.root.round())
+
+    def select(self, selections: Sequence[OutputSelection]) -> "Outputs":
+        """Return the selected outputs, with exact slices and sums of histograms. Unknown paths are omitted."""
+        return Outputs(self.root and select_nodes(self.root, selections))
+
+    def describe(self) -> list[dict[str, Any]]:
+        """Return a JSON-compatible description of each output other than a dict, without bin contents."""
+        leaves = () if self.root is None else iter_leaves(self.root)
+        return [{"path": [to_path_key(key) for key in path], **node.describe()} for path, node in leaves]
+
+    def to_user(self) -> Any:
+        """Return the rounded sum in the classes that the analysis returned, or an empty dict if nothing was added."""
+        return {} if self.root is None else build_value(self.root)
+
+
+def _name_largest_output(target: AnyNode, source: AnyNode) -> str:
+    target_leaves = dict(iter_leaves(target))
+    sizes = {path: node.get_size() for path, node in target_leaves.items()}
+    for path, node in iter_leaves(source):
+        sizes[path] = sizes.get(path, 0) + check_nodes(target_leaves.get(path, NoneNode()), node)
+    return format_path(max(sizes, key=sizes.__getitem__, default=()))

@@ -1,0 +1,191 @@
+"""Conversion between the histograms of hist or boost-histogram and `HistogramNode`."""
+
+import itertools
+import math
+from typing import Any
+
+import boost_histogram as bh
+import hist
+import numpy as np
+from hist.chunked import ChunkedHist
+
+from livehist.errors import OutputError
+from livehist.outputs.axes import Axis, combine_offsets, list_axis_offsets
+from livehist.outputs.exact import CONTIGUOUS, ExactArray, Rows, find_filled_rows
+from livehist.outputs.histogram import STORAGE_BY_NAME, HistogramNode, RowKey, StridedHistogramNode
+from livehist.outputs.moments import convert_from_moments, convert_to_moments
+from livehist.outputs.nodes import check_size, iter_orders
+from livehist.outputs.plain import decode_plain, encode_plain
+
+_AXIS_CLASS_BY_KIND: dict[Any, Any] = {
+    "regular": bh.axis.Regular,
+    "variable": bh.axis.Variable,
+    "integer": bh.axis.Integer,
+    "boolean": bh.axis.Boolean,
+    "category_int": bh.axis.IntCategory,
+    "category_str": bh.axis.StrCategory,
+}
+_CLASS_BY_CONTAINER: dict[Any, Any] = {
+    "ChunkedHist": ChunkedHist,
+    "NamedHist": hist.NamedHist,
+    "Hist": hist.Hist,
+    "Histogram": bh.Histogram,
+}
+HISTOGRAM_CLASSES = tuple(_CLASS_BY_CONTAINER.values())
+_TRANSFORM_BY_NAME = {"log": bh.axis.transform.log, "sqrt": bh.axis.transform.sqrt}
+# `Histogram.storage_type` takes longer than merging a small histogram, so the wrapped C++ type is looked up instead.
+_STORAGE_NAME_BY_TYPE = {
+    type(bh.Histogram(storage=getattr(bh.storage, name)())._hist): name for name in STORAGE_BY_NAME
+}
+_VARIANCE_FLAG = "_variance_known"
+
+
+def _find_name(class_by_name: dict[Any, Any], value: Any) -> Any:
+    return next(name for name, value_class in class_by_name.items() if isinstance(value, value_class))
+
+
+def _get_binning(axis: Any) -> dict[str, Any]:
+    """Return the fields of `Axis` that depend on its kind."""
+    kind = _find_name(_AXIS_CLASS_BY_KIND, axis)
+    if axis._ax.traits_growth:
+        if kind in ("regular", "variable"):
+            raise OutputError(f"a {kind} axis with growth=True gets different edges in each chunk; use a fixed range")
+        return {"kind": kind}
+    binning = {"kind": kind, "size": axis.size}
+    if kind in ("category_int", "category_str"):
+        return binning | {"categories": tuple(axis)}
+    if kind == "boolean" and axis.size == 2:
+        return binning
+    if kind in ("integer", "boolean"):
+        return binning | {"kind": "integer", "start": float(axis.value(0))}
+    if kind == "regular":
+        # Only the pickled state has the exact start and span: an axis rebuilt from its edges can compare unequal.
+        binning["start"], binning["span"] = axis._ax.__getstate__()[-2:]
+        if (transform := axis.transform) is None:
+            return binning
+        if isinstance(transform, bh.axis.transform.Pow):
+            return binning | {"transform": transform.power}
+        for name, known_transform in _TRANSFORM_BY_NAME.items():
+            if transform == known_transform:
+                return binning | {"transform": name}
+    return {"kind": "variable", "size": axis.size, "edges": axis.edges.tobytes()}
+
+
+def _convert_axis(axis: Any) -> Axis:
+    traits = axis.traits
+    return Axis(
+        attributes=encode_plain(dict(sorted(vars(axis).items()))),
+        underflow=traits.underflow,
+        overflow=traits.overflow,
+        circular=traits.circular,
+        growth=traits.growth,
+        **_get_binning(axis),
+    )
+
+
+def _build_axis(axis: Axis, grown_categories: Any) -> Any:
+    axis_class = _AXIS_CLASS_BY_KIND[axis.kind]
+    options: dict[str, Any] = {"__dict__": decode_plain(axis.attributes)}
+    if axis.kind == "boolean":
+        return axis_class(**options)
+    options |= {"growth": axis.growth, "overflow": axis.overflow}
+    if axis.is_category:
+        return axis_class(grown_categories or axis.categories, **options)
+    options |= {"underflow": axis.underflow, "circular": axis.circular}
+    if axis.kind == "variable":
+        return axis_class(np.frombuffer(axis.edges), **options)
+    if axis.kind == "integer":
+        values = grown_categories or range(int(axis.start), int(axis.start) + axis.size)
+        return axis_class(values.start, values.stop, **options)
+    if isinstance(axis.transform, str):
+        options["transform"] = _TRANSFORM_BY_NAME[axis.transform]
+    elif axis.transform is not None:
+        options["transform"] = bh.axis.transform.Pow(axis.transform)
+    regular_axis = axis_class(axis.size, 1, 2, **options)
+    core_class: Any = type(regular_axis._ax)
+    core_axis = core_class.__new__(core_class)
+    core_axis.__setstate__((*regular_axis._ax.__getstate__()[:-2], axis.start, axis.span))
+    regular_axis.__setstate__({"_ax": core_axis})
+    return regular_axis
+
+
+def _locate_filled_rows(
+    axes: tuple[Axis, ...], categories: list[dict[Any, int]], field_count: int, values: ExactArray
+) -> tuple[dict[RowKey, int], Rows]:
+    """Return the keys and the locations in `values` of the category combinations that have a non-zero bin."""
+    extents = [len(grown) if axis.growth else axis.extent for axis, grown in zip(axes, categories, strict=True)]
+    offsets = list_axis_offsets([field_count, *extents])
+    is_growing = [False, *(axis.growth for axis in axes)]
+    columns = combine_offsets(itertools.compress(offsets, np.logical_not(is_growing)))
+    rows = Rows(combine_offsets(itertools.compress(offsets, is_growing)), len(columns), columns)
+    if not values.length:
+        return {}, rows._replace(offsets=rows.offsets[:0])
+    if columns[-1] == len(columns) - 1:
+        rows = rows._replace(columns=CONTIGUOUS)
+    filled = np.flatnonzero(find_filled_rows(values.list_components(), rows))
+    labels = [np.array(list(grown), object) for grown in categories if grown]
+    indexes = np.unravel_index(filled, [len(axis_labels) for axis_labels in labels], order="F")
+    keys = zip(*map(np.take, labels, indexes), strict=True)
+    return dict(zip(keys, itertools.count())), rows._replace(offsets=rows.offsets[filled])
+
+
+def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
+    """Return a node that may share the storage of `histogram`."""
+    container = _find_name(_CLASS_BY_CONTAINER, histogram)
+    if container == "ChunkedHist":
+        histogram = histogram.to_hist()
+    if (storage_name := _STORAGE_NAME_BY_TYPE.get(type(histogram._hist))) is None:
+        raise OutputError(f"the storage {histogram.storage_type.__name__} is not one of {', '.join(STORAGE_BY_NAME)}")
+    field_count, contents = STORAGE_BY_NAME[storage_name]
+    axes = tuple(map(_convert_axis, histogram.axes))
+    row_length = field_count * math.prod([axis.extent for axis in axes if not axis.growth])
+    dtype: Any = np.int64 if contents == "integers" else np.float64
+    values = np.asarray(histogram.view(flow=True)).ravel("F").view(dtype)
+    check_size(max(values.nbytes, 8 * row_length))
+    if contents == "moments":
+        total = convert_to_moments(values.reshape(-1, field_count))
+    else:
+        total = ExactArray.from_numpy(values)
+    attributes = vars(histogram).copy()
+    is_variance_known = bool(attributes.pop(_VARIANCE_FLAG, True))
+    orders = [
+        dict(zip(user_axis, iter_orders(rank), strict=False)) if axis.growth else {}
+        for axis, user_axis in zip(axes, histogram.axes, strict=True)
+    ]
+    header = (container, encode_plain(attributes), rank, is_variance_known, storage_name, axes, orders, row_length)
+    if row_length and not any(axis.growth for axis in axes):
+        return HistogramNode(*header, {(): 0}, total)
+    row_by_key, rows = _locate_filled_rows(axes, orders, field_count, total)
+    return StridedHistogramNode(*header, row_by_key, total, rows)
+
+
+def _round_contents(node: HistogramNode) -> Any:
+    field_count, contents = STORAGE_BY_NAME[node.storage]
+    if contents == "moments":
+        return convert_from_moments(node.total, field_count)
+    values = node.total.to_integers() if contents == "integers" else node.total.to_floats()
+    if values.dtype.hasobject:
+        raise OutputError(f"a bin count exceeds the range of the storage {node.storage}")
+    return values
+
+
+def build_histogram(node: HistogramNode) -> Any:
+    categories = [node.list_categories(index) for index in range(len(node.axes))]
+    histogram_class = hist.Hist if node.container == "ChunkedHist" else _CLASS_BY_CONTAINER[node.container]
+    histogram = histogram_class(*map(_build_axis, node.axes, categories), storage=getattr(bh.storage, node.storage)())
+    vars(histogram).clear()
+    vars(histogram).update(decode_plain(node.attributes), **{_VARIANCE_FLAG: node.is_variance_known})
+    for axis, user_axis in zip(node.axes, histogram.axes, strict=True):
+        vars(user_axis).clear()  # The constructor of hist.Hist adds default labels.
+        vars(user_axis).update(decode_plain(axis.attributes))
+    if node.total.length:
+        growing_indexes = [index for index, axis in enumerate(node.axes) if axis.growth]
+        dense_indexes = [index for index, axis in enumerate(node.axes) if not axis.growth]
+        view = np.asarray(histogram.view(flow=True)).transpose(growing_indexes + dense_indexes[::-1])
+        bin_indexes = []
+        for position, axis_index in enumerate(growing_indexes):
+            index_by_category = dict(zip(categories[axis_index], itertools.count()))
+            bin_indexes.append([index_by_category[key[position]] for key in node.row_by_key])
+        bins: Any = view.view(f"V{view.itemsize}")  # numpy copies opaque items faster than structured ones.
+        bins[*bin_indexes, ...] = _round_contents(node).view(bins.dtype).reshape(-1, *view.shape[len(bin_indexes) :])
+    return ChunkedHist.from_hist(histogram) if node.container == "ChunkedHist" else histogram
