@@ -64,7 +64,7 @@ class ClusterScan:
                 for root, listing in listings.items()
             }
 
-        descriptions = await self._describe_files(await asyncio.to_thread(group_files), listings)
+        descriptions = await self._describe_files(await asyncio.to_thread(group_files), listings, refresh=False)
         return await asyncio.to_thread(combine_replicas, descriptions, allow_duplicates)
 
     async def verify_files(self, files: Sequence[FileRecord]) -> list[str]:
@@ -75,7 +75,7 @@ class ClusterScan:
                 files_by_root[EXTERNAL_ROOT if is_url(replica) else replica].append((file.name, file.tree))
         problems = await self._locate_roots(files_by_root.keys() - {EXTERNAL_ROOT}, require_all_sites=False)
         listings = await self._list_files([], [root for root in files_by_root if root in self._site_by_root])
-        descriptions = await self._describe_files(files_by_root, listings)
+        descriptions = await self._describe_files(files_by_root, listings, refresh=True)
         return problems + await asyncio.to_thread(find_changes, files, descriptions)
 
     async def _locate_roots(self, required_roots: Collection[str], require_all_sites: bool) -> list[str]:
@@ -137,7 +137,9 @@ class ClusterScan:
         )
         return {root: listing for payload in payloads for root, listing in decode(payload, dict[str, Listing]).items()}
 
-    async def _describe_files(self, files: FilesByRoot, listings: Mapping[str, Listing]) -> dict[str, Descriptions]:
+    async def _describe_files(
+        self, files: FilesByRoot, listings: Mapping[str, Listing], refresh: bool
+    ) -> dict[str, Descriptions]:
         """Describe `files` under the roots of `listings`, in batches sized by each root's process count."""
         descriptions = {root: Descriptions() for root in listings}
         self.total_count = sum(len(files[root]) for root in listings)
@@ -152,7 +154,7 @@ class ClusterScan:
 
         async def describe_batches(site: str, batches: Iterator[FilesByRoot]) -> None:
             for batch in batches:
-                payload = await self._call_site(site, ScanSite("describe", list(batch)), encode(batch))
+                payload = await self._call_site(site, ScanSite("describe", list(batch), refresh), encode(batch))
                 for root, result in decode(payload, dict[str, Descriptions]).items():
                     descriptions[root].extend(result)
                     self.described_count += len(batch[root])

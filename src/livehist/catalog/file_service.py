@@ -56,9 +56,9 @@ class FileService:
                 return Reply()
             case ListFiles(root):
                 return Reply(payload=[encode(await self._list_files(root, decode(request.payload, list[str])))])
-            case DescribeFiles(root):
+            case DescribeFiles(root, refresh):
                 files = decode(request.payload, list[tuple[str, str]])
-                return Reply(payload=[encode(await self._describe_files(root, files))])
+                return Reply(payload=[encode(await self._describe_files(root, files, refresh))])
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 _check_ranges(file, ranges)
@@ -88,7 +88,7 @@ class FileService:
             raise ReadError(result.error)
         return Listing(result.matches, self._process_count)
 
-    async def _describe_files(self, root_name: str, files: list[tuple[str, str]]) -> Descriptions:
+    async def _describe_files(self, root_name: str, files: list[tuple[str, str]], refresh: bool) -> Descriptions:
         root = self._get_scan_root(root_name, [name for name, _ in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions = Descriptions()
@@ -97,7 +97,7 @@ class FileService:
         # A request queues only one task per process, so that concurrent registrations alternate.
         async def describe_remaining_files() -> None:
             for name, tree in remaining_files:
-                result = await self._scanners.run_task(DescribeTask(root, name, tree))
+                result = await self._scanners.run_task(DescribeTask(root, name, tree, refresh))
                 if result.file is None:
                     descriptions.problems.append(f"{name}{origin}: {result.error}")
                 else:

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import RegistrationError
+from livehist.events.identity import have_conflict
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
 from livehist.model.files import FilePattern, FileRecord
 
@@ -42,12 +43,13 @@ def assign_trees(patterns: Sequence[FilePattern], matches: Sequence[tuple[int, s
     return tree_by_name
 
 
-def _get_identity(file: FileRecord) -> tuple[int, int, bytes]:
-    return file.size, file.entry_count, file.fingerprint
+def _have_equal_content(first: FileRecord, second: FileRecord) -> bool:
+    identities = {(file.size, file.entry_count, file.fingerprint) for file in (first, second)}
+    return len(identities) == 1 and not have_conflict(first.revisions, second.revisions)
 
 
-def _format_identity(file: FileRecord) -> str:
-    return f"{file.size} bytes, {file.entry_count} entries, fingerprint {file.fingerprint.hex()}"
+def _format_size(file: FileRecord) -> str:
+    return f"{file.size} bytes, {file.entry_count} entries"
 
 
 def _list_read_problems(descriptions_by_root: Mapping[str, Descriptions]) -> list[str]:
@@ -55,12 +57,15 @@ def _list_read_problems(descriptions_by_root: Mapping[str, Descriptions]) -> lis
 
 
 def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
-    name_by_identity: dict[tuple[int, int, bytes], str] = {}
-    return [
-        f"{file.name} is a copy of {original}; pass allow_duplicates=True to count its events twice"
-        for file in files
-        if file.entry_count and (original := name_by_identity.setdefault(_get_identity(file), file.name)) != file.name
-    ]
+    problems = []
+    originals_by_fingerprint: dict[bytes, list[FileRecord]] = {}
+    for file in files:
+        originals = originals_by_fingerprint.setdefault(file.fingerprint, [])
+        if original := next((other for other in originals if _have_equal_content(file, other)), None):
+            problems.append(f"{file.name} is a copy of {original.name}; set allow_duplicates to count its events twice")
+        elif file.entry_count:
+            originals.append(file)
+    return problems
 
 
 def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_duplicates: bool) -> list[FileRecord]:
@@ -72,12 +77,13 @@ def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_dup
             first = file_by_name.get(file.name)
             if first is None:
                 file_by_name[file.name] = replace(file, replicas=(file.name if root == EXTERNAL_ROOT else root,))
-            elif _get_identity(first) == _get_identity(file):
-                file_by_name[file.name] = replace(first, replicas=(*first.replicas, root))
+            elif _have_equal_content(first, file):
+                revisions = tuple(dict.fromkeys(first.revisions + file.revisions))
+                file_by_name[file.name] = replace(first, replicas=(*first.replicas, root), revisions=revisions)
             else:
                 problems.append(
-                    f"{file.name} differs between storage roots {first.replicas[0]} ({_format_identity(first)}) "
-                    f"and {root} ({_format_identity(file)})"
+                    f"the content of {file.name} differs between storage roots {first.replicas[0]} "
+                    f"({_format_size(first)}) and {root} ({_format_size(file)})"
                 )
     files = [file_by_name[name] for name in sorted(file_by_name)]
     raise_problems(sorted(problems) + ([] if allow_duplicates else _find_duplicates(files)))
@@ -91,8 +97,8 @@ def find_changes(files: Sequence[FileRecord], descriptions_by_root: Mapping[str,
     for root, descriptions in descriptions_by_root.items():
         origin = "" if root == EXTERNAL_ROOT else f" in storage root {root}"
         problems += [
-            f"{file.name}{origin} changed from ({_format_identity(expected)}) to ({_format_identity(file)})"
+            f"{file.name}{origin} has changed (registered: {_format_size(expected)}; now: {_format_size(file)})"
             for file in descriptions.files
-            if _get_identity(file) != _get_identity(expected := expected_by_name[file.name])
+            if not _have_equal_content(file, expected := expected_by_name[file.name])
         ]
     return sorted(problems)

@@ -59,7 +59,9 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
         if task.root is None:
             return TaskResult(file=describe_file(task.name, task.name, task.tree, None))
         location = join_location(task.root.location, task.name)
-        return TaskResult(file=describe_file(location, task.name, task.tree, task.root.index_directory))
+        return TaskResult(
+            file=describe_file(location, task.name, task.tree, task.root.index_directory, refresh=task.refresh)
+        )
     except (LivehistError, OSError) as error:
         return TaskResult(error=str(error))
 

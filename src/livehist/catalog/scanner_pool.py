@@ -28,6 +28,7 @@ class DescribeTask(Struct, tag=True):
     root: StorageRoot | None
     name: str
     tree: str
+    refresh: bool
 
 
 class TaskResult(Struct):

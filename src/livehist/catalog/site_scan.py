@@ -39,12 +39,12 @@ async def _list_root(network: Network, root: str, servers: list[str], encoded_pa
     return Listing(listing.matches, listing.process_count * len(servers))
 
 
-async def _describe_root(network: Network, root: str, servers: list[str], files: list[tuple[str, str]]) -> Descriptions:
+async def _describe_root(
+    network: Network, message: DescribeFiles, servers: list[str], files: list[tuple[str, str]]
+) -> Descriptions:
     shard_count = max(1, min(len(servers), len(files)))
     payloads = await run_all(
-        _call_any_server(
-            network, servers[index:] + servers[:index], DescribeFiles(root), encode(files[index::shard_count])
-        )
+        _call_any_server(network, servers[index:] + servers[:index], message, encode(files[index::shard_count]))
         for index in range(shard_count)
     )
     descriptions = Descriptions()
@@ -67,8 +67,10 @@ async def handle_site_request(request: Request, network: Network, servers_by_roo
         case ScanSite("list", roots):
             listings = await run_all(_list_root(network, root, get_servers(root), request.payload) for root in roots)
             return Reply(payload=[encode(dict(zip(roots, listings, strict=True)))])
-        case ScanSite("describe", roots):
+        case ScanSite("describe", roots, refresh):
             files = decode(request.payload, dict[str, list[tuple[str, str]]])
-            results = await run_all(_describe_root(network, root, get_servers(root), files[root]) for root in roots)
+            results = await run_all(
+                _describe_root(network, DescribeFiles(root, refresh), get_servers(root), files[root]) for root in roots
+            )
             return Reply(payload=[encode(dict(zip(roots, results, strict=True)))])
     raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")

@@ -12,7 +12,9 @@ from livehist.client.plans import PlanCache
 from livehist.errors import IncompleteResultError, QueryCancelledError, QueryFailedError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import (
+    ClusterStatus,
     ControlQuery,
+    GetClusterStatus,
     GetLogs,
     GetView,
     ListQueries,
@@ -78,7 +80,8 @@ class Query:
         """
         selections = _build_selections(outputs)
         sequence = -1
-        while view := self.get_view(sequence, math.inf, selections):
+        while True:
+            view = self.wait_for_view(sequence, selections)
             if view.status is Status.FAILED:
                 check_result(view)
             yield view
@@ -110,6 +113,12 @@ class Query:
         fetched = self._fetch_view(after_sequence, wait_seconds, math.inf, selections=_build_selections(outputs))
         return None if fetched is None else fetched.view
 
+    def wait_for_view(self, after_sequence: int = -1, outputs: OutputKeys | None = None) -> View:
+        """Like `get_view`, without a limit on the wait."""
+        view = self.get_view(after_sequence, math.inf, outputs)
+        assert view is not None
+        return view
+
     def get_described_view(
         self, after_sequence: int = -1, wait_seconds: float = 0.0, outputs: OutputKeys | None = None
     ) -> DescribedView | None:
@@ -132,6 +141,10 @@ class Query:
     def get_timeline(self) -> list[tuple[float, str]]:
         """Return (seconds since submission, event) for each stage of the query."""
         return self._connection.call(GetLogs(self.id)).get_message(Logs).timeline
+
+    def get_cluster_status(self) -> ClusterStatus:
+        """Return the status of the query's cluster, which includes the admission queue."""
+        return self._connection.call(GetClusterStatus()).get_message(ClusterStatus)
 
     def stop(self) -> QueryInfo:
         """End the query, and keep what is saved as its result."""

@@ -25,9 +25,13 @@ class Listing(Struct):
 
 
 class DescribeFiles(Message):
-    """To a file service. The payload is an encoded list of (logical name, tree); the response's is `Descriptions`."""
+    """To a file service. The payload is an encoded list of (logical name, tree); the response's is `Descriptions`.
+
+    With `refresh`, each file is read again even if its stored basket index seems valid.
+    """
 
     root: str
+    refresh: bool = False
 
 
 class Descriptions(Struct):
@@ -70,6 +74,7 @@ class ScanSite(Message):
 
     step: Literal["probe", "list", "describe"]
     roots: list[str]
+    refresh: bool = False
 
 
 class ScanProgress(Message):

@@ -1,0 +1,6 @@
+"""`python -m livehist`."""
+
+from livehist.cli.main import main
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,114 @@
+"""`livehist run` and `livehist draw`."""
+
+import functools
+import sys
+import traceback
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+from typer import Argument, Option
+
+from livehist.cli import options
+from livehist.cli.options import omit_unset, pass_client
+from livehist.cli.terminal import print_line
+from livehist.errors import InvalidRequestError
+
+if TYPE_CHECKING:
+    from livehist.client.client import Client
+
+DEFAULT_FUNCTION_NAME = "process"
+
+
+def load_analysis(target: str) -> Any:
+    """Return the callable that "path.py" or "path.py:name" names. Modules beside the file can be imported."""
+    path_text, _, name = target.rpartition(":")
+    if not path_text or not name.isidentifier():
+        path_text, name = target, DEFAULT_FUNCTION_NAME
+    path = Path(path_text).resolve()
+    if not path.is_file():
+        raise InvalidRequestError(f"analysis file {path_text} does not exist")
+    sys.path.insert(0, str(path.parent))
+    # The module is absent from sys.modules, so its functions and classes are shipped by value, like a notebook's.
+    namespace: dict[str, Any] = {"__name__": "livehist_analysis", "__file__": str(path)}
+    try:
+        exec(compile(path.read_bytes(), path, "exec"), namespace)
+    except Exception as error:
+        lines = traceback.format_exception(type(error), error, error.__traceback__ and error.__traceback__.tb_next)
+        raise InvalidRequestError(f"cannot load {path_text}:\n{''.join(lines).rstrip()}") from error
+    if not callable(analysis := namespace.get(name)):
+        raise InvalidRequestError(f"{path_text} defines no function {name!r}; name another as {path_text}:FUNCTION")
+    return analysis
+
+
+@pass_client
+def run_analysis(
+    client: "Client",
+    analysis: Annotated[str, Argument(help="A Python file that defines process(events), or FILE:FUNCTION.")],
+    datasets: Annotated[list[str], Option("--dataset", "-d", help="A registered data set. Repeatable.")],
+    output_paths: options.OutputPaths = None,
+    max_events: options.MaxEvents = None,
+    fraction: options.Fraction = None,
+    chunk_size: Annotated[int | None, Option(help="The largest number of events in one call.")] = None,
+    unavailable_timeout: options.UnavailableTimeout = None,
+    chunk_timeout: Annotated[float | None, Option(help="Seconds that one call may take.")] = None,
+    files: Annotated[list[Path] | None, Option("--file", help="A data file to ship. Repeatable.")] = None,
+    modules: Annotated[list[str] | None, Option("--module", help="A module or package to ship. Repeatable.")] = None,
+    name: Annotated[str | None, Option(help="The query's name in lists. Default: the file's name.")] = None,
+    detach: Annotated[bool, Option("--detach", help="Print the query's ID and exit at once.")] = False,
+    plot_key: options.PlotKey = None,
+    log_scale: options.LogScale = False,
+    serve_web: options.ServeWeb = True,
+) -> None:
+    """Run an analysis and watch its histograms fill in."""
+    from livehist.cli.watch import check_output_paths, follow_query
+
+    if detach and output_paths:
+        raise InvalidRequestError("--detach cannot write --output; use `livehist query attach ID -o FILE` later")
+    check_output_paths(output_paths or [])
+    query = client.submit(
+        load_analysis(analysis),
+        datasets,
+        name=name or Path(analysis).name,
+        files=files or (),
+        modules=modules or (),
+        **omit_unset(max_events=max_events, fraction=fraction, chunk_size=chunk_size),
+        **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
+    )
+    if detach:
+        print_line(query.id)
+    else:
+        follow_query(client, query, output_paths or [], plot_key, log_scale, serve_web)
+
+
+@pass_client
+def draw_expression(
+    client: "Client",
+    dataset: str,
+    expression: Annotated[str, Argument(help='Such as "Muon_pt", "abs(Jet_eta)" or "sum(Jet_pt)".')],
+    cut: Annotated[str | None, Option(help='A condition, such as "nMuon >= 2 && Muon_pt > 20".')] = None,
+    weight: Annotated[str | None, Option(help='An expression, such as "genWeight".')] = None,
+    bin_count: Annotated[int | None, Option("--bins", min=1, help="Default: 100, or one per integer.")] = None,
+    value_range: Annotated[
+        tuple[float, float] | None, Option("--range", metavar="LOW HIGH", help="Default: from the first events.")
+    ] = None,
+    output_paths: options.OutputPaths = None,
+    max_events: options.MaxEvents = None,
+    fraction: options.Fraction = None,
+    unavailable_timeout: options.UnavailableTimeout = None,
+    log_scale: options.LogScale = False,
+    serve_web: options.ServeWeb = False,
+) -> None:
+    """Histogram an expression of branches, without writing an analysis."""
+    from livehist.cli.watch import check_output_paths, follow_query
+    from livehist.client.draw import DEFAULT_BIN_COUNT, Drawing, check_binning, find_binning
+
+    check_output_paths(output_paths or [])
+    drawing = Drawing(expression, cut or "1", weight or "1")
+    query_options = omit_unset(max_events=max_events, fraction=fraction, unavailable_timeout=unavailable_timeout)
+    if value_range is None:
+        binning = find_binning(client, dataset, drawing, bin_count, **query_options)
+    else:
+        binning = check_binning(bin_count or DEFAULT_BIN_COUNT, *value_range)
+    fill_histogram = functools.partial(drawing.fill_histogram, binning)
+    query = client.submit(fill_histogram, dataset, name=f"draw {expression[:100]}", **query_options)
+    follow_query(client, query, output_paths or [], None, log_scale, serve_web)

@@ -1,0 +1,115 @@
+"""The progress bar and live histogram of a running query."""
+
+import time
+from collections import deque
+from typing import Any
+
+from rich.console import Group, RenderableType
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.text import Text
+
+from livehist.cli.plot import Scale, draw_histogram
+from livehist.cli.terminal import console, format_duration, format_percentage, format_quantity, print_line
+from livehist.client.query import Query
+from livehist.model.client_messages import OutputSelection
+from livehist.model.queries import QueryInfo, Status
+from livehist.model.view import View
+
+MAX_WIDTH = 114
+MAX_PLOT_HEIGHT = 16
+RESERVED_ROW_COUNT = 12
+RATE_WINDOW_VIEWS = 20
+STALL_SECONDS = 10.0
+LOG_LINE_INTERVAL = 2.0
+
+
+def format_key(path: Any) -> str:
+    return "/".join(map(str, path))
+
+
+def choose_histogram(description: list[dict[str, Any]], key: str | None) -> OutputSelection | None:
+    """Select the histogram `key`, or else the first, projected on its first numeric axis. Prefer numeric axes."""
+    candidates = []
+    for output in description:
+        if (axes := output.get("axes")) and key in (None, format_key(output["path"])):
+            is_categorical, kept_index = min(("categories" in axis, index) for index, axis in enumerate(axes))
+            choices: Any = tuple("keep" if index == kept_index else "sum" for index in range(len(axes)))
+            candidates.append(((is_categorical, len(axes) > 1), OutputSelection(tuple(output["path"]), choices)))
+    return min(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
+
+
+class LiveDisplay:
+    """Shows a query until it ends. It fetches only the projection that it draws."""
+
+    def __init__(self, query: Query, plot_key: str | None, log_scale: bool) -> None:
+        self._query = query
+        self._plot_key = plot_key
+        self._log_scale = log_scale
+        self._selection: OutputSelection | None = None
+        self._histogram: Any = None
+        self._history: deque[QueryInfo] = deque(maxlen=RATE_WINDOW_VIEWS)
+        self._updated_at = time.monotonic()
+        self._logged_at = 0.0
+
+    def show_until_final(self) -> View:
+        """Return the final view, which has at most the drawn output. Without a terminal, print progress lines."""
+        with Live(console=console, get_renderable=self._render, refresh_per_second=8, transient=True):
+            view = self._fetch_view(-1)
+            while not view.status.is_final:
+                if not console.is_interactive and time.monotonic() >= self._logged_at + LOG_LINE_INTERVAL:
+                    print_line(self._format_progress())
+                    self._logged_at = time.monotonic()
+                view = self._fetch_view(view.sequence)
+        if view.status not in (Status.FAILED, Status.CANCELLED):
+            console.print(Group(*self._render_plot()))
+            if self._plot_key is not None and self._selection is None and view.event_count:
+                print_line(f"--plot {self._plot_key} names no histogram of this query", "yellow")
+        return view
+
+    def _fetch_view(self, after_sequence: int) -> View:
+        view = self._query.wait_for_view(after_sequence, [self._selection] if self._selection else [])
+        if self._selection is None and view.event_count and view.status not in (Status.FAILED, Status.CANCELLED):
+            self._selection = choose_histogram(self._query.describe_outputs(), self._plot_key)
+            if self._selection is not None:
+                return self._fetch_view(after_sequence)
+        if self._selection is not None:
+            histogram = view.outputs
+            while isinstance(histogram, dict):
+                histogram = next(iter(histogram.values()), None)
+            self._histogram = histogram
+        self._history.append(view.info)
+        self._updated_at = time.monotonic()
+        return view
+
+    def _format_progress(self) -> str:
+        oldest, info = self._history[0], self._history[-1]
+        count, total_count = info.event_count, info.total_event_count
+        parts = [
+            f"{info.status} {format_percentage(count, total_count)}",
+            f"{format_quantity(count)} of {format_quantity(total_count)} events",
+        ]
+        if (silent_seconds := time.monotonic() - self._updated_at) > STALL_SECONDS:
+            parts.append(f"no update for {silent_seconds:.0f} s")
+        elif count > oldest.event_count and info.committed_at > oldest.committed_at:
+            rate = (count - oldest.event_count) / (info.committed_at - oldest.committed_at)
+            parts += [f"{format_quantity(rate)} events/s", f"{format_duration((total_count - count) / rate)} left"]
+        return ", ".join(parts)
+
+    def _render_plot(self) -> list[RenderableType]:
+        if self._selection is None or self._histogram is None or console.options.ascii_only:
+            return []
+        width, height = min(console.width, MAX_WIDTH), max(4, min(console.height - RESERVED_ROW_COUNT, MAX_PLOT_HEIGHT))
+        title = format_key(self._selection.path)
+        if "sum" in (self._selection.axes or ()):
+            title += ", summed over its other axes"
+        info = self._history[-1]
+        covered_fraction = 1.0 if info.status.is_final else info.event_count / max(info.total_event_count, 1)
+        return [draw_histogram(title, self._histogram, width, height, Scale(self._log_scale, covered_fraction))]
+
+    def _render(self) -> RenderableType:
+        if not self._history:
+            return Text("waiting for the first view")
+        info = self._history[-1]
+        bar = ProgressBar(max(info.total_event_count, 1), info.event_count, min(console.width, MAX_WIDTH))
+        return Group(*self._render_plot(), bar, Text(), Text(self._format_progress()))

@@ -1,0 +1,126 @@
+"""`livehist query` and `livehist web`."""
+
+import contextlib
+import signal
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Option
+
+from livehist.cli.options import LogScale, OutputPaths, PlotKey, ServeWeb, pass_client
+from livehist.cli.terminal import format_percentage, format_quantity, format_time, print_line, print_table
+
+if TYPE_CHECKING:
+    from livehist.client.client import Client
+    from livehist.model.queries import QueryInfo
+
+query_app = typer.Typer(no_args_is_help=True, help="List, attach to and control queries.")
+
+
+def _print_status(info: "QueryInfo") -> None:
+    print_line(f"Query {info.id} is {info.status}: {info.event_count:,} of {info.total_event_count:,} events")
+
+
+@query_app.command("list")
+@pass_client
+def list_queries(client: "Client", limit: Annotated[int, Option(min=1, help="Queries to list.")] = 20) -> None:
+    """List your queries, newest first."""
+    rows = [
+        (
+            info.id,
+            info.name,
+            ", ".join(dataset.name for dataset in info.datasets),
+            f"{info.status} {format_percentage(info.event_count, info.total_event_count)}",
+            format_time(info.submitted_at),
+        )
+        for info in client.list_queries(limit)
+    ]
+    print_table(["ID", "Name", "Data sets", "Status", "Submitted"], rows)
+
+
+@query_app.command("attach")
+@pass_client
+def attach_query(
+    client: "Client",
+    query_id: str,
+    output_paths: OutputPaths = None,
+    plot_key: PlotKey = None,
+    log_scale: LogScale = False,
+    serve_web: ServeWeb = True,
+) -> None:
+    """Watch a running query, or fetch the result of a finished one."""
+    from livehist.cli.watch import check_output_paths, follow_query
+
+    check_output_paths(output_paths or [])
+    follow_query(client, client.get_query(query_id), output_paths or [], plot_key, log_scale, serve_web)
+
+
+@query_app.command("stop")
+@pass_client
+def stop_query(client: "Client", query_id: str) -> None:
+    """End a query, and keep what is saved as its result."""
+    _print_status(client.get_query(query_id).stop())
+
+
+@query_app.command("cancel")
+@pass_client
+def cancel_query(client: "Client", query_id: str) -> None:
+    """End a query without a result."""
+    _print_status(client.get_query(query_id).cancel())
+
+
+@query_app.command("resume")
+@pass_client
+def resume_query(client: "Client", query_id: str) -> None:
+    """Process the ranges that a stopped or incomplete query lacks."""
+    _print_status(client.get_query(query_id).resume())
+
+
+@query_app.command("logs")
+@pass_client
+def print_logs(client: "Client", query_id: str) -> None:
+    """Print what the analysis printed on the workers, and their failures."""
+    query = client.get_query(query_id)
+    for record in query.get_logs():
+        for line in record.text.splitlines():
+            print_line(f"{format_time(record.time)} {record.node}: {line}")
+    if error := query.get_info().error:
+        print_line(error)
+
+
+@query_app.command("timeline")
+@pass_client
+def print_timeline(client: "Client", query_id: str) -> None:
+    """Show where a query's time went."""
+    query = client.get_query(query_id)
+    info = query.get_info()
+    usage = info.usage
+    _print_status(info)
+    print_table([">Seconds", "Event"], [(f"{seconds:.3f}", event) for seconds, event in query.get_timeline()])
+    print_line(f"\nChunks: {usage.chunk_count:,} executed, {usage.speculative_chunk_count:,} of them speculative")
+    print_line(
+        f"Slot time: {usage.slot_seconds:.2f} s (CPU {usage.cpu_seconds:.2f} s; "
+        f"start-up {usage.startup_seconds:.2f} s, "
+        f"reading {usage.read_seconds:.2f} s, merging {usage.merge_seconds:.2f} s)"
+    )
+    bytes_by_origin = {"own node": usage.node_bytes, "own site": usage.site_bytes, "other sites": usage.remote_bytes}
+    print_line(f"Read: {', '.join(f'{key} ' + format_quantity(count, 'B') for key, count in bytes_by_origin.items())}")
+    print_line(f"Events: {', '.join(f'{site} {count:,}' for site, count in sorted(info.event_count_by_site.items()))}")
+
+
+@pass_client
+def serve_web(
+    client: "Client",
+    query_id: Annotated[str | None, typer.Argument(help="Open this query instead of the cluster page.")] = None,
+    host: Annotated[str, Option(help="The interface to listen on.")] = "127.0.0.1",
+    port: Annotated[int, Option(min=0, max=65535, help="0 chooses a free port.")] = 0,
+) -> None:
+    """Serve live plots and the cluster page to a browser, until Ctrl-C."""
+    from livehist.web.server import WebServer
+
+    if query_id is not None:
+        client.get_query(query_id)
+    with WebServer(client, host, port) as server, contextlib.suppress(KeyboardInterrupt):
+        print_line(f"Live plots: {server.get_url(query_id)}")
+        while True:
+            signal.pause()

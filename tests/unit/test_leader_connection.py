@@ -1,0 +1,122 @@
+"""The client's failover logic, against scripted masters."""
+
+import threading
+import time
+
+import pytest
+
+from livehist.client import connection
+from livehist.client.client import Client
+from livehist.client.settings import ClientSettings
+from livehist.errors import AuthenticationError, LivehistError, NotLeaderError, UnavailableError
+from livehist.model.catalog_messages import AwaitScan, ScanProgress
+from livehist.model.client_messages import (
+    Datasets,
+    GetLeader,
+    Leader,
+    Queries,
+    Verification,
+    VerifyDataset,
+    ViewHeader,
+)
+from livehist.model.message import Done
+from livehist.model.queries import QueryInfo, QueryOptions
+from livehist.transport.interface import Response
+
+ADDRESSES = ["a:1", "b:1", "c:1"]
+
+
+class ScriptedMasters:
+    """Replaces the transport. The leader answers each request with `answer(message)`."""
+
+    def __init__(self):
+        self.leader = "a:1"
+        self.silent_addresses = set()
+        self.requests = []
+        self.answer = lambda message: Datasets([])
+        self.closed = threading.Event()
+
+    def call(self, address, message, payload=(), *, timeout):
+        if address in self.silent_addresses:
+            self.closed.wait()
+            raise UnavailableError("closed")
+        if isinstance(message, GetLeader):
+            return Response(Leader(self.leader, ADDRESSES), b"")
+        if address != self.leader:
+            raise NotLeaderError(address)
+        self.requests.append((address, type(message)))
+        return Response(self.answer(message), b"")
+
+    def close(self):
+        self.closed.set()
+
+
+@pytest.fixture
+def masters(monkeypatch):
+    masters = ScriptedMasters()
+    monkeypatch.setattr(connection, "BlockingCaller", lambda *_: masters)
+    monkeypatch.setattr(connection, "OVERDUE_SECONDS", 0.02)
+    monkeypatch.setattr(connection, "PROBE_INTERVAL", 0.01)
+    return masters
+
+
+@pytest.fixture
+def client(masters):
+    with Client(ClientSettings("livehist://a:1", "token")) as client:
+        yield client
+
+
+def test_call_leaves_a_silent_leader_for_one_that_the_url_omits(masters, client):
+    masters.silent_addresses, masters.leader = {"a:1", "b:1"}, "c:1"
+    assert client.list_datasets() == []
+    assert [address for address, _ in masters.requests] == ["c:1"]
+
+
+def test_call_to_a_busy_leader_is_not_repeated(masters, client):
+    masters.answer = lambda message: time.sleep(0.2) or Datasets([])
+    client.list_datasets()
+    assert len(masters.requests) == 1
+
+
+def test_call_fails_after_reconnect_timeout(masters):
+    masters.leader = None
+    settings = ClientSettings("livehist://a:1", "token")
+    with Client(settings, reconnect_timeout=0.1) as client, pytest.raises(UnavailableError, match="reconnect_timeout"):
+        client.list_datasets()
+
+
+def test_close_ends_a_waiting_call(masters, client):
+    masters.leader = None
+    threading.Timer(0.05, client.close).start()
+    with pytest.raises(LivehistError, match="closed"):
+        client.list_datasets()
+
+
+def test_refusal_is_not_repeated(masters, client):
+    def refuse_request(message):
+        raise AuthenticationError("revoked")
+
+    masters.answer = refuse_request
+    with pytest.raises(AuthenticationError):
+        client.list_datasets()
+    assert len(masters.requests) == 1
+
+
+def test_older_view_from_a_stale_master_is_discarded(masters, client):
+    def build_info(sequence):
+        return QueryInfo("id", "user", "name", [], QueryOptions(), 0, 0, 0, sequence=sequence)
+
+    views = [ViewHeader(build_info(sequence), description=[sequence]) for sequence in (4, 7, 6, 7)]
+    answers = iter([Queries([build_info(5)]), *views])
+    masters.answer = lambda message: next(answers)
+    query = client.get_query("id")
+    assert [query.describe_outputs(), query.describe_outputs()] == [[7], [7]]
+
+
+def test_scan_is_repeated_when_the_leader_has_lost_it(masters, client):
+    answers = iter([ScanProgress("1-0", 1, 4), Done(), ScanProgress("2-0", 3, 4), Verification(["changed"])])
+    masters.answer = lambda message: next(answers)
+    progress = []
+    assert client.verify_dataset("dy", report_progress=lambda *counts: progress.append(counts)) == ["changed"]
+    assert [request_type for _, request_type in masters.requests] == [VerifyDataset, AwaitScan] * 2
+    assert progress == [(1, 4), (3, 4)]
