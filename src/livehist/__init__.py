@@ -10,6 +10,7 @@ _MODULE_BY_NAME = {
     "Query": "livehist.client.query",
     "LocalCluster": "livehist.deploy.local_cluster",
     "run_local": "livehist.execution.local",
+    "show": "livehist.web.widget",
     "Column": "livehist.outputs.column",
     "EventRange": "livehist.model.view",
     "MissingRange": "livehist.model.view",

@@ -1,0 +1,1 @@
+"""Live plots in a browser and in Jupyter."""

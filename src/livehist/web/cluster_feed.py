@@ -1,0 +1,25 @@
+"""The back end of the cluster page."""
+
+from livehist.client.client import Client
+from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
+from livehist.web.protocol import Publish
+from livehist.web.summaries import compute_queue_positions, summarize_query
+
+
+class ClusterFeed(Feed):
+    def __init__(self, client: Client, publish: Publish) -> None:
+        super().__init__(publish)
+        self._client = client
+
+    def _poll_cluster(self) -> None:
+        status = self._client.get_cluster_status()
+        positions = compute_queue_positions(status)
+        message = {
+            "leader": status.leader,
+            "term": status.term,
+            "sites": status.sites,
+            "active_queries": [summarize_query(info, positions.get(info.id)) for info in status.queries],
+            "ended_queries": [summarize_query(info) for info in self._client.list_queries() if info.status.is_final],
+        }
+        self._publish_message("cluster", message)
+        self._closed.wait(POLL_INTERVAL_SECONDS)

@@ -1,0 +1,158 @@
+"""Derives the plots of a query, with their default slices, from the description of its outputs."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any, Literal, NamedTuple
+
+from msgspec import Struct
+
+from livehist.model.files import DatasetInfo
+from livehist.web.protocol import AxisRole, Category
+
+MAX_PLOT_COUNT = 2000
+MAX_NOTE_NAME_COUNT = 20
+MAX_DEFAULT_SERIES_COUNT = 12
+SAMPLE_AXIS_NAMES = ("dataset", "process", "sample")
+NOMINAL_CATEGORY = "nominal"
+
+
+class Member(NamedTuple):
+    """One output of a plot. `dataset` is the key of its path that names a data set; `keys` has the other keys."""
+
+    description: Mapping[str, Any]
+    path: tuple[str | int, ...]
+    dataset: str | None
+    keys: tuple[str | int, ...]
+
+
+class PlotAxis(Struct, omit_defaults=True):
+    """A numeric axis has no `categories`; its `edges` are absent too if it has too many bins to be described."""
+
+    name: str
+    label: str
+    size: int
+    edges: list[float] | None = None
+    categories: list[str] | None = None
+
+
+class Plot(Struct):
+    """One card: a histogram or the numbers of one dict, combined across the data sets that occur as dict keys."""
+
+    id: str
+    title: str
+    kind: Literal["histogram", "number"]
+    datasets: list[str]
+    axes: list[PlotAxis] = []
+    default_roles: tuple[AxisRole, ...] = ()
+    is_additive: bool = True
+    is_stacked: bool = False
+    is_top_level: bool = False
+
+
+def list_categories(axis: Mapping[str, Any]) -> list[str] | None:
+    """Return the bin labels of a described axis whose bins are matched by label between data sets and views."""
+    if "categories" in axis:
+        return [str(category) for category in axis["categories"]]
+    return [str(edge) for edge in axis["edges"][:-1]] if axis["growth"] and "edges" in axis else None
+
+
+def _build_group_key(member: Member) -> str:
+    if member.description["kind"] == "number":
+        return repr(member.keys[:-1])
+    binnings = [
+        (axis["name"], axis["kind"], list_categories(axis) is not None or axis.get("edges") or member.dataset)
+        for axis in member.description["axes"]
+    ]
+    return repr((member.keys, _is_additive(member), binnings))
+
+
+def _is_additive(member: Member) -> bool:
+    return member.description["storage"] not in ("Mean", "WeightedMean")
+
+
+def _combine_axes(index: int, axes: Sequence[Mapping[str, Any]]) -> PlotAxis:
+    first = axes[0]
+    name = first["name"] or first["label"] or f"axis {index}"
+    if list_categories(first) is None:
+        return PlotAxis(name, first["label"], first["size"], edges=first.get("edges"))
+    categories = list(dict.fromkeys(category for axis in axes for category in list_categories(axis) or ()))
+    if first["kind"] == "integer":
+        categories.sort(key=int)
+    return PlotAxis(name, first["label"], len(categories), categories=categories)
+
+
+def _format_title(keys: Sequence[str | int]) -> str:
+    return " / ".join(map(str, keys))
+
+
+def _choose_default_roles(axes: Sequence[PlotAxis], dataset_names: Collection[str], is_grouped: bool) -> list[AxisRole]:
+    """Plot a numeric axis, split it by sample, and select the nominal variation, since variations must not be added."""
+    roles: list[AxisRole] = [
+        next((Category(label) for label in axis.categories or () if label.lower() == NOMINAL_CATEGORY), "sum")
+        for axis in axes
+    ]
+    numeric_indexes = [index for index, axis in enumerate(axes) if axis.categories is None]
+    roles[numeric_indexes[0] if numeric_indexes else -1] = "x"
+    free_indexes = [index for index, axis in enumerate(axes) if roles[index] == "sum" and axis.categories]
+    series_indexes = [
+        index
+        for index in free_indexes
+        if axes[index].name in SAMPLE_AXIS_NAMES or set(axes[index].categories or ()).issubset(dataset_names)
+    ] or [index for index in free_indexes if axes[index].size <= MAX_DEFAULT_SERIES_COUNT]
+    if len(numeric_indexes) == 2:
+        roles[numeric_indexes[1]] = "y"
+    elif series_indexes and not is_grouped:
+        roles[series_indexes[0]] = "series"
+    return roles
+
+
+class PlotCatalog:
+    """The plots of one view. A plot keeps its ID from view to view, while its growing axes gain bins."""
+
+    def __init__(self, descriptions: Sequence[Mapping[str, Any]] = (), datasets: Sequence[DatasetInfo] = ()) -> None:
+        self._metadata_by_dataset = {dataset.name: dataset.metadata for dataset in datasets}
+        self._unplotted_names: list[str] = []
+        self.members_by_id: defaultdict[str, list[Member]] = defaultdict(list)
+        for description in descriptions:
+            if description["kind"] == "number" or description.get("axes"):
+                member = self._create_member(description)
+                plot_id = hashlib.blake2s(_build_group_key(member).encode(), digest_size=8).hexdigest()
+                if plot_id in self.members_by_id or len(self.members_by_id) < MAX_PLOT_COUNT:
+                    self.members_by_id[plot_id].append(member)
+                    continue
+            self._unplotted_names.append(f"{_format_title(description['path']) or 'output'} ({description['kind']})")
+        self.plots_by_id = {plot_id: self._create_plot(plot_id) for plot_id in self.members_by_id}
+
+    def is_measured_data(self, label: str) -> bool:
+        """Return whether the data set or category `label` is drawn as points and excluded from stacks."""
+        is_named_data = label[:4].lower() == "data" and not label[4:5].islower()
+        return bool(self._metadata_by_dataset.get(label, {}).get("is_data", is_named_data))
+
+    def build_message(self) -> dict[str, Any]:
+        names = self._unplotted_names[:MAX_NOTE_NAME_COUNT]
+        if omitted_count := len(self._unplotted_names) - len(names):
+            names.append(f"and {omitted_count} more")
+        return {"plots": list(self.plots_by_id.values()), "note": f"Not plotted: {', '.join(names)}." if names else ""}
+
+    def _create_member(self, description: Mapping[str, Any]) -> Member:
+        path = tuple(description["path"])
+        for index, key in enumerate(path):
+            if key in self._metadata_by_dataset and len(self._metadata_by_dataset) > 1:
+                return Member(description, path, key, path[:index] + path[index + 1 :])
+        return Member(description, path, None, path)
+
+    def _create_plot(self, plot_id: str) -> Plot:
+        members = self.members_by_id[plot_id]
+        keys = members[0].keys
+        datasets = list(dict.fromkeys(member.dataset for member in members if member.dataset is not None))
+        if members[0].description["kind"] == "number":
+            return Plot(plot_id, _format_title(keys[:-1]) or "Numbers", "number", datasets, is_top_level=len(keys) < 2)
+        axes_by_index = zip(*(member.description["axes"] for member in members), strict=True)
+        axes = [_combine_axes(index, axes) for index, axes in enumerate(axes_by_index)]
+        roles = tuple(_choose_default_roles(axes, self._metadata_by_dataset, len(members) > 1))
+        labels = (axes[roles.index("series")].categories or []) if "series" in roles else datasets
+        is_additive = _is_additive(members[0])
+        is_stacked = is_additive and any(map(self.is_measured_data, labels))
+        title = _format_title(keys) or "Histogram"
+        return Plot(plot_id, title, "histogram", datasets, axes, roles, is_additive, is_stacked)

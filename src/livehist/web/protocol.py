@@ -1,0 +1,65 @@
+"""The JSON messages between a page and its back end, over a WebSocket or a Jupyter comm.
+
+The page sends commands. The back end publishes a message per topic, which replaces the topic's previous message.
+Both ends come from the same installation, so the messages have no version.
+"""
+
+from collections.abc import Callable
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from livehist.errors import InvalidRequestError
+
+MAX_REQUEST_COUNT = 256
+
+Topic = Literal["catalog", "view", "ranges", "cluster", "error"]
+Publish = Callable[[Topic, str], None]
+
+
+class Category(Struct, frozen=True):
+    """A bin of a category axis, by label: the indexes of a growing axis change between views."""
+
+    category: str
+
+
+AxisRole = Literal["x", "y", "series", "sum"] | int | Category
+
+
+class SliceRequest(Struct, frozen=True):
+    """What one card shows. `roles` has an item per axis; `dataset=None` selects every data set of the plot."""
+
+    plot_id: str
+    roles: tuple[AxisRole, ...] = ()
+    dataset: str | None = None
+
+
+class Subscribe(Struct, tag="subscribe"):
+    """Replace the requests of `viewer_id`. A widget that is displayed several times has several viewers."""
+
+    viewer_id: str
+    requests: Annotated[list[SliceRequest], Meta(max_length=MAX_REQUEST_COUNT)]
+
+
+class Control(Struct, tag="control"):
+    action: Literal["stop", "cancel"]
+
+
+class GetRanges(Struct, tag="get_ranges"):
+    viewer_id: str
+
+
+Command = Subscribe | Control | GetRanges
+_COMMAND_DECODER: msgspec.json.Decoder[Command] = msgspec.json.Decoder(Command)
+
+
+def decode_command(text: str | bytes) -> Command:
+    try:
+        return _COMMAND_DECODER.decode(text)
+    except msgspec.DecodeError as error:
+        raise InvalidRequestError(f"invalid command: {error}") from error
+
+
+def encode_message(message: object) -> str:
+    return msgspec.json.encode(message).decode()

@@ -1,0 +1,42 @@
+// The numbers of one dict, with a column per data set. A non-increasing column is shown as a cut flow.
+
+import { createBar, createCard, createElement, createNotice, createTable } from "./dom.js";
+import { formatPercent } from "./format.js";
+
+function isCutFlow(values) {
+  const isNonIncreasing = values.every((value, index) => value >= 0 && (index === 0 || value <= values[index - 1]));
+  return values.length > 1 && values[0] > 0 && isNonIncreasing;
+}
+
+function createNumberCells({ values, texts }, hasEfficiencies) {
+  return texts.map((text, index) => {
+    if (!hasEfficiencies) return text;
+    const percent = createElement("small", {}, formatPercent(values[index], values[0]));
+    return createElement("div.lh-cut", {}, createElement("span", {}, text), percent, createBar(values[index] / values[0]));
+  });
+}
+
+export class NumberCard {
+  #container = createElement("div.lh-scroll");
+  #plot;
+
+  constructor(plot) {
+    this.element = createCard(plot.title, this.#container);
+  }
+
+  getRequest() {
+    return { plot_id: this.#plot.id, roles: [], dataset: null };
+  }
+
+  setPlot(plot) {
+    this.#plot = plot;
+  }
+
+  setSlice({ error, rows, columns }) {
+    if (error) return this.#container.replaceChildren(createNotice("info", error));
+    const hasEfficiencies = !this.#plot.is_top_level && columns.every(({ values }) => isCutFlow(values));
+    const cellsByColumn = columns.map((column) => createNumberCells(column, hasEfficiencies));
+    const tableRows = rows.map((label, index) => [label, ...cellsByColumn.map((cells) => cells[index])]);
+    this.#container.replaceChildren(createTable(["", ...columns.map(({ label }) => label)], tableRows));
+  }
+}

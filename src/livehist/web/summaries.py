@@ -1,0 +1,75 @@
+"""What a page shows about a query apart from its outputs."""
+
+import time
+from collections import deque
+from typing import Any
+
+from livehist.model.client_messages import ClusterStatus
+from livehist.model.queries import QueryInfo, Status
+from livehist.model.view import View
+
+MAX_SHOWN_MISSING_RANGE_COUNT = 100
+RATE_WINDOW_VIEW_COUNT = 10
+STALL_TIMEOUT_SECONDS = 10.0
+
+
+class RateEstimator:
+    """Estimates events per second from the latest views of a running query, or else since submission."""
+
+    def __init__(self) -> None:
+        self._recent_infos: deque[QueryInfo] = deque(maxlen=RATE_WINDOW_VIEW_COUNT)
+
+    def update_rate(self, info: QueryInfo) -> float | None:
+        if info.status != Status.RUNNING:
+            self._recent_infos.clear()
+        elif not self._recent_infos or info.sequence > self._recent_infos[-1].sequence:
+            self._recent_infos.append(info)
+        start_time, start_count = info.submitted_at, 0
+        if len(self._recent_infos) > 1:
+            start_time, start_count = self._recent_infos[0].committed_at, self._recent_infos[0].event_count
+        seconds = info.committed_at - start_time
+        return (info.event_count - start_count) / seconds if seconds > 0 else None
+
+
+def compute_queue_positions(status: ClusterStatus) -> dict[str, int]:
+    """Return the position, from 1, of each queued query by ID."""
+    queued_ids = [info.id for info in status.queries if info.status == Status.QUEUED]
+    return {query_id: position for position, query_id in enumerate(queued_ids, start=1)}
+
+
+def summarize_query(info: QueryInfo, queue_position: int | None = None) -> dict[str, Any]:
+    names = ("id", "name", "user", "status", "sequence", "submitted_at", "event_count", "total_event_count")
+    return {name: getattr(info, name) for name in names} | {"queue_position": queue_position}
+
+
+def summarize_view(view: View, queue_position: int | None, events_per_second: float | None) -> dict[str, Any]:
+    info = view.info
+    return summarize_query(info, queue_position) | {
+        "is_final": info.status.is_final,
+        "error": info.error,
+        "events_per_second": events_per_second,
+        "elapsed_seconds": max(0.0, info.committed_at - info.submitted_at),
+        "age_seconds": max(0.0, time.time() - info.committed_at),
+        "stall_timeout": max(STALL_TIMEOUT_SECONDS, 2 * info.options.view_interval),
+        "datasets": [(name, *counts) for name, counts in view.event_counts_by_dataset.items()],
+        "sites": sorted(info.event_count_by_site.items()),
+        "missing": {
+            "event_count": sum(missing.stop - missing.start for missing in view.missing),
+            "range_count": len(view.missing),
+            "ranges": view.missing[:MAX_SHOWN_MISSING_RANGE_COUNT],
+        },
+    }
+
+
+def build_ranges_document(view: View) -> dict[str, Any]:
+    return {
+        "format_version": 1,
+        "query_id": view.info.id,
+        "sequence": view.sequence,
+        "status": view.status,
+        "event_count": view.event_count,
+        "total_event_count": view.total_event_count,
+        "event_count_by_site": view.info.event_count_by_site,
+        "coverage": [event_range._asdict() for event_range in view.coverage],
+        "missing": [missing._asdict() for missing in view.missing],
+    }
