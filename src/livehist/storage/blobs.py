@@ -7,7 +7,7 @@ import re
 import struct
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -48,11 +48,11 @@ class DirectoryBlobStore:
         self._directory = Path(directory)
         # A stalled disk must not occupy the event loop's default executor.
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-store")
-        self._names_lock = threading.Lock()
-        self._names: dict[str, None] = {}
-        self._next_scan_time = 0.0
         create_directory(self._directory)
         delete_temporary_files(self._directory)
+        self._names_lock = threading.Lock()
+        self._names = dict.fromkeys(sorted(self._scan_directory()))
+        self._next_scan_time = 0.0
 
     async def write(self, name: str, content: Sequence[Buffer]) -> None:
         await asyncio.wrap_future(self._executor.submit(self._write_blob, self._get_path(name), content))
@@ -100,15 +100,19 @@ class DirectoryBlobStore:
         with self._names_lock:
             self._names.pop(name, None)
 
+    def _scan_directory(self) -> Iterator[str]:
+        return filter(_NAME_PATTERN.fullmatch, os.listdir(self._directory))
+
     def _list_names(self) -> list[str]:
         if time.monotonic() >= self._next_scan_time:
-            scanned_names = set(filter(_NAME_PATTERN.fullmatch, os.listdir(self._directory)))
+            scanned_names = set(self._scan_directory())
             with self._names_lock:
-                # The scan ran without the lock, so it can lack a blob that was written meanwhile.
-                scanned_names.update(
-                    [name for name in self._names.keys() - scanned_names if (self._directory / name).exists()]
-                )
-                self._names = dict.fromkeys(sorted(scanned_names))
+                # The scan ran without the lock, so a difference can also be a concurrent write or deletion.
+                for name in self._names.keys() ^ scanned_names:
+                    if (self._directory / name).exists():
+                        self._names[name] = None
+                    else:
+                        self._names.pop(name, None)
             self._next_scan_time = time.monotonic() + len(scanned_names) * _SCAN_INTERVAL_SECONDS_PER_NAME
         with self._names_lock:
             return list(self._names)

@@ -1,6 +1,7 @@
 """Starts and supervises the etcd member of one master."""
 
 import asyncio
+import contextlib
 import logging
 import shutil
 from collections import Counter
@@ -73,7 +74,8 @@ class EtcdMember:
         """Keep the member running until cancelled."""
         self._next_warning_time = asyncio.get_running_loop().time() + _WARNING_INTERVAL_SECONDS
         try:
-            await self._reconcile_phase()
+            with contextlib.suppress(OSError):  # repeated by the supervisor
+                await self._reconcile_phase()
             async with asyncio.TaskGroup() as tasks:
                 for gateway in self._peer_gateways:
                     tasks.create_task(send_announcements(gateway, self._build_announcement))
@@ -167,8 +169,8 @@ class EtcdMember:
         return dict(maxima)
 
     async def _should_replace_corrupt_data(self) -> bool:
-        """A rejoin does not help a full disk, and must not discard data that the cluster still needs."""
-        if self._crash_count < _MAX_CONSECUTIVE_CRASHES or shutil.disk_usage(self._directory).free < _MIN_FREE_BYTES:
+        """The data is never discarded while the cluster needs this member for a quorum."""
+        if self._crash_count < _MAX_CONSECUTIVE_CRASHES:
             return False
         try:
             await find_quorum_member(self._peer_gateways)
@@ -198,14 +200,18 @@ class EtcdMember:
         sync_path(self._directory)
 
     async def _run_process(self, arguments: list[str]) -> None:
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
         async with run_etcd(self._executable, arguments) as process, asyncio.TaskGroup() as tasks:
             monitor = tasks.create_task(self._monitor_process(process))
+            try:
+                async with asyncio.timeout(_MIN_HEALTHY_UPTIME_SECONDS):
+                    await process.wait()
+            except TimeoutError:
+                self._crash_count = 0
             exit_code = await process.wait()
             monitor.cancel()
         logger.warning("etcd member %s exited with code %d", self._member.name, exit_code)
-        is_crash = exit_code > 0 and loop.time() - start_time < _MIN_HEALTHY_UPTIME_SECONDS
+        # Neither a signal from outside nor a full disk indicates corrupt data.
+        is_crash = exit_code >= 0 and shutil.disk_usage(self._directory).free >= _MIN_FREE_BYTES
         self._crash_count = self._crash_count + 1 if is_crash else 0
 
     async def _monitor_process(self, process: asyncio.subprocess.Process) -> None:

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from livehist.errors import LivehistError
 from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from livehist.transport.addresses import join_address
 
 _PR_SET_PDEATHSIG = 1
 
@@ -27,7 +28,7 @@ class EtcdPeer(NamedTuple):
 
     @property
     def endpoint(self) -> str:
-        return _join_address(self.host, self.client_port)
+        return join_address(self.host, self.client_port)
 
     @property
     def listen_host(self) -> str:
@@ -99,7 +100,7 @@ class EtcdConfiguration:
         return [f"--{name}={value}" for name, value in options.items()]
 
     def _format_url(self, host: str, port: int) -> str:
-        return f"{'https' if self.tls else 'http'}://{_join_address(host, port)}"
+        return f"{'https' if self.tls else 'http'}://{join_address(host, port)}"
 
 
 def find_etcd() -> str:
@@ -130,7 +131,3 @@ async def run_etcd(executable: str, arguments: Sequence[str]) -> AsyncIterator[a
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.wait()
-
-
-def _join_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -1,0 +1,264 @@
+import asyncio
+import errno
+import functools
+import json
+import random
+import shutil
+import ssl
+import sys
+
+import psutil
+import pytest
+import uvloop
+
+from livehist.errors import NotLeaderError, UnavailableError
+from livehist.storage import etcd_admin, etcd_state_file
+from livehist.storage.election import Election
+from livehist.storage.etcd import EtcdGateway
+from livehist.storage.etcd_member import FORCE_FILE_NAME
+from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
+from tests.metadata_checks import check_metadata_store
+
+ADMISSION_WAIT_SECONDS = 4
+
+
+def run_in_event_loop(test):
+    @functools.wraps(test)
+    def run_test(*arguments, **keywords):
+        uvloop.run(test(*arguments, **keywords))
+
+    return run_test
+
+
+def read_counter(directory, name):
+    return json.loads((directory / "state.json").read_text())["state"]["counters"].get(name, 0)
+
+
+async def create_outdated_backup(cluster, name, witness_names):
+    """Copy the directory of a member, and run it until each of `witness_names` has stored a later counter."""
+    await cluster.stop_members(name)
+    backup_directory = shutil.copytree(cluster.directory / name, cluster.directory / "backup")
+    cluster.start_members(name)
+
+    async def is_outdated():
+        counters = [read_counter(cluster.directory / witness, name) for witness in witness_names]
+        return min(counters) > read_counter(backup_directory, name)
+
+    await wait_until(is_outdated)
+    await cluster.save_entry()
+    return backup_directory
+
+
+def restore_backup(backup_directory, directory, *, is_block_level=False):
+    """A block-level restore preserves the marker's ctime, which is emulated by updating the record."""
+    shutil.rmtree(directory)
+    shutil.copytree(backup_directory, directory)
+    if is_block_level:
+        record = json.loads((directory / "state.json").read_text())
+        record["marker_ctime_ns"] = (directory / f"marker-{record['marker_index']}").stat().st_ctime_ns
+        (directory / "state.json").write_text(json.dumps(record))
+
+
+def corrupt_log(directory):
+    with min(directory.glob("data/member/wal/*.wal")).open("r+b") as file:
+        file.seek(200)
+        file.write(b"corrupt!")
+
+
+def delete_log(directory):
+    shutil.rmtree(directory / "data" / "member" / "wal")
+
+
+def corrupt_state_file(directory):
+    (directory / "state.json").write_text("{")
+
+
+@pytest.mark.parametrize("has_tls", [True, False])
+@run_in_event_loop
+async def test_store_implements_the_interface(tmp_path, has_tls):
+    async with EtcdCluster(tmp_path, has_tls=has_tls) as cluster:
+        await cluster.bootstrap_members()
+        await check_metadata_store(cluster.store)
+
+
+@run_in_event_loop
+async def test_both_ports_require_a_client_certificate(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        for port in (cluster.peers["a"].client_port, cluster.peers["a"].peer_port):
+            gateway = EtcdGateway(f"{HOST}:{port}", ssl.create_default_context(cafile=cluster.tls.ca_file))
+            with pytest.raises(UnavailableError, match="connect"):
+                await gateway.call("kv/put", {"key": b"key"})
+            await gateway.close()
+        assert await cluster.store.get("key") is None
+
+
+@run_in_event_loop
+async def test_follower_takes_over_when_the_leader_and_the_etcd_leader_hang(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        member_ids = await cluster.bootstrap_members()
+        name = await wait_until(cluster.find_leader)
+        old_fenced = await Election(cluster.create_store(name), "old", "old:1", False).acquire()
+        await old_fenced.commit({"key": b"1"})
+        process = cluster.find_process(name)
+        process.suspend()
+        fenced = await Election(cluster.create_store(dict.fromkeys(name + "abc")), "new", "new:1", False).acquire()
+        await fenced.commit({"key": b"2"}, {"key": b"1"})
+        process.resume()
+        with pytest.raises(NotLeaderError):
+            await old_fenced.commit({"key": b"3"})
+        process.kill()
+        assert await fenced.get_prefix("key") == {"key": b"2"}
+        assert await cluster.wait_for_voters("abc") == member_ids
+
+
+@run_in_event_loop
+async def test_two_members_recover_from_a_crash_of_all_three(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
+        member_ids = await cluster.bootstrap_members()
+        await cluster.stop_members("abc")
+        cluster.start_members("bc")
+        await cluster.check_saved_entries("bc")
+        cluster.start_members("a")
+        assert await cluster.wait_for_voters("abc") == member_ids
+        await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_stopped_cluster_can_be_copied(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await cluster.stop_members("abc")
+        for name in "abc":
+            restore_backup(shutil.copytree(tmp_path / name, tmp_path / "backup" / name), tmp_path / name)
+        cluster.start_members("abc")
+        await cluster.check_saved_entries("abc")
+
+
+@pytest.mark.parametrize("inject_fault", [shutil.rmtree, corrupt_log, delete_log, corrupt_state_file])
+@run_in_event_loop
+async def test_member_with_lost_data_rejoins(tmp_path, inject_fault):
+    async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
+        member_ids = await cluster.bootstrap_members()
+        name = await wait_until(cluster.find_leader)
+        await cluster.stop_members(name)
+        inject_fault(tmp_path / name)
+        cluster.start_members(name)
+        assert (await cluster.wait_for_voters("abc"))[name] != member_ids[name]
+        await cluster.stop_members("abc".replace(name, "")[0])
+        await cluster.save_entry()
+        await cluster.check_saved_entries(name)
+
+
+@pytest.mark.parametrize("is_block_level", [False, True])
+@run_in_event_loop
+async def test_old_disk_does_not_vote(tmp_path, is_block_level):
+    """In the file-level case, b lags behind the backup: a quorum of b and c would lose saved entries."""
+    async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
+        member_ids = await cluster.bootstrap_members()
+        if not is_block_level:
+            await cluster.stop_members("b")
+        backup_directory = await create_outdated_backup(cluster, "c", witness_names=cluster.tasks.keys() - {"c"})
+        await cluster.stop_members(list(cluster.tasks))
+        restore_backup(backup_directory, tmp_path / "c", is_block_level=is_block_level)
+        cluster.start_members("bc")
+        await asyncio.sleep(ADMISSION_WAIT_SECONDS)
+        assert cluster.find_process("c") is None
+        cluster.start_members("a")
+        assert (await cluster.wait_for_voters("abc"))["c"] != member_ids["c"]
+        await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_two_empty_disks_wait_for_the_operator(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await cluster.check_saved_entries("a")
+        # A forced start truncates the log at the stored commit index, which etcd flushes only with the next entry.
+        await wait_until(lambda: cluster.create_store("a").transact({}, {"last": b"may be lost"}))
+        await cluster.stop_members("abc")
+        for name in "bc":
+            shutil.rmtree(tmp_path / name)
+        cluster.start_members("bc")
+        await asyncio.sleep(ADMISSION_WAIT_SECONDS)
+        assert cluster.find_process("b") is None and cluster.find_process("c") is None
+        (tmp_path / "a" / FORCE_FILE_NAME).touch()
+        cluster.start_members("a")
+        await cluster.check_saved_entries("abc")
+        assert not (tmp_path / "a" / FORCE_FILE_NAME).exists()
+
+
+@run_in_event_loop
+async def test_rejoin_survives_a_crash_after_each_membership_change(tmp_path, monkeypatch):
+    call_cluster = etcd_admin._call_cluster
+    pending_crashes = ["remove", "add", "promote"]
+    crashes = asyncio.Queue()
+
+    async def call_and_crash(gateway, operation, request):
+        response = await call_cluster(gateway, operation, request)
+        if pending_crashes[:1] == [operation]:
+            crashes.put_nowait(pending_crashes.pop(0))
+            await asyncio.Event().wait()
+        return response
+
+    async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
+        await cluster.bootstrap_members()
+        monkeypatch.setattr(etcd_admin, "_call_cluster", call_and_crash)
+        await cluster.stop_members("c")
+        shutil.rmtree(tmp_path / "c")
+        cluster.start_members("c")
+        while pending_crashes:
+            await asyncio.wait_for(crashes.get(), 90)
+            await cluster.stop_members("c")
+            cluster.start_members("c")
+        await cluster.check_saved_entries("abc")
+        members = (await cluster.gateways["c"].call("cluster/member/list", {}))["members"]
+        assert [member.get("isLearner") for member in members] == [None] * 3
+
+
+@run_in_event_loop
+async def test_rejoin_waits_while_the_disk_is_full(tmp_path, monkeypatch):
+    def fail_write(path, content):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
+        await cluster.bootstrap_members()
+        await cluster.stop_members("c")
+        delete_log(tmp_path / "c")
+        monkeypatch.setattr(etcd_state_file, "write_file", fail_write)
+        cluster.start_members("c")
+        await asyncio.sleep(ADMISSION_WAIT_SECONDS)
+        assert cluster.find_process("c") is None
+        monkeypatch.undo()
+        await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_writes_resume_after_the_nospace_alarm(tmp_path):
+    async with EtcdCluster(tmp_path, quota_bytes=4 << 20) as cluster:
+        await cluster.bootstrap_members()
+        with pytest.raises(UnavailableError, match="database space exceeded"):
+            for _ in range(1000):
+                await cluster.store.transact({}, {"key": random.Random(1).randbytes(100_000)})
+        await cluster.save_entry()
+        await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_etcd_exits_when_its_master_is_killed(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        cluster.start_members("bc")
+        arguments = ("a", list(cluster.peers.values()), str(tmp_path / "a"), cluster.tls)
+        code = f"import asyncio; from livehist.storage.etcd_member import *; asyncio.run(EtcdMember{arguments}.run())"
+        with psutil.Popen([sys.executable, "-c", code]) as master:
+            try:
+                member_ids = await cluster.wait_for_voters("abc")
+            finally:
+                master.kill()
+        cluster.start_members("a")  # needs the ports and the file locks of the previous etcd
+
+        async def has_new_process():
+            return cluster.find_process("a")
+
+        await wait_until(has_new_process)
+        assert await cluster.wait_for_voters("abc") == member_ids

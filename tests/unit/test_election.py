@@ -1,0 +1,174 @@
+import asyncio
+import contextlib
+import random
+
+import pytest
+
+from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
+from livehist.storage.election import LEASE_SECONDS, RESIGNATION_BACKOFF_SECONDS, Election
+from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from tests.unit.storage_fakes import MemoryMetadataStore, get_time, run_with_virtual_clock
+
+
+class LossyMetadataStore(MemoryMetadataStore):
+    """Reports timeouts at random, and applies some of those transactions at once and some much later."""
+
+    def __init__(self, entries, seed):
+        super().__init__(entries)
+        self.random = random.Random(seed)
+
+    async def transact(self, conditions, writes):
+        if self.random.random() < 0.5:
+            return await super().transact(conditions, writes)
+        delay = self.random.choice([0, 0.1, 1, 5, 1000])
+        asyncio.get_running_loop().call_later(delay, self.apply_transaction, dict(conditions), dict(writes))
+        await asyncio.sleep(0.05)
+        raise UnavailableError("injected timeout")
+
+
+def create_election(store, name, is_sole_master=False):
+    return Election(store, name, f"{name}:1", is_sole_master)
+
+
+class LeaderAndFollower:
+    async def start(self):
+        self.entries = {}
+        self.stores = [MemoryMetadataStore(self.entries) for _ in range(2)]
+        self.leader, self.follower = map(create_election, self.stores, "ab")
+        self.fenced = await self.leader.acquire()
+        self.holding = asyncio.create_task(self.leader.hold(self.fenced))
+        self.acquiring = asyncio.create_task(self.follower.acquire())
+        await asyncio.sleep(20)
+        return self
+
+
+@pytest.mark.parametrize("stalled_count", [1, 2])
+@run_with_virtual_clock
+async def test_leader_survives_stalls_of_two_seconds(stalled_count):
+    masters = await LeaderAndFollower().start()
+    for _ in range(20):
+        for is_available, duration in [(False, 2), (True, 2.03)]:
+            for store in masters.stores[:stalled_count]:
+                store.is_available = is_available
+            await asyncio.sleep(duration)
+    assert not masters.holding.done() and not masters.acquiring.done()
+    assert masters.leader.leader_address == masters.follower.leader_address == "a:1"
+
+
+@run_with_virtual_clock
+async def test_follower_replaces_an_isolated_leader():
+    masters = await LeaderAndFollower().start()
+    masters.stores[0].is_available = False
+    start_time = get_time()
+    commit = asyncio.create_task(masters.fenced.commit({"key": b"old"}))
+    fenced = await masters.acquiring
+    assert get_time() - start_time < LEASE_SECONDS + 0.6
+    assert fenced.term == 2
+    await masters.holding
+    assert masters.leader.leader_address is None
+    with pytest.raises(NotLeaderError):
+        await commit
+    assert not any(masters.stores[0].apply_transaction(*delayed) for delayed in masters.stores[0].transactions)
+
+
+@run_with_virtual_clock
+async def test_paused_leader_can_neither_commit_nor_read():
+    store = MemoryMetadataStore({})
+    first, second, _ = [await create_election(store, name).acquire() for name in "abc"]
+    with pytest.raises(NotLeaderError):
+        await first.commit({"key": b"old"})
+    with pytest.raises(NotLeaderError):
+        await second.get_prefix("key")
+    assert "key" not in store.entries
+
+
+@run_with_virtual_clock
+async def test_resignation_transfers_leadership_before_the_lease_expires():
+    masters = await LeaderAndFollower().start()
+    start_time = get_time()
+    await masters.leader.resign(masters.fenced)
+    reacquiring = asyncio.create_task(masters.leader.acquire())
+    await masters.acquiring
+    assert get_time() - start_time < 1
+    assert masters.holding.done()
+    assert (await reacquiring).term == 3  # the follower never renewed
+    assert get_time() - start_time >= RESIGNATION_BACKOFF_SECONDS
+
+
+@pytest.mark.parametrize(("name", "is_sole_master"), [("a", False), ("renamed", True)])
+@run_with_virtual_clock
+async def test_restarted_leader_does_not_wait_for_its_own_lease(name, is_sole_master):
+    store = MemoryMetadataStore({})
+    await create_election(store, "a").acquire()
+    assert (await create_election(store, name, is_sole_master).acquire()).term == 2
+    assert get_time() < 0.5
+
+
+@run_with_virtual_clock
+async def test_undecidable_commit_ends_the_term_of_a_sole_master():
+    store = MemoryMetadataStore({})
+    election = create_election(store, "a", is_sole_master=True)
+    fenced = await election.acquire()
+    holding = asyncio.create_task(election.hold(fenced))
+    for store.is_available in (False, True):
+        with pytest.raises(NotLeaderError, match="unavailable"):
+            await fenced.commit({"key": b"value"})
+    await holding
+
+
+@run_with_virtual_clock
+async def test_concurrent_commits_share_bounded_transactions():
+    store = MemoryMetadataStore({})
+    fenced = await create_election(store, "a").acquire()
+    await asyncio.gather(*(fenced.commit({f"key/{index}": b"", "last": b"%d" % index}) for index in range(2000)))
+    assert len(store.transactions) == 1 + 4
+    assert len(await fenced.get_prefix("key/")) == 2000
+    assert store.entries["last"] == b"1999"
+
+
+@run_with_virtual_clock
+async def test_condition_sees_earlier_commits_and_a_mismatch_ends_the_term():
+    store = MemoryMetadataStore({})
+    fenced = await create_election(store, "a").acquire()
+    await asyncio.gather(fenced.commit({"key": b"1"}, {"key": None}), fenced.commit({"key": b"2"}, {"key": b"1"}))
+    with pytest.raises(NotLeaderError):
+        await fenced.commit({"key": b"3"}, {"key": b"1"})
+    assert store.entries["key"] == b"2"
+
+
+@run_with_virtual_clock
+async def test_oversized_and_cancelled_commits_do_not_end_the_term():
+    store = MemoryMetadataStore({})
+    fenced = await create_election(store, "a").acquire()
+    for writes in ({"key": bytes(MAX_COMMIT_BYTES)}, dict.fromkeys(map(str, range(MAX_COMMIT_KEYS + 1)))):
+        with pytest.raises(InvalidRequestError, match="exceeds the limit"):
+            await fenced.commit(writes)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(fenced.commit({"key/cancelled": b"1"}), 0.01)
+    await fenced.commit({"key/later": b"2"})
+    assert await fenced.get_prefix("key") == {"key/cancelled": b"1", "key/later": b"2"}
+
+
+@pytest.mark.parametrize("seed", range(10))
+@run_with_virtual_clock
+async def test_acknowledged_appends_survive_competing_leaders_and_delayed_transactions(seed):
+    entries, acknowledged_logs, terms = {}, [], []
+
+    async def run_master(name):
+        store = LossyMetadataStore(entries, f"{seed}{name}")
+        election = create_election(store, name)
+        while get_time() < 200:
+            fenced = await election.acquire()  # without renewals, another master takes over while this one commits
+            terms.append(fenced.term)
+            with contextlib.suppress(NotLeaderError):
+                log = (await fenced.get_prefix("log")).get("log", b"")
+                while get_time() < 200:
+                    log += b"%d," % fenced.term
+                    await fenced.commit({"log": log})
+                    acknowledged_logs.append(log)
+
+    await asyncio.gather(*map(run_master, "abc"))
+    await asyncio.sleep(1001)
+    assert len(terms) == len(set(terms)) > 20
+    assert len(acknowledged_logs) > 200
+    assert all(entries["log"].startswith(log) for log in acknowledged_logs)

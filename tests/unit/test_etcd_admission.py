@@ -1,0 +1,65 @@
+import asyncio
+import shutil
+
+import pytest
+
+from livehist.errors import ProtocolError
+from livehist.storage.etcd_admission import STATE_VERSION, Admission, Announcement, MemberState, Phase, decide_admission
+from livehist.storage.etcd_state_file import MemberStateFile
+
+
+def build_announcement(phase, *, counter=5, initial_disk_ids=(), **flags):
+    """`counter` is that of the member which waits for admission."""
+    state = MemberState(STATE_VERSION, "local", "disk", phase, list(initial_disk_ids), {"local": counter})
+    return Announcement(state, **flags)
+
+
+EMPTY = build_announcement(Phase.EMPTY, counter=0)
+VOTER = build_announcement(Phase.VOTER)
+LAGGING_VOTER = build_announcement(Phase.VOTER, counter=0)
+COPY = build_announcement(Phase.VOTER, is_copy=True)
+STALE = build_announcement(Phase.STALE)
+
+
+@pytest.mark.parametrize(
+    ("local", "peers", "expected"),
+    [
+        (EMPTY, [EMPTY, EMPTY], Admission.BOOTSTRAP),
+        (EMPTY, [EMPTY], Admission.WAIT),
+        (EMPTY, [build_announcement(Phase.BOOTSTRAPPING, counter=0, initial_disk_ids=["disk"])], Admission.BOOTSTRAP),
+        (EMPTY, [build_announcement(Phase.BOOTSTRAPPING, counter=0, initial_disk_ids=["old"]), EMPTY], Admission.WAIT),
+        (EMPTY, [LAGGING_VOTER, EMPTY], Admission.REJOIN),
+        (EMPTY, [VOTER], Admission.DISCARD),
+        (STALE, [VOTER, VOTER], Admission.REJOIN),
+        (STALE, [EMPTY, EMPTY], Admission.WAIT),
+        (VOTER, [], Admission.WAIT),
+        (VOTER, [EMPTY], Admission.WAIT),
+        (VOTER, [EMPTY, STALE], Admission.START),
+        (VOTER, [LAGGING_VOTER], Admission.START),
+        (VOTER, [VOTER, build_announcement(Phase.VOTER, counter=6)], Admission.DISCARD),
+        (COPY, [LAGGING_VOTER], Admission.WAIT),
+        (COPY, [VOTER, VOTER], Admission.REJOIN),
+        (COPY, [VOTER, COPY], Admission.START),
+        (COPY, [VOTER, build_announcement(Phase.LEARNER)], Admission.START),
+        (COPY, [VOTER, build_announcement(Phase.VOTER, is_failing=True)], Admission.START),
+    ],
+)
+def test_admission(local, peers, expected):
+    assert decide_admission(local, peers, peer_count=2) is expected
+
+
+def test_copy_of_the_state_directory_is_detected(tmp_path):
+    state_file = MemberStateFile(tmp_path / "original", "a")
+    asyncio.run(state_file.update_state())
+    empty_copy = MemberStateFile(shutil.copytree(tmp_path / "original", tmp_path / "empty"), "a")
+    assert empty_copy.state.disk_id != state_file.state.disk_id
+    asyncio.run(state_file.update_state(phase=Phase.VOTER))
+    assert MemberStateFile(shutil.copytree(tmp_path / "original", tmp_path / "voter"), "a").is_copy
+    reopened = MemberStateFile(tmp_path / "original", "a")
+    assert reopened.state == state_file.state and not reopened.is_copy
+
+
+def test_state_directory_of_another_member_is_refused(tmp_path):
+    asyncio.run(MemberStateFile(tmp_path, "a").update_state())
+    with pytest.raises(ProtocolError, match="belongs to member a"):
+        MemberStateFile(tmp_path, "b")
