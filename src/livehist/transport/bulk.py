@@ -43,7 +43,8 @@ def allocate_payload(size: int) -> memoryview:
 def split_segments(payload: Sequence[Buffer]) -> list[Buffer]:
     """Slice the large buffers of `payload` without copying them, and join runs of small ones."""
     segments: list[Buffer] = []
-    for view in map(memoryview, payload):
+    for buffer in payload:
+        view = memoryview(buffer)
         if view.nbytes >= _MIN_UNCOPIED_BYTES:
             data = view.cast("B")
             segments += (data[start : start + MAX_SEGMENT_BYTES] for start in range(0, len(data), MAX_SEGMENT_BYTES))

@@ -42,7 +42,7 @@ class Sender:
         self._peers: dict[str, _Peer] = {}  # Least recently used first.
 
     def send(self, address: str, message: Message) -> None:
-        peer = self._peers[address] = self._peers.pop(address, None) or _Peer()
+        peer = self._peers[address] = self._peers.pop(address) if address in self._peers else _Peer()
         if len(self._peers) > MAX_PEER_COUNT:
             self._peers.pop(next(iter(self._peers))).close()
         frame = encode_frame(OneWay(codec.encode(message)))

@@ -1,0 +1,129 @@
+"""Builds the server of each role, with its stores and subprocesses, from a node's configuration."""
+
+import os
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import psutil
+
+from livehist.catalog.file_service import FileService
+from livehist.client.settings import get_settings_path
+from livehist.deploy.config import EtcdConfig, MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
+from livehist.errors import InvalidRequestError
+from livehist.execution.pool import ExecutorPool
+from livehist.execution.profile import get_profile
+from livehist.master.server import MasterServer
+from livehist.storage.blobs import DirectoryBlobStore
+from livehist.storage.etcd_member import EtcdMember, EtcdPeer, EtcdTlsFiles
+from livehist.storage.sqlite import SqliteStore
+from livehist.submaster.server import SubmasterServer
+from livehist.transport.interface import Handler, Network
+from livehist.worker.server import WorkerServer
+
+
+class Assembly(NamedTuple):
+    """The node serves `handler` and runs each of `services` until it stops."""
+
+    handler: Handler
+    services: list[Callable[[], Coroutine[Any, Any, None]]]
+
+
+async def assemble_node(config: NodeConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+    """Build the node, and register whatever must be closed with `resources`."""
+    if isinstance(config, MasterConfig):
+        return _assemble_master(config, network, resources)
+    if isinstance(config, SubmasterConfig):
+        return _assemble_submaster(config, network, resources)
+    assert isinstance(config, WorkerConfig)
+    return await _assemble_worker(config, network, resources)
+
+
+def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+    directory = Path(config.state_directory)
+    member = None if config.etcd is None else _create_etcd_member(config.name, config.etcd, directory / "etcd")
+    other_store = directory / ("etcd" if member is None else "metadata.sqlite")
+    if other_store.exists():  # With an empty metadata store, the master would delete every blob as unreferenced.
+        raise InvalidRequestError(f"{other_store} belongs to a cluster with a different number of masters")
+    metadata = SqliteStore(directory / "metadata.sqlite") if member is None else member.create_store()
+    resources.push_async_callback(metadata.close)
+    server = MasterServer(
+        name=config.name,
+        address=config.address,
+        master_addresses=config.master_addresses,
+        site_names=config.site_names,
+        admin_token=config.admin_token,
+        profile=get_profile(),
+        network=network,
+        metadata=metadata,
+        blobs=DirectoryBlobStore(directory / "blobs"),
+        memory_limit_bytes=config.memory_limit_bytes or psutil.virtual_memory().total // 2,
+        retention_seconds=config.retention_seconds,
+    )
+    return Assembly(server, [server.run] if member is None else [member.run, server.run])
+
+
+def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> EtcdMember:
+    peers = [EtcdPeer(member.name, member.host, member.client_port, member.peer_port) for member in config.members]
+    tls = EtcdTlsFiles(config.tls.certificate_file, config.tls.key_file, config.tls.ca_file)
+    return EtcdMember(name, peers, data_directory, tls, listen_peer_port=config.listen_peer_port)
+
+
+def _assemble_submaster(config: SubmasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+    server = SubmasterServer(
+        site=config.site,
+        address=config.address,
+        master_addresses=config.master_addresses,
+        profile=get_profile(),
+        network=network,
+        batch_log=DirectoryBlobStore(Path(config.state_directory) / "batches"),
+        file_service=_create_file_service(config, resources),
+    )
+    return Assembly(server, [server.run])
+
+
+async def _assemble_worker(config: WorkerConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+    slot_count = config.slot_count or _count_cores()
+    pools: list[ExecutorPool] = []
+
+    def create_executors(fetch_artifact: Callable[[str], Awaitable[bytes]]) -> ExecutorPool:
+        pool = ExecutorPool(
+            fetch_artifact,
+            node_name=config.name,
+            slot_count=slot_count,
+            storage_roots=config.storage_roots,
+            network=network,
+            scratch_directory=Path(config.state_directory) / "scratch",
+            hidden_paths=[*config.hidden_paths, str(get_settings_path()), os.path.expanduser("~/.config/livehist")],
+            memory_limit_bytes=config.executor_memory_limit_bytes,
+            execution_log=Path(config.execution_log) if config.execution_log else None,
+        )
+        pools.append(pool)
+        return pool
+
+    server = WorkerServer(
+        name=config.name,
+        site=config.site,
+        address=config.address,
+        submaster_addresses=config.submaster_addresses,
+        slot_count=slot_count,
+        profile=get_profile(),
+        network=network,
+        file_service=_create_file_service(config, resources),
+        create_executors=create_executors,
+    )
+    (pool,) = pools
+    resources.push_async_callback(pool.close)
+    await pool.start()  # The worker attaches to its sub-master only once it can run a packet.
+    return Assembly(server, [server.run])
+
+
+def _create_file_service(config: SiteNodeConfig, resources: AsyncExitStack) -> FileService:
+    file_service = FileService(config.storage_roots, config.scan_process_count or _count_cores())
+    resources.callback(file_service.close)
+    return file_service
+
+
+def _count_cores() -> int:
+    return len(os.sched_getaffinity(0))

@@ -1,0 +1,183 @@
+"""The TOML configuration of one node. docs/deployment.md describes every key."""
+
+import os
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any, ClassVar, Literal, cast
+
+import msgspec
+from msgspec import Meta, Struct
+from msgspec.structs import astuple
+
+from livehist.errors import InvalidRequestError
+from livehist.model.files import StorageRoot, is_url
+from livehist.transport.addresses import is_loopback, split_address
+from livehist.transport.credentials import TlsFiles
+
+CONFIG_FORMAT_VERSION = 1
+NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"
+
+Role = Literal["master", "submaster", "worker"]
+Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
+Port = Annotated[int, Meta(ge=1, le=65535)]
+PositiveInt = Annotated[int, Meta(ge=1)]
+Secret = Annotated[str, Meta(min_length=16, max_length=1024)]
+Addresses = Annotated[list[str], Meta(min_length=1)]
+
+
+class ConfigTable(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A TOML table in which a misspelled key is an error."""
+
+
+class EtcdMemberConfig(ConfigTable, kw_only=True):
+    name: Name
+    host: str
+    client_port: Port
+    peer_port: Port
+
+
+class EtcdConfig(ConfigTable, kw_only=True):
+    members: list[EtcdMemberConfig]
+    tls: TlsFiles
+    listen_peer_port: Port | None = None
+
+
+class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
+    role: ClassVar[Role]
+
+    format_version: int = CONFIG_FORMAT_VERSION
+    name: Name
+    site: Name
+    address: str
+    state_directory: str
+    listen_address: str | None = None
+    cluster_secret: Secret | None = None
+    metrics_port: Port | None = None
+    metrics_host: str = "127.0.0.1"
+    log_level: Literal["DEBUG", "INFO", "WARNING", "ERROR"] = "INFO"
+    tls: TlsFiles | None = None
+    routes: dict[str, str] = msgspec.field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if self.format_version != CONFIG_FORMAT_VERSION:
+            raise InvalidRequestError(f"format_version is {self.format_version}; expected {CONFIG_FORMAT_VERSION}")
+        if (self.tls is None) == (self.cluster_secret is None):
+            raise InvalidRequestError("set exactly one of [tls] and cluster_secret")
+        self._check_addresses([self.address, self.get_listen_address(), *self.routes.values()])
+
+    def get_listen_address(self) -> str:
+        return self.listen_address or self.address
+
+    def resolve_paths(self, resolve: Callable[[str], str]) -> None:
+        self.state_directory = resolve(self.state_directory)
+        self.tls = self.tls and TlsFiles(*map(resolve, astuple(self.tls)))
+
+    def _check_addresses(self, addresses: list[str]) -> None:
+        for address in addresses:
+            if not is_loopback(split_address(address)[0]) and self.tls is None:
+                raise InvalidRequestError(f"{address} is not a loopback address, so [tls] is required")
+
+
+class MasterConfig(NodeConfig, kw_only=True, tag="master"):
+    role: ClassVar[Role] = "master"
+
+    master_addresses: Addresses
+    site_names: list[Name]
+    admin_token: Secret
+    memory_limit_bytes: PositiveInt | None = None
+    retention_seconds: Annotated[float, Meta(gt=0)] = 30 * 86400.0
+    etcd: EtcdConfig | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._check_addresses(self.master_addresses)
+        if self.address not in self.master_addresses:
+            raise InvalidRequestError(f"master_addresses must include this master's address {self.address}")
+        check_unique("master_addresses", self.master_addresses)
+        if self.etcd is None and len(self.master_addresses) > 1:
+            raise InvalidRequestError("several master_addresses require [etcd]")
+        if self.etcd is not None and self.name not in [member.name for member in self.etcd.members]:
+            raise InvalidRequestError(f"etcd.members must include this master's name {self.name!r}")
+
+    def resolve_paths(self, resolve: Callable[[str], str]) -> None:
+        super().resolve_paths(resolve)
+        if self.etcd is not None:
+            self.etcd.tls = TlsFiles(*map(resolve, astuple(self.etcd.tls)))
+
+
+class SiteNodeConfig(NodeConfig, kw_only=True):
+    storage_roots: list[StorageRoot] = msgspec.field(default_factory=list)
+    scan_process_count: PositiveInt | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        check_unique("storage_roots", [root.name for root in self.storage_roots])
+
+    def resolve_paths(self, resolve: Callable[[str], str]) -> None:
+        super().resolve_paths(resolve)
+        self.storage_roots = [
+            StorageRoot(root.name, resolve(root.location), root.index_directory and resolve(root.index_directory))
+            for root in self.storage_roots
+        ]
+
+
+class SubmasterConfig(SiteNodeConfig, kw_only=True, tag="submaster"):
+    role: ClassVar[Role] = "submaster"
+
+    master_addresses: Addresses
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._check_addresses(self.master_addresses)
+
+
+class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
+    role: ClassVar[Role] = "worker"
+
+    submaster_addresses: Addresses
+    slot_count: PositiveInt | None = None
+    executor_memory_limit_bytes: PositiveInt = 4 << 30
+    execution_log: str | None = None
+    hidden_paths: list[str] = msgspec.field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._check_addresses(self.submaster_addresses)
+
+    def resolve_paths(self, resolve: Callable[[str], str]) -> None:
+        super().resolve_paths(resolve)
+        self.execution_log = self.execution_log and resolve(self.execution_log)
+        self.hidden_paths = list(map(resolve, self.hidden_paths))
+
+
+def check_unique(description: str, values: list[str]) -> None:
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise InvalidRequestError(f"{value!r} occurs {count} times in {description}")
+
+
+def resolve_location(base_directory: Path, location: str | os.PathLike[str]) -> str:
+    """Return a URL unchanged, and a path as an absolute path."""
+    location = os.fspath(location)
+    return location if is_url(location) else os.path.abspath(base_directory / os.path.expanduser(location))
+
+
+def read_toml(path: Path, value_type: Any) -> Any:
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=value_type)
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(f"cannot load {path}: {error}") from error
+
+
+def load_config(path: Path) -> NodeConfig:
+    """Read and validate a node's configuration. Relative paths are relative to the directory of `path`."""
+    config = cast(NodeConfig, read_toml(path, MasterConfig | SubmasterConfig | WorkerConfig))
+    if isinstance(config, WorkerConfig):
+        config.hidden_paths += [path.name] if config.tls is None else [path.name, config.tls.key_file]
+    config.resolve_paths(lambda location: resolve_location(path.parent, location))
+    return config
+
+
+def encode_config(config: NodeConfig) -> bytes:
+    return f"format_version = {CONFIG_FORMAT_VERSION}\n".encode() + msgspec.toml.encode(config)

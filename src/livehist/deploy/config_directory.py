@@ -1,0 +1,60 @@
+"""The directory with a cluster's secrets, its administrator's client.toml, and one subdirectory per node."""
+
+import functools
+import secrets
+from pathlib import Path
+
+from livehist.client.settings import URL_PREFIX, ClientSettings, save_settings
+from livehist.deploy.certificates import CertificateAuthority
+from livehist.deploy.config import MasterConfig, NodeConfig, encode_config
+from livehist.deploy.files import write_private_file
+from livehist.transport.addresses import split_address
+from livehist.transport.credentials import TlsFiles
+
+NODE_TLS_FILES = TlsFiles("ca.pem", "node.pem", "node.key")
+ETCD_TLS_FILES = TlsFiles("etcd-ca.pem", "etcd.pem", "etcd.key")
+
+
+class ConfigDirectory:
+    """Secrets and authorities are created on first use and then kept, so rewritten nodes still match running ones."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self.client_settings_path = self.path / "client.toml"
+
+    def load_secret(self, name: str) -> str:
+        path = self.path / "secrets" / name
+        if not path.exists():
+            write_private_file(path, secrets.token_hex(24).encode())
+        return path.read_text().strip()
+
+    def list_config_paths(self) -> list[Path]:
+        return sorted(self.path.glob("nodes/*/node.toml"))
+
+    def write_node(self, config: NodeConfig) -> Path:
+        """Write `config` and the certificates that it names. Return the path of the configuration file."""
+        directory = self.path / "nodes" / config.name
+        if config.tls is not None:
+            hosts = [split_address(config.address)[0]]
+            self._node_authority.issue_certificate(config.name, hosts, directory, config.tls)
+        if isinstance(config, MasterConfig) and config.etcd is not None:
+            host = next(member.host for member in config.etcd.members if member.name == config.name)
+            self._etcd_authority.issue_certificate(config.name, [host], directory, config.etcd.tls)
+        write_private_file(directory / "node.toml", encode_config(config))
+        return directory / "node.toml"
+
+    def write_client_settings(self, master: MasterConfig) -> None:
+        ca_file = None if master.tls is None else NODE_TLS_FILES.ca_file
+        if ca_file is not None:
+            self._node_authority.write_certificate(self.path / ca_file)
+        url = URL_PREFIX + ",".join(master.master_addresses)
+        save_settings(ClientSettings(url, master.admin_token, ca_file), self.client_settings_path)
+
+    @functools.cached_property
+    def _node_authority(self) -> CertificateAuthority:
+        return CertificateAuthority(self.path / "secrets" / "node.pem")
+
+    @functools.cached_property
+    def _etcd_authority(self) -> CertificateAuthority:
+        """etcd admits every certificate of its authority, so it has one of its own that signs only for masters."""
+        return CertificateAuthority(self.path / "secrets" / "etcd.pem")

@@ -1,0 +1,82 @@
+"""The process of one node: its settings, its event loop and its shutdown."""
+
+import asyncio
+import contextlib
+import faulthandler
+import gc
+import logging
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import prometheus_client
+import uvloop
+
+from livehist.deploy.assembly import assemble_node
+from livehist.deploy.config import NodeConfig
+from livehist.deploy.files import lock_state_directory, raise_file_limit
+from livehist.errors import LivehistError
+from livehist.outputs.partial import warm_up
+from livehist.transport.credentials import Credentials, load_node_credentials
+from livehist.transport.tcp import TcpNetwork
+
+logger = logging.getLogger(__name__)
+
+SHUTDOWN_TIMEOUT_SECONDS = 15
+_THREAD_COUNT = 64
+# The event loop waits this long for the GIL after each system call while another thread runs Python code.
+_GIL_SWITCH_INTERVAL_SECONDS = 0.001
+
+
+def run_node(config: NodeConfig) -> None:
+    """Run the node in this process until SIGTERM or SIGINT. An exception in any of its services ends it."""
+    log_format = f"%(asctime)s {config.name} %(levelname)s %(name)s: %(message)s"
+    logging.basicConfig(stream=sys.stderr, format=log_format, force=True)
+    logging.getLogger("livehist").setLevel(config.log_level)
+    faulthandler.enable()
+    faulthandler.register(signal.SIGUSR1)
+    raise_file_limit()
+    sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
+    with lock_state_directory(Path(config.state_directory)):
+        _serve_metrics(config)
+        with contextlib.suppress(asyncio.CancelledError):
+            uvloop.run(_serve_node(config))
+    logger.info("stopped")
+
+
+def _serve_metrics(config: NodeConfig) -> None:
+    if config.metrics_port is not None:
+        try:
+            prometheus_client.start_http_server(config.metrics_port, config.metrics_host)
+        except OSError as error:
+            raise LivehistError(f"cannot listen on metrics_port {config.metrics_port}: {error}") from error
+
+
+async def _serve_node(config: NodeConfig) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT, "livehist-compute"))
+    _cancel_on_signals()
+    credentials = load_node_credentials(config.tls) if config.tls else Credentials(cluster_secret=config.cluster_secret)
+    network = TcpNetwork(credentials, config.routes)
+    async with contextlib.AsyncExitStack() as resources:
+        assembly, _ = await asyncio.gather(assemble_node(config, network, resources), asyncio.to_thread(warm_up))
+        gc.freeze()
+        resources.push_async_callback(network.close)
+        await network.listen(config.get_listen_address(), assembly.handler)
+        logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
+        async with asyncio.TaskGroup() as group:
+            for service in assembly.services:
+                group.create_task(service())
+
+
+def _cancel_on_signals() -> None:
+    task = asyncio.current_task()
+    assert task is not None
+
+    def start_shutdown() -> None:
+        if not task.cancelling():
+            signal.alarm(SHUTDOWN_TIMEOUT_SECONDS)  # Ends the process if a thread is blocked on a hung disk.
+            task.cancel()
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        task.get_loop().add_signal_handler(signal_number, start_shutdown)

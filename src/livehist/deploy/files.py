@@ -1,0 +1,64 @@
+"""Files and locks in configuration and state directories."""
+
+import contextlib
+import fcntl
+import os
+import resource
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import get_args
+
+from livehist.deploy.config import Role
+from livehist.errors import LivehistError
+
+
+def get_node_state_directory(state_directory: Path, role: Role, name: str) -> str:
+    return str(state_directory / f"{role}s" / name)
+
+
+def get_index_directory(state_directory: Path, root_name: str) -> str:
+    return str(state_directory / "indexes" / root_name)
+
+
+def list_private_directories(state_directory: Path) -> list[str]:
+    """Return the directories under `state_directory` that executors must not access."""
+    return [get_node_state_directory(state_directory, role, "") for role in get_args(Role)]
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Replace `path` atomically with a file that only its owner can read."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+        file.write(content)
+    os.replace(file.name, path)
+
+
+def read_log_tail(path: Path, byte_count: int = 4000) -> str:
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - byte_count))
+        return file.read().decode(errors="replace")
+
+
+@contextlib.contextmanager
+def lock_state_directory(directory: Path) -> Iterator[None]:
+    """Create `directory` if necessary, and exclude every other user of it."""
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock_file = (directory / "lock").open("a")
+    except OSError as error:
+        raise LivehistError(f"cannot use state_directory {directory}: {error}") from error
+    with lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise LivehistError(f"state_directory {directory} is already in use") from None
+        try:
+            yield
+        finally:
+            fcntl.flock(lock_file, fcntl.LOCK_UN)  # A forked child may still have the descriptor.
+
+
+def raise_file_limit() -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -1,0 +1,132 @@
+"""The node configurations of a `LocalCluster`: names, reserved ports, directories and routes between sites."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from livehist.deploy.config import (
+    EtcdConfig,
+    EtcdMemberConfig,
+    MasterConfig,
+    NodeConfig,
+    Role,
+    SubmasterConfig,
+    WorkerConfig,
+)
+from livehist.deploy.config_directory import ETCD_TLS_FILES, ConfigDirectory
+from livehist.deploy.files import get_index_directory, get_node_state_directory, list_private_directories
+from livehist.deploy.ports import PortReservations
+from livehist.deploy.service_process import ServiceProcess
+from livehist.deploy.topology import CONTROL_SITE, order_submaster_addresses
+from livehist.model.files import StorageRoot
+from livehist.transport.addresses import split_address
+
+
+class LocalPlanner:
+    """Build the masters first, then the sub-masters, then the workers."""
+
+    def __init__(
+        self,
+        location_by_site: Mapping[str, str | None],
+        state_directory: Path,
+        config_directory: ConfigDirectory,
+        ports: PortReservations,
+        wan: ServiceProcess,
+    ) -> None:
+        self._location_by_site = location_by_site
+        self._state_directory = state_directory
+        self._config_directory = config_directory
+        self._ports = ports
+        self._wan = wan
+        self._master_addresses: list[str] = []
+        self._submaster_address_by_site: dict[str, str] = {}
+        self._routes_by_site: dict[str, dict[str, str]] = {site: {} for site in [*location_by_site, CONTROL_SITE]}
+        self._worker_count_by_site = dict.fromkeys(location_by_site, 0)
+
+    def build_masters(self, master_count: int) -> list[MasterConfig]:
+        sites = [CONTROL_SITE] if master_count == 1 else [*self._location_by_site, CONTROL_SITE, CONTROL_SITE]
+        nodes = [self._allocate_node("master", f"master-{index}", sites[index]) for index in range(master_count)]
+        self._master_addresses = [node["address"] for node in nodes]
+        masters = [
+            MasterConfig(
+                **node,
+                master_addresses=[node["address"]],
+                site_names=list(self._location_by_site),
+                admin_token=self._config_directory.load_secret("admin_token"),
+            )
+            for node in nodes
+        ]
+        if master_count > 1:
+            self._join_masters(masters)
+        return masters
+
+    def build_submaster(self, site: str) -> SubmasterConfig:
+        config = SubmasterConfig(
+            **self._allocate_node("submaster", f"submaster-{site}", site),
+            master_addresses=self._master_addresses,
+            storage_roots=self._build_roots({site: self._location_by_site[site]}),
+            scan_process_count=1,
+        )
+        self._submaster_address_by_site[site] = config.address
+        return config
+
+    def build_worker(
+        self, site: str, slot_count: int, local_location: str | None, execution_log_directory: Path | None
+    ) -> WorkerConfig:
+        name = f"worker-{site}-{self._worker_count_by_site[site]}"
+        self._worker_count_by_site[site] += 1
+        return WorkerConfig(
+            **self._allocate_node("worker", name, site),
+            submaster_addresses=order_submaster_addresses(self._submaster_address_by_site, site),
+            slot_count=slot_count,
+            storage_roots=self._build_roots({name: local_location, site: self._location_by_site[site]}),
+            scan_process_count=slot_count,
+            execution_log=str(execution_log_directory / f"{name}.jsonl") if execution_log_directory else None,
+            hidden_paths=[str(self._config_directory.path), *list_private_directories(self._state_directory)],
+        )
+
+    def add_routes(self, configs: Sequence[NodeConfig]) -> None:
+        """Make the nodes of other sites reach each of `configs` through the WAN emulator."""
+        for config in configs:
+            for site, routes in self._routes_by_site.items():
+                if site != config.site:
+                    routes[config.address] = self._wan.call_method("add_route", site, config.site, config.address)
+
+    def add_inbound_route(self, config: NodeConfig) -> None:
+        """Make a late node advertise an address of the WAN emulator, since running nodes have no route to it."""
+        config.listen_address = config.address
+        config.address = self._wan.call_method("add_route", None, config.site, config.listen_address)
+
+    def _allocate_node(self, role: Role, name: str, site: str) -> dict[str, Any]:
+        state_directory = get_node_state_directory(self._state_directory, role, name)
+        Path(state_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+        return {
+            "name": name,
+            "site": site,
+            "address": self._ports.reserve_address(name),
+            "state_directory": state_directory,
+            "cluster_secret": self._config_directory.load_secret("cluster_secret"),
+            "routes": self._routes_by_site[site],
+        }
+
+    def _join_masters(self, masters: Sequence[MasterConfig]) -> None:
+        """Give each master an etcd member whose advertised peer address belongs to the WAN emulator."""
+        members: list[EtcdMemberConfig] = []
+        for master in masters:
+            client_address, peer_address, listen_address = (
+                self._ports.reserve_permanent_address(f"{master.name}-etcd-{purpose}")
+                for purpose in ("client", "peer", "listen")
+            )
+            self._wan.call_method("add_route", None, master.site, listen_address, peer_address)
+            (host, client_port), (_, peer_port) = split_address(client_address), split_address(peer_address)
+            members.append(EtcdMemberConfig(name=master.name, host=host, client_port=client_port, peer_port=peer_port))
+            listen_port = split_address(listen_address)[1]
+            master.etcd = EtcdConfig(members=members, tls=ETCD_TLS_FILES, listen_peer_port=listen_port)
+            master.master_addresses = self._master_addresses
+
+    def _build_roots(self, location_by_name: Mapping[str, str | None]) -> list[StorageRoot]:
+        return [
+            StorageRoot(name, location, get_index_directory(self._state_directory, name))
+            for name, location in location_by_name.items()
+            if location is not None
+        ]

@@ -1,0 +1,76 @@
+"""`livehist cluster init`: writes everything that the machines of a topology need."""
+
+from pathlib import Path
+
+import msgspec
+
+from livehist.deploy.config import MasterConfig, NodeConfig
+from livehist.deploy.config_directory import ConfigDirectory
+from livehist.deploy.topology import Topology, TopologyPlanner
+from livehist.errors import InvalidRequestError
+
+_SYSTEMD_UNIT = """\
+[Unit]
+Description=livehist {name}
+Wants=network-online.target
+After=network-online.target remote-fs.target
+StartLimitIntervalSec=0
+
+[Service]
+User={user}
+ExecStartPre=+/usr/bin/install -d -m 700 -o {user} {state_directory}
+ExecStart={executable} {role} --config {config_path}
+Restart=always
+RestartSec=1
+KillMode=mixed
+TimeoutStopSec=30
+OOMPolicy=continue
+LimitNOFILE=524288
+NoNewPrivileges=yes
+
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+def initialize_cluster(topology: Topology, output_directory: Path, base_directory: Path = Path()) -> list[NodeConfig]:
+    """Write client.toml and nodes/NAME/, with node.toml, certificates and a systemd unit, for every node.
+
+    A node's directory is self-contained and can be moved. Relative paths in `topology` are relative to
+    `base_directory`. A repeated call keeps the authorities and the admin token, and replaces the nodes.
+    """
+    try:
+        topology = msgspec.convert(msgspec.to_builtins(topology), Topology)
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"invalid topology: {error}") from error
+    directory = ConfigDirectory(output_directory)
+    # The last three are relative to a node's directory, for machines that receive the whole output directory.
+    hidden_paths = [topology.install_directory, "../../nodes", "../../secrets", "../../client.toml"]
+    configs = TopologyPlanner(topology, base_directory).build_configs(
+        directory.load_secret("admin_token"), hidden_paths
+    )
+    obsolete_paths = set(directory.list_config_paths())
+    for config in configs:
+        config_path = directory.write_node(config)
+        config_path.with_name(f"livehist-{config.name}.service").write_text(_build_systemd_unit(topology, config))
+        obsolete_paths.discard(config_path)
+    for config_path in obsolete_paths:
+        config_path.rename(config_path.with_suffix(".removed"))
+    directory.write_client_settings(next(config for config in configs if isinstance(config, MasterConfig)))
+    return configs
+
+
+def _build_systemd_unit(topology: Topology, config: NodeConfig) -> str:
+    return _SYSTEMD_UNIT.format(
+        name=config.name,
+        role=config.role,
+        user=topology.service_user,
+        executable=_quote_systemd_argument(topology.executable),
+        state_directory=_quote_systemd_argument(str(Path(config.state_directory).parents[1])),
+        config_path=_quote_systemd_argument(f"{topology.install_directory}/{config.name}/node.toml"),
+    )
+
+
+def _quote_systemd_argument(argument: str) -> str:
+    escapes = {"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%", "$": "$$"}
+    return '"' + "".join(escapes.get(character, character) for character in argument) + '"'

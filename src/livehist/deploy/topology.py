@@ -1,0 +1,201 @@
+"""A short description of a whole cluster, and the node configurations that follow from it."""
+
+import itertools
+import re
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, field
+
+from livehist.deploy.config import (
+    ConfigTable,
+    EtcdConfig,
+    EtcdMemberConfig,
+    MasterConfig,
+    Name,
+    NodeConfig,
+    Port,
+    PositiveInt,
+    Role,
+    SubmasterConfig,
+    WorkerConfig,
+    check_unique,
+    resolve_location,
+)
+from livehist.deploy.config_directory import ETCD_TLS_FILES, NODE_TLS_FILES
+from livehist.deploy.files import get_index_directory, get_node_state_directory, list_private_directories
+from livehist.errors import InvalidRequestError
+from livehist.model.files import StorageRoot
+from livehist.transport.addresses import is_loopback, join_address, split_address
+
+CONTROL_SITE = "livehist-control"
+
+Host = Annotated[str, Meta(pattern=r"^([A-Za-z0-9][A-Za-z0-9_.-]*|[0-9A-Fa-f]*(:[0-9A-Fa-f]*){2,7})\Z")]
+
+
+class WorkerSpec(ConfigTable, kw_only=True):
+    """A worker whose settings differ from those of its site."""
+
+    host: Host
+    slot_count: PositiveInt | None = None
+    local_roots: dict[Name, str] | None = None
+
+
+class SiteSpec(ConfigTable, kw_only=True):
+    """Every node of the site reads `shared_roots`. `local_roots` are directories on each worker's own disks."""
+
+    submaster: Host
+    workers: list[Host | WorkerSpec]
+    slot_count: PositiveInt | None = None
+    shared_roots: list[StorageRoot] = field(default_factory=list)
+    local_roots: dict[Name, str] = field(default_factory=dict)
+
+    def list_workers(self) -> list[WorkerSpec]:
+        return [WorkerSpec(host=worker) if isinstance(worker, str) else worker for worker in self.workers]
+
+
+class Topology(ConfigTable, kw_only=True):
+    """docs/deployment.md describes every key."""
+
+    sites: Annotated[dict[Name, SiteSpec], Meta(min_length=1)]
+    masters: list[Host] | None = None
+    base_port: Port = 7400
+    state_directory: str = "/var/lib/livehist"
+    install_directory: str = "/etc/livehist"
+    executable: str = "/usr/local/bin/livehist"
+    service_user: Name = "livehist"
+    metrics_host: Host | None = None
+    execution_log_directory: str | None = None
+
+
+def order_submaster_addresses(address_by_site: Mapping[str, str], site: str) -> list[str]:
+    """Return the address of `site`, then those of the following sites, so that sites fail over to different ones."""
+    addresses, index = list(address_by_site.values()), list(address_by_site).index(site)
+    return addresses[index:] + addresses[:index]
+
+
+class TopologyPlanner:
+    """Assigns names, ports and directories. Relative paths are relative to `base_directory`."""
+
+    # A node's ports depend only on its role and its index among the nodes of that role on its host, so adding a
+    # node changes no other node's address.
+    _PORT_OFFSETS: Mapping[Role, int] = {"master": 0, "submaster": 4, "worker": 6}
+    _PORT_STRIDE = 8
+    _METRICS_OFFSET, _ETCD_CLIENT_OFFSET, _ETCD_PEER_OFFSET = 1, 2, 3
+
+    def __init__(self, topology: Topology, base_directory: Path) -> None:
+        self._topology = topology
+        self._base_directory = base_directory
+        self._state_directory = Path(resolve_location(base_directory, topology.state_directory))
+        self._node_counts: Counter[tuple[Role, str]] = Counter()
+
+    def build_configs(self, admin_token: str, hidden_paths: list[str]) -> list[NodeConfig]:
+        masters = self._build_masters(admin_token)
+        submasters = [
+            SubmasterConfig(
+                **self._allocate_node("submaster", name, site.submaster),
+                master_addresses=masters[0].master_addresses,
+                storage_roots=self._build_shared_roots(name),
+            )
+            for name, site in self._topology.sites.items()
+        ]
+        address_by_site = {submaster.site: submaster.address for submaster in submasters}
+        hidden_paths = [*hidden_paths, *list_private_directories(self._state_directory)]
+        configs: list[NodeConfig] = [*masters, *submasters]
+        for submaster in submasters:
+            configs += self._build_workers(submaster, address_by_site, hidden_paths)
+        check_unique("the node names", [config.name for config in configs])
+        return configs
+
+    def _allocate_node(self, role: Role, site: str, host: str) -> dict[str, Any]:
+        """Return the `NodeConfig` fields of one more node of `role` on `host`."""
+        index = self._node_counts[role, host]
+        self._node_counts[role, host] += 1
+        host_label = re.sub(":+", "-", host) + (f"-{index + 1}" if index else "")
+        name = f"{role}-{site if role == 'submaster' else host_label}"
+        port = self._topology.base_port + self._PORT_OFFSETS[role] + index * self._PORT_STRIDE
+        fields = {
+            "name": name,
+            "site": site,
+            "address": join_address(host, port),
+            "listen_address": None if is_loopback(host) else join_address("::" if ":" in host else "0.0.0.0", port),
+            "state_directory": get_node_state_directory(self._state_directory, role, name),
+            "tls": NODE_TLS_FILES,
+        }
+        if self._topology.metrics_host is None:
+            return fields
+        return fields | {"metrics_host": self._topology.metrics_host, "metrics_port": port + self._METRICS_OFFSET}
+
+    def _choose_masters(self) -> list[tuple[str, str]]:
+        """Return (site, host) of each master. The default prefers the hosts of the first three sub-masters."""
+        sites = self._topology.sites
+        site_by_host: dict[str, str] = {}
+        for name, site in sites.items():
+            site_by_host.setdefault(site.submaster, name)
+        for name, site in sites.items():
+            for worker in site.list_workers():
+                site_by_host.setdefault(worker.host, name)
+        hosts = self._topology.masters
+        if hosts is None:
+            hosts = list(itertools.islice(itertools.cycle(site_by_host), 1 if len(site_by_host) == 1 else 3))
+        if len(hosts) not in (1, 3):
+            raise InvalidRequestError(f"masters must list 1 or 3 hosts, not {len(hosts)}")
+        return [(site_by_host.get(host, CONTROL_SITE), host) for host in hosts]
+
+    def _build_masters(self, admin_token: str) -> list[MasterConfig]:
+        nodes = [self._allocate_node("master", site, host) for site, host in self._choose_masters()]
+        members = [self._build_etcd_member(node["name"], node["address"]) for node in nodes]
+        return [
+            MasterConfig(
+                **node,
+                master_addresses=[peer["address"] for peer in nodes],
+                site_names=list(self._topology.sites),
+                admin_token=admin_token,
+                etcd=EtcdConfig(members=members, tls=ETCD_TLS_FILES) if len(nodes) > 1 else None,
+            )
+            for node in nodes
+        ]
+
+    def _build_etcd_member(self, name: str, master_address: str) -> EtcdMemberConfig:
+        host, port = split_address(master_address)
+        return EtcdMemberConfig(
+            name=name, host=host, client_port=port + self._ETCD_CLIENT_OFFSET, peer_port=port + self._ETCD_PEER_OFFSET
+        )
+
+    def _build_workers(
+        self, submaster: SubmasterConfig, address_by_site: Mapping[str, str], hidden_paths: list[str]
+    ) -> Iterator[WorkerConfig]:
+        site, log_directory = self._topology.sites[submaster.site], self._topology.execution_log_directory
+        for worker in site.list_workers():
+            node = self._allocate_node("worker", submaster.site, worker.host)
+            name = node["name"]
+            locations = site.local_roots if worker.local_roots is None else worker.local_roots
+            local_roots = [self._resolve_root(StorageRoot(f"{name}-{key}", path)) for key, path in locations.items()]
+            yield WorkerConfig(
+                **node,
+                submaster_addresses=order_submaster_addresses(address_by_site, submaster.site),
+                slot_count=worker.slot_count or site.slot_count,
+                storage_roots=[*local_roots, *submaster.storage_roots],
+                execution_log=log_directory and resolve_location(self._base_directory, f"{log_directory}/{name}.jsonl"),
+                hidden_paths=hidden_paths,
+            )
+
+    def _build_shared_roots(self, site_name: str) -> list[StorageRoot]:
+        site = self._topology.sites[site_name]
+        has_several_hosts = any(worker.host != site.submaster for worker in site.list_workers())
+        for root in site.shared_roots:
+            if has_several_hosts and root.index_directory is None:
+                raise InvalidRequestError(
+                    f"shared root {root.name!r} needs an index_directory that every node of site {site_name} can write"
+                )
+        return list(map(self._resolve_root, site.shared_roots))
+
+    def _resolve_root(self, root: StorageRoot) -> StorageRoot:
+        index_directory = root.index_directory or get_index_directory(self._state_directory, root.name)
+        return StorageRoot(
+            root.name,
+            resolve_location(self._base_directory, root.location),
+            resolve_location(self._base_directory, index_directory),
+        )

@@ -1,0 +1,73 @@
+"""One direction of an emulated wide-area link, shared by all connections between two sites."""
+
+import asyncio
+import contextlib
+import math
+import time
+
+_MIN_SEGMENT_BYTES = 1500
+_MAX_SEGMENT_BYTES = 256 << 10
+_MAX_SEGMENTS_IN_FLIGHT = 256
+# Connections take turns of this duration, so a small message waits for one segment of each large transfer.
+_SEGMENT_SECONDS = 0.002
+_TIMER_RESOLUTION_SECONDS = 0.001
+
+
+class Link:
+    def __init__(self) -> None:
+        self.delay_seconds = 0.0
+        self.bytes_per_second = math.inf
+        self.partition_time = math.inf
+        self._idle_time = 0.0
+        self._is_connected = asyncio.Event()
+        self._is_connected.set()
+
+    def start_partition(self) -> None:
+        self.partition_time = min(self.partition_time, time.monotonic())
+        self._is_connected.clear()
+
+    def end_partition(self) -> None:
+        self.partition_time = math.inf
+        self._is_connected.set()
+
+    async def forward_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Copy `reader` to `writer`. Return once the end of the stream has crossed the link, or `writer` fails."""
+        in_flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_MAX_SEGMENTS_IN_FLIGHT)
+        transmission = asyncio.create_task(self._transmit_segments(reader, in_flight))
+        try:
+            with contextlib.suppress(OSError):
+                await self._deliver_segments(in_flight, writer)
+        finally:
+            transmission.cancel()
+
+    async def _transmit_segments(
+        self, reader: asyncio.StreamReader, in_flight: asyncio.Queue[tuple[float, bytes]]
+    ) -> None:
+        segment = None
+        while segment != b"":
+            size = int(min(max(self.bytes_per_second * _SEGMENT_SECONDS, _MIN_SEGMENT_BYTES), _MAX_SEGMENT_BYTES))
+            try:
+                segment = await reader.read(size)
+            except OSError:
+                segment = b""
+            await self._is_connected.wait()
+            end_time = self._idle_time = max(self._idle_time, time.monotonic()) + len(segment) / self.bytes_per_second
+            await in_flight.put((end_time + self.delay_seconds, segment))
+            await _sleep_until(end_time - 2 * _SEGMENT_SECONDS)  # Early, so that a late timer leaves no idle time.
+
+    async def _deliver_segments(
+        self, in_flight: asyncio.Queue[tuple[float, bytes]], writer: asyncio.StreamWriter
+    ) -> None:
+        while True:
+            arrival_time, segment = await in_flight.get()
+            await _sleep_until(arrival_time)
+            await self._is_connected.wait()
+            if not segment or writer.is_closing():
+                return
+            writer.write(segment)
+            await writer.drain()
+
+
+async def _sleep_until(deadline: float) -> None:
+    while (remaining_seconds := deadline - time.monotonic()) > 0:
+        await asyncio.sleep(max(remaining_seconds, _TIMER_RESOLUTION_SECONDS))
