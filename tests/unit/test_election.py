@@ -72,6 +72,16 @@ async def test_follower_replaces_an_isolated_leader():
 
 
 @run_with_virtual_clock
+async def test_lease_expires_before_a_follower_takes_over():
+    store = MemoryMetadataStore({})
+    leader, follower = create_election(store, "a"), create_election(store, "b")
+    await leader.acquire()
+    assert leader.has_lease and not follower.has_lease
+    await follower.acquire()
+    assert follower.has_lease and not leader.has_lease
+
+
+@run_with_virtual_clock
 async def test_paused_leader_can_neither_commit_nor_read():
     store = MemoryMetadataStore({})
     first, second, _ = [await create_election(store, name).acquire() for name in "abc"]

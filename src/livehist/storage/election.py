@@ -53,9 +53,18 @@ class Election:
         self._address = address
         self._is_sole_master = is_sole_master
         self._observed_entries: dict[str, bytes | None] = {}
-        self._lease_expiry_time = -math.inf
+        self._takeover_time = -math.inf  # when the observed leader's lease expires
+        self._lease_expiry_time = -math.inf  # when this master's lease expires
         self._backoff_end_time = -math.inf
         self._proposed_record: _LeaderRecord | None = None
+        self._fenced: FencedStore | None = None
+
+    @property
+    def has_lease(self) -> bool:
+        """Whether this master leads, and no follower whose clock has the same rate can have taken over yet."""
+        if self._fenced is None or self._fenced.end_reason is not None:
+            return False
+        return self._is_sole_master or asyncio.get_running_loop().time() < self._lease_expiry_time
 
     async def acquire(self) -> FencedStore:
         """Follow the current leader, and return once this master has begun a new term."""
@@ -65,7 +74,7 @@ class Election:
             try:
                 record = await self._observe_leader()
                 if has_failed:
-                    self._lease_expiry_time = max(self._lease_expiry_time, loop.time() + _RECOVERY_GRACE_SECONDS)
+                    self._takeover_time = max(self._takeover_time, loop.time() + _RECOVERY_GRACE_SECONDS)
                 has_failed = False
                 if record != self._proposed_record and self._can_take_over(record):
                     record = await self._propose_term(record)
@@ -75,7 +84,7 @@ class Election:
                 if not has_failed:
                     logger.info("%s cannot reach the metadata store: %s", self._name, error)
                 has_failed = True
-                if loop.time() >= self._lease_expiry_time:
+                if loop.time() >= self._takeover_time:
                     self.leader_address = None
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
@@ -113,20 +122,21 @@ class Election:
         entries = {key: snapshot.get(key) for key in (_LEADER_KEY, _RENEWAL_KEY)}
         if entries != self._observed_entries:
             self._observed_entries = entries
-            self._lease_expiry_time = asyncio.get_running_loop().time() + LEASE_SECONDS
+            self._takeover_time = asyncio.get_running_loop().time() + LEASE_SECONDS
         record = _decode_record(entries[_LEADER_KEY])
         self.leader_address = None if record.name == self._name else record.address
         return record
 
     def _can_take_over(self, record: _LeaderRecord) -> bool:
         now = asyncio.get_running_loop().time()
-        is_vacant = record.address is None or record.name == self._name or now >= self._lease_expiry_time
+        is_vacant = record.address is None or record.name == self._name or now >= self._takeover_time
         return self._is_sole_master or (is_vacant and now >= self._backoff_end_time)
 
     async def _propose_term(self, current_record: _LeaderRecord) -> _LeaderRecord:
         """Return the new record if it is known to have replaced `current_record`, else `current_record`."""
         record = self._proposed_record = self._build_record(current_record.term + 1)
         writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0)}
+        self._lease_expiry_time = asyncio.get_running_loop().time() + LEASE_SECONDS
         with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
             if await self._metadata.transact(self._observed_entries, writes):
                 return record
@@ -136,7 +146,8 @@ class Election:
         logger.info("%s leads in term %d", self._name, term)
         self._proposed_record = None
         self.leader_address = self._address
-        return FencedStore(self._metadata, term)
+        self._fenced = FencedStore(self._metadata, term)
+        return self._fenced
 
     async def _poll_fence(self, fenced: FencedStore) -> None:
         """A sole master has no lease. Only a second process on the same store can replace it."""

@@ -36,7 +36,10 @@ _MIN_FREE_BYTES = 256 << 20  # etcd preallocates two log segments of 64 MB
 
 
 class EtcdMember:
-    """The member called `name` among `members`. It owns `data_directory`."""
+    """The member called `name` among `members`. It owns `data_directory`.
+
+    `listen_peer_port` is for a member behind a proxy that listens on the advertised `peer_port`.
+    """
 
     def __init__(
         self,
@@ -46,6 +49,7 @@ class EtcdMember:
         tls: EtcdTlsFiles | None,
         *,
         quota_bytes: int = 8 << 30,
+        listen_peer_port: int | None = None,
     ) -> None:
         names = [member.name for member in members]
         if name not in names or len(set(names)) != len(names) or len(names) != 3:
@@ -56,7 +60,9 @@ class EtcdMember:
         self._peers = [member for member in members if member.name != name]
         self._directory = Path(data_directory)
         self._discarded_directory = self._directory / "discarded"
-        self._configuration = EtcdConfiguration(self._member, self._directory / "data", tls, quota_bytes)
+        self._configuration = EtcdConfiguration(
+            self._member, self._directory / "data", tls, quota_bytes, listen_peer_port
+        )
         self._client_context = tls.create_context(is_server=False) if tls else None
         self._server_context = tls.create_context(is_server=True) if tls else None
         self._local_gateway = EtcdGateway(self._member.endpoint, self._client_context)

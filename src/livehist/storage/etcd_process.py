@@ -60,6 +60,7 @@ class EtcdConfiguration:
     data_directory: Path
     tls: EtcdTlsFiles | None
     quota_bytes: int
+    listen_peer_port: int | None
 
     def get_peer_url(self, peer: EtcdPeer) -> str:
         return self._format_url(peer.host, peer.peer_port)
@@ -71,7 +72,7 @@ class EtcdConfiguration:
             "name": member.name,
             "data-dir": self.data_directory,
             "listen-client-urls": self._format_url(member.listen_host, member.client_port),
-            "listen-peer-urls": self._format_url(member.listen_host, member.peer_port),
+            "listen-peer-urls": self._format_url(member.listen_host, self.listen_peer_port or member.peer_port),
             "advertise-client-urls": self._format_url(member.host, member.client_port),
             "initial-advertise-peer-urls": self.get_peer_url(member),
             "initial-cluster": ",".join(f"{peer.name}={self.get_peer_url(peer)}" for peer in cluster),
