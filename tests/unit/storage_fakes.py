@@ -87,6 +87,7 @@ class MemoryBlobStore:
         self.blobs = {}
         self.is_full = False
         self.write_seconds = 0.001
+        self.read_seconds = 0.0
         self.listing_seconds = 0.0
 
     async def write(self, name, content):
@@ -96,6 +97,7 @@ class MemoryBlobStore:
         self.blobs[name] = b"".join(content)
 
     async def read(self, name):
+        await asyncio.sleep(self.read_seconds)
         if name not in self.blobs:
             raise NotFoundError(name)
         return bytearray(self.blobs[name])

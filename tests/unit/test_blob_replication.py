@@ -74,6 +74,18 @@ async def test_peer_that_wins_a_hedged_write_becomes_preferred():
 
 
 @run_with_virtual_clock
+async def test_stalled_local_disk_delays_only_the_first_put_and_blocks_no_get():
+    masters = Masters()
+    _, blobs = await masters.elect_leader("a")
+    masters.stores["a"].write_seconds = masters.stores["a"].read_seconds = 1000
+    for _ in range(20):
+        name = await blobs.put("query", [LARGE_CONTENT])
+    assert get_time() < 2
+    assert await blobs.get(name) == LARGE_CONTENT
+    assert get_time() < 4
+
+
+@run_with_virtual_clock
 async def test_superseded_large_blobs_cross_the_network_once_and_the_last_gets_three_copies():
     masters, referenced_names = Masters(), set()
     blobs = await masters.start_leader("a", referenced_names)

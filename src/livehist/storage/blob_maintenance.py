@@ -18,7 +18,9 @@ TOMBSTONE_VERSION = 1
 # A blob gets more copies than a majority only at this age, which a checkpoint of a running query rarely reaches.
 FULL_REPLICATION_AGE_SECONDS = 10.0
 _INTERVAL_SECONDS = 1.0
-_MAX_TOMBSTONES_PER_COMMIT = 2_000
+# A collection takes time in proportion to the number of referenced blobs. This bounds its share of the CPU.
+_COLLECTION_INTERVAL_SECONDS_PER_NAME = 4e-5
+_MAX_TOMBSTONES_PER_COMMIT = 5_000
 _MIN_LISTING_INTERVAL_SECONDS = 5.0
 _LISTING_INTERVAL_SECONDS_PER_NAME = 0.003
 _MAX_COPY_GROUP_BLOBS = 16
@@ -67,7 +69,8 @@ class BlobMaintenance:
 
     async def _collect_garbage(self) -> None:
         while True:
-            await asyncio.sleep(_INTERVAL_SECONDS)
+            interval = len(self._referenced_names) * _COLLECTION_INTERVAL_SECONDS_PER_NAME
+            await asyncio.sleep(max(interval, _INTERVAL_SECONDS))
             # No await separates these two calls: a blob in use is referenced or protected at every instant.
             self._update_references()
             names = self._pop_garbage()

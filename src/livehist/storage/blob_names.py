@@ -1,8 +1,15 @@
 """Names of replicated blobs: OWNER.TERM.INDEX.BYTE_COUNT.CHECKSUM."""
 
+import asyncio
 import re
+from collections.abc import Sequence
 from typing import NamedTuple
 
+from livehist.model.codec import Buffer
+from livehist.storage.blobs import compute_checksum, count_bytes
+
+# A blob up to this size is hashed inline and transferred to or from every master at once: 2 ms of a 1 Gbit/s link.
+SMALL_BLOB_BYTES = 256 << 10
 _NAME_PATTERN = re.compile(r"[\w-]+\.(\d+)\.\d+\.(\d+)\.([0-9a-f]{16})", re.ASCII)
 
 
@@ -10,6 +17,13 @@ class BlobProperties(NamedTuple):
     term: int
     byte_count: int
     checksum: int
+
+
+async def hash_content(content: Sequence[Buffer]) -> int:
+    """Return the checksum that the name of a blob with `content` contains."""
+    if count_bytes(content) <= SMALL_BLOB_BYTES:
+        return compute_checksum(content)
+    return await asyncio.to_thread(compute_checksum, content)
 
 
 def format_blob_name(owner: str, index: int, properties: BlobProperties) -> str:

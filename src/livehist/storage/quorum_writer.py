@@ -5,11 +5,10 @@ from collections.abc import Sequence
 
 from livehist.errors import UnavailableError
 from livehist.model.codec import Buffer
+from livehist.storage.blob_names import SMALL_BLOB_BYTES
 from livehist.storage.blobs import count_bytes
 from livehist.storage.replica import Replica
 
-# A blob up to this size goes to every master at once: 2 ms of a 1 Gbit/s link.
-SMALL_BLOB_BYTES = 256 << 10
 _MAX_BACKGROUND_WRITES = 64
 _HEDGE_CHECK_INTERVAL_SECONDS = 0.1
 _MIN_HEDGE_DELAY_SECONDS = 0.3
@@ -26,6 +25,7 @@ class QuorumWriter:
         self.quorum_size = (len(peers) + 1) // 2 + 1
         self._local = local
         self._peers = list(peers)  # in order of preference
+        self._is_local_disk_slow = False
         self._bytes_in_flight = 0
         self._seconds_per_byte = _INITIAL_SECONDS_PER_BYTE
         self._background_writes: set[_WriteTask] = set()
@@ -53,6 +53,7 @@ class QuorumWriter:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         replicas = [self._local, *sorted(self._peers, key=lambda peer: not peer.is_reachable)]
+        write_start_times: dict[Replica, float] = {}
         peak_bytes_in_flight = 0  # concurrent writes share the uplink
         while True:
             results = {replica: task.result() for replica, task in writes.items() if task.done()}
@@ -65,8 +66,10 @@ class QuorumWriter:
             peak_bytes_in_flight = max(peak_bytes_in_flight, self._bytes_in_flight)
             hedge_time = start_time + _MIN_HEDGE_DELAY_SECONDS + 2 * peak_bytes_in_flight * self._seconds_per_byte
             is_late = loop.time() >= hedge_time or not all(replica.is_reachable for replica in writes)
-            write_count = len(replicas) if is_small or is_late else self.quorum_size + len(failures)
+            is_hedged = is_small or is_late or self._is_local_disk_slow
+            write_count = len(replicas) if is_hedged else self.quorum_size + len(failures)
             for replica in replicas[len(writes) : write_count]:
+                write_start_times[replica] = loop.time()
                 writes[replica] = asyncio.create_task(replica.write_blob(name, content))
             await asyncio.wait(
                 [task for replica, task in writes.items() if replica not in results],
@@ -74,6 +77,10 @@ class QuorumWriter:
                 return_when=asyncio.FIRST_COMPLETED,
             )
         if not is_small:
-            self._peers.sort(key=lambda peer: peer not in holders)
-            seconds_per_byte = (loop.time() - start_time) / peak_bytes_in_flight
-            self._seconds_per_byte += _SMOOTHING_FACTOR * (seconds_per_byte - self._seconds_per_byte)
+            duration = loop.time() - max(write_start_times[replica] for replica in holders)  # without a hedge delay
+            self._update_estimates(holders, duration / peak_bytes_in_flight)
+
+    def _update_estimates(self, holders: list[Replica], seconds_per_byte: float) -> None:
+        self._peers.sort(key=lambda peer: peer not in holders)
+        self._is_local_disk_slow = self._local not in holders
+        self._seconds_per_byte += _SMOOTHING_FACTOR * (seconds_per_byte - self._seconds_per_byte)

@@ -1,20 +1,20 @@
 """Blobs that are durable on a majority of the masters."""
 
-import asyncio
 import itertools
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from livehist.errors import AuthenticationError, InvalidRequestError, ProtocolError, UnavailableError
+from livehist.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer
 from livehist.storage.blob_maintenance import BlobMaintenance
-from livehist.storage.blob_names import BlobProperties, format_blob_name, parse_blob_name
-from livehist.storage.blobs import compute_checksum, count_bytes
+from livehist.storage.blob_names import BlobProperties, format_blob_name, hash_content
+from livehist.storage.blobs import count_bytes
 from livehist.storage.fenced import FencedStore
 from livehist.storage.interface import BlobStore
-from livehist.storage.quorum_writer import SMALL_BLOB_BYTES, QuorumWriter
-from livehist.storage.replica import REPLICA_ERRORS, RemoteBlobStore, Replica
+from livehist.storage.quorum_writer import QuorumWriter
+from livehist.storage.replica import RemoteBlobStore, Replica
+from livehist.storage.replica_reads import read_from_any_replica
 from livehist.transport.interface import Network, Reply, Request
 
 REQUEST_TYPES = (WriteBlob, ReadBlob, DeleteBlobs, ListBlobs, CountBlobs)
@@ -67,7 +67,7 @@ class ReplicatedBlobStore:
 
         The caller must not mutate `content` afterwards. The blob is not collected before `release`.
         """
-        properties = BlobProperties(self._term, count_bytes(content), await _hash_content(content))
+        properties = BlobProperties(self._term, count_bytes(content), await hash_content(content))
         name = format_blob_name(owner, next(self._indices), properties)
         self._unreleased_names.add(name)
         try:
@@ -86,9 +86,7 @@ class ReplicatedBlobStore:
         """Return a writable copy from the local disk or else from a peer, or raise `UnavailableError`."""
         self._reader_counts[name] += 1
         try:
-            return await self._local.read_blob(name)
-        except REPLICA_ERRORS as error:
-            return await self._read_from_peers(name, failures=[f"{self._local.address}: {error}"])
+            return await read_from_any_replica(name, self._local, self._peers)
         finally:
             self._reader_counts -= Counter([name])
 
@@ -106,52 +104,3 @@ class ReplicatedBlobStore:
     def pop_released_names(self) -> set[str]:
         names, self._released_names = self._released_names, set()
         return names
-
-    async def _read_from_peers(self, name: str, failures: list[str]) -> Buffer:
-        transfer_lock = asyncio.Lock()
-        results: asyncio.Queue[Buffer | None] = asyncio.Queue()
-
-        async def read_from_peer(peer: Replica) -> None:
-            content = None
-            try:
-                content = await _fetch_blob(peer, name, transfer_lock)
-            except REPLICA_ERRORS as error:
-                failures.append(f"{peer.address}: {error}")
-            finally:
-                results.put_nowait(content)
-
-        tasks = [asyncio.create_task(read_from_peer(peer)) for peer in self._peers]
-        try:
-            for _ in tasks:
-                if (content := await results.get()) is not None:
-                    return content
-        finally:
-            for task in tasks:
-                task.cancel()
-        raise UnavailableError(f"no reachable master has blob {name}: {'; '.join(failures)}")
-
-
-async def _fetch_blob(peer: Replica, name: str, transfer_lock: asyncio.Lock) -> Buffer:
-    """Read and verify a blob. Only the holder of `transfer_lock` transfers a large one, and keeps it on success."""
-    properties = parse_blob_name(name)
-    if properties is None:
-        raise InvalidRequestError(f"{name!r} is not the name of a replicated blob")
-    is_large = properties.byte_count > SMALL_BLOB_BYTES
-    if is_large:
-        await peer.count_blobs()  # an unresponsive peer never gets the lock
-        await transfer_lock.acquire()
-    try:
-        content = await peer.read_blob(name)
-        if await _hash_content([content]) != properties.checksum:
-            raise ProtocolError(f"the content of blob {name} does not match the checksum in its name")
-    except Exception:
-        if is_large:
-            transfer_lock.release()
-        raise
-    return content
-
-
-async def _hash_content(content: Sequence[Buffer]) -> int:
-    if count_bytes(content) <= SMALL_BLOB_BYTES:
-        return compute_checksum(content)
-    return await asyncio.to_thread(compute_checksum, content)
