@@ -7,7 +7,8 @@ from typing import Any, Literal
 import numpy as np
 from msgspec import Struct
 
-from livehist.outputs.exact import ZERO_OFFSET, Floats, Offsets
+from livehist.outputs.exact import ZERO_OFFSET
+from livehist.outputs.kernels import Floats, Offsets
 from livehist.outputs.nodes import Count, check_equal, check_format
 from livehist.outputs.plain import decode_plain
 

@@ -17,11 +17,12 @@ from pyroaring import BitMap
 from livehist.errors import OutputError, ProtocolError
 from livehist.model.chunks import MAX_CHUNK_COUNT
 from livehist.model.codec import Buffer
+from livehist.outputs.compression import compress_buffers, compress_tags, decompress_frame
 from livehist.outputs.exact import ExactArray, ExactScalar, drop_zero_terms, iter_pairs
+from livehist.outputs.kernels import compute_max_packed_size, pack_pairs, unpack_pairs
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.mapping import AnyNode
 from livehist.outputs.nodes import Segment, check_format
-from livehist.outputs.packing import compute_max_packed_size, decompress_frame, pack_terms, unpack_terms
 from livehist.outputs.plain import decode_integer, encode_integer
 
 FORMAT_VERSION = 1
@@ -92,8 +93,8 @@ class _BodyWriter:
                 self._write_section(term.data)
         else:
             for pair in iter_pairs(terms):
-                tags, data = pack_terms(*pair)
-                record.packed_sizes.append((self._write_section(tags), self._write_section(data)))
+                tags, data = pack_pairs(*pair)
+                record.packed_sizes.append((self._write_section(compress_tags(tags)), self._write_section(data)))
         if field.carries is not None:
             self._write_section(field.carries.tobytes())
         return record
@@ -144,8 +145,9 @@ class _BodyReader:
                 field.data = bytes(self._read_section(record.size))
                 continue
             for tags_size, data_size in record.packed_sizes:
-                tags, data = self._read_section(tags_size), self._read_section(data_size)
-                field.buffers += unpack_terms(tags, data, record.length, min(2, record.term_count - len(field.buffers)))
+                tags = decompress_frame(self._read_section(tags_size), record.length)
+                data = np.frombuffer(self._read_section(data_size), np.uint8)
+                field.buffers += unpack_pairs(tags, data, min(2, record.term_count - len(field.buffers)))
             if not record.packed_sizes:
                 field.buffers = [self._read_dense(record.length, np.float64) for _ in range(record.term_count)]
             if record.has_carries:
@@ -171,11 +173,8 @@ def encode_partial(coverage: BitMap, root: AnyNode | None, compress: bool, dense
     header = msgspec.msgpack.encode(_Header(coverage.serialize(), root), enc_hook=writer.write_field)
     if writer.decoded_size > MAX_DECODED_BYTES:
         raise OutputError(f"the exact sums need {writer.decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
-    body, body_size = writer.buffers, sum(map(len, writer.buffers))
-    if compress:
-        compressor = zstandard.ZstdCompressor(level=1).compressobj(size=body_size)
-        body = [*filter(None, map(compressor.compress, body)), compressor.flush()]
-    prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, compress, len(header), body_size)
+    body = compress_buffers(writer.buffers) if compress else writer.buffers
+    prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, compress, len(header), sum(map(len, writer.buffers)))
     return [b"".join([prefix, header, bytes(-len(header) % 8)]), *body]
 
 

@@ -1,28 +1,18 @@
 """Sums without rounding error, which are therefore independent of the order of their addends."""
 
 import functools
-import importlib
 import itertools
 import math
 from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-Floats = NDArray[np.float64]
-Offsets = NDArray[np.int64]
+from livehist.outputs.kernels import ABSENT_TERM, Floats, Offsets, Rows, add_rows, find_filled_rows, two_sum
 
-ABSENT_TERM: Floats = np.empty(0)
 ZERO_OFFSET: Offsets = np.zeros(1, np.int64)
-CONTIGUOUS: Offsets = np.empty(0, np.int64)
 _CARRY_EXPONENT = 1000
-
-
-@functools.cache
-def load_kernels() -> Any:
-    """Import numba on first use: a client that receives only small outputs never needs it."""
-    return importlib.import_module("livehist.outputs.kernels")
 
 
 class ExactScalar:
@@ -56,24 +46,8 @@ class ExactScalar:
             return math.inf if self.numerator > 0 else -math.inf
 
 
-class Rows(NamedTuple):
-    """Rows of `length` elements within a flat array: element (i, j) is at `offsets[i] + columns[j]`."""
-
-    offsets: Offsets
-    length: int
-    columns: Offsets = CONTIGUOUS
-
-
 def iter_pairs(terms: Sequence[Floats]) -> Iterator[tuple[Floats, Floats]]:
     return itertools.zip_longest(terms[::2], terms[1::2], fillvalue=ABSENT_TERM)
-
-
-def find_filled_rows(terms: Sequence[Floats], rows: Rows) -> NDArray[np.bool_]:
-    """Return a mask of the rows that are non-zero in any of `terms`."""
-    is_filled = np.zeros(len(rows.offsets), np.uint8)
-    for term in terms:
-        load_kernels().mark_filled_rows(term, rows.offsets, rows.columns, rows.length, is_filled)
-    return is_filled.view(np.bool_)
 
 
 def drop_zero_terms(terms: Sequence[Floats]) -> list[Floats]:
@@ -133,26 +107,25 @@ class ExactArray:
 
     def add_rows(self, targets: Offsets, other: "ExactArray", rows: Rows) -> None:
         """Add the `rows` of `other` to the contiguous rows at the offsets `targets`, which may repeat."""
-        for pair in iter_pairs(other.buffers):
-            self._add_pair(targets, pair, rows)
+        for first, second in iter_pairs(other.buffers):
+            self._add_pair(targets, first, second, rows)
         if other.carries is not None:
             columns = rows.columns if len(rows.columns) else np.arange(rows.length)
             self._add_carries(targets, other.carries[rows.offsets[:, None] + columns])
 
-    def _add_pair(self, targets: Offsets, pair: Any, rows: Rows) -> None:
+    def _add_pair(self, targets: Offsets, first: Floats, second: Floats, rows: Rows) -> None:
         """Add two terms to the first two of this array, their residuals to the next two, and so on."""
         for level in itertools.count(0, 2):
             while len(self.buffers) < level + 2:
                 self.buffers.append(np.zeros(self.length))
             high, low = self.buffers[level : level + 2]
-            residuals = load_kernels().add_rows(high, low, targets, *pair, rows.offsets, rows.columns, rows.length)
-            if not len(residuals):
+            if (residuals := add_rows(high, low, targets, first, second, rows)) is None:
                 return
             if max(residuals.max(), -residuals.min()) >= 2.0**_CARRY_EXPONENT:
                 carries = np.trunc(np.ldexp(residuals, -_CARRY_EXPONENT))
                 residuals -= np.ldexp(carries, _CARRY_EXPONENT)
-                self._add_carries(targets, carries.astype(np.int64).reshape(2, -1, rows.length).sum(axis=0))
-            pair = residuals.reshape(2, -1)
+                self._add_carries(targets, carries.astype(np.int64).sum(axis=0))
+            first, second = residuals.reshape(2, -1)
             rows = Rows(np.arange(len(targets)) * rows.length, rows.length)
 
     def _add_carries(self, targets: Offsets, carries_by_row: Offsets) -> None:
@@ -206,7 +179,7 @@ def _round_terms(terms: list[Floats]) -> Floats:
     while has_changed:  # At the fixed point, each term is at most half an ulp of the one before it.
         has_changed = False
         for index in reversed(range(len(terms) - 1)):
-            total, error = load_kernels().two_sum(terms[index], terms[index + 1])
+            total, error = two_sum(terms[index], terms[index + 1])
             has_changed = has_changed or bool(((total != terms[index]) & np.isfinite(total)).any())
             terms[index : index + 2] = total, error
     high, low, tiebreaker = terms[:3]

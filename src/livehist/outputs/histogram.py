@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
 from livehist.outputs.axes import Axis, Category, combine_offsets, list_axis_offsets
-from livehist.outputs.exact import ExactArray, Offsets, Rows
+from livehist.outputs.exact import ExactArray
+from livehist.outputs.kernels import Offsets, Rows
 from livehist.outputs.limits import MAX_AXIS_COUNT, MAX_OUTPUT_BYTES
 from livehist.outputs.nodes import Count, Node, check_equal, check_format
 from livehist.outputs.plain import decode_plain

@@ -1,37 +1,38 @@
-"""Numba kernels on flat float64 arrays. Importing this module compiles them or loads them from the disk cache.
+"""Calls of the compiled kernels, on flat contiguous arrays. They release the GIL and trust the offsets of rows."""
 
-The kernels release the GIL and trust their offsets. An empty array stands for an absent optional argument.
-"""
+import ctypes
+import functools
+from typing import Any, NamedTuple
 
-# numba supplies the first argument of an intrinsic.
-# mypy: disable-error-code="call-arg, var-annotated"
-
-from typing import Any
-
-import numba
 import numpy as np
-from numba import types
-from numba.cpython.unsafe.numbers import trailing_zeros
-from numba.extending import intrinsic, register_jitable
+from numpy.typing import NDArray
 
-_FLOATS = types.Array(types.float64, 1, "C")
-_BYTES = types.Array(types.uint8, 1, "C")
-_INPUT_FLOATS = _FLOATS.copy(readonly=True)
-_INPUT_BYTES = _BYTES.copy(readonly=True)
-_OFFSETS = types.Array(types.int64, 1, "C")
+Floats = NDArray[np.float64]
+Offsets = NDArray[np.int64]
+Bytes = NDArray[np.uint8]
 
-_TILE_LENGTH = 512
+ABSENT_TERM: Floats = np.empty(0)
+CONTIGUOUS: Offsets = np.empty(0, np.int64)
+TILE_LENGTH = 512
 RAW_PAIR_BYTES = 16
-_RAW_TAG = 15
-_FIRST_EXPONENT_BYTE = 0x3C  # A tag's three exponent bits cover magnitudes from 2**-63 to 2**65.
-_FRACTION_EXPONENT = 52 + 55  # The unit of a packed low term is 2**-55 ulp of the high term.
+# "n" is an integer; the others are the numpy type codes of arrays. Every kernel returns an integer.
+PARAMETER_TYPES = {
+    "add_rows": "ddqddnqnnqnddn",
+    "mark_filled_rows": "dqnnqnB",
+    "pack_pairs": "ddnnBBq",
+    "unpack_pairs": "ddnnBBqn",
+}
+_EmptyBuffer = ctypes.c_char * 0
 
 
-def _compile_kernel(signature: Any) -> Any:
-    return numba.njit(signature, nogil=True, cache=True, boundscheck=False)
+class Rows(NamedTuple):
+    """Rows of `length` elements within a flat array: element (i, j) is at `offsets[i] + columns[j]`."""
+
+    offsets: Offsets
+    length: int
+    columns: Offsets = CONTIGUOUS
 
 
-@register_jitable
 def two_sum(left: Any, right: Any) -> Any:
     """Return the rounded sum and its exact rounding error (Knuth), for scalars in a kernel or for numpy arrays."""
     total = left + right
@@ -39,147 +40,72 @@ def two_sum(left: Any, right: Any) -> Any:
     return total, (left - (total - rounded_right)) + (right - rounded_right)
 
 
-@_compile_kernel(_FLOATS(_FLOATS, _FLOATS, _OFFSETS, _INPUT_FLOATS, _INPUT_FLOATS, _OFFSETS, _OFFSETS, types.int64))
-def add_rows(
-    high: Any, low: Any, targets: Any, first: Any, second: Any, sources: Any, columns: Any, row_length: int
-) -> Any:
-    """Add the rows of `first` and `second` at the offsets `sources` to those of (`high`, `low`) at `targets`.
+@functools.cache
+def load_kernels() -> dict[str, Any]:
+    from livehist.outputs.object_code import create_engine  # A client that gets only small outputs needs no LLVM.
 
-    `columns` has the offsets within a source row, unless rows are contiguous. Returns what two terms cannot hold,
-    in the flattened shape (2, row count, `row_length`), or an empty array if that is zero throughout.
+    engine = create_engine()
+    kernels: dict[str, Any] = {}
+    for name, codes in PARAMETER_TYPES.items():
+        parameters = [ctypes.c_int64 if code == "n" else ctypes.c_void_p for code in codes]
+        kernels[name] = ctypes.CFUNCTYPE(ctypes.c_int64, *parameters)(engine.get_function_address(name))
+        kernels[name].engine = engine
+    return kernels
+
+
+def _get_pointer(array: NDArray[Any]) -> Any:
+    # from_buffer takes a quarter of the time of `array.ctypes.data`, but needs a writable array.
+    return _EmptyBuffer.from_buffer(array) if array.flags.writeable else array.ctypes.data
+
+
+def _get_row_arguments(rows: Rows) -> tuple[Any, ...]:
+    return _get_pointer(rows.offsets), len(rows.offsets), rows.length, _get_pointer(rows.columns), len(rows.columns)
+
+
+def add_rows(high: Floats, low: Floats, targets: Offsets, first: Floats, second: Floats, rows: Rows) -> Floats | None:
+    """Add the `rows` of `first` and `second` to the contiguous rows of `high` and `low` at the offsets `targets`.
+
+    Returns what two terms cannot hold, in the shape (2, row count, row length), or None if that is zero throughout.
     """
-    residuals = np.empty(0)
-    tile = np.empty(_TILE_LENGTH)
-    for start in range(0, row_length, _TILE_LENGTH):
-        # Unsigned indexes need no wraparound check, which would prevent vectorization.
-        length = np.uint64(min(_TILE_LENGTH, row_length - start))
-        for row in range(len(sources)):
-            for addend_index in range(2 if len(second) else 1):
-                addends = second if addend_index else first
-                if len(columns):
-                    source = sources[row]
-                    for index in range(length):
-                        tile[index] = addends[np.uint64(source + columns[np.uint64(start) + index])]
-                else:
-                    tile_start = np.uint64(sources[row] + start)
-                    for index in range(length):
-                        tile[index] = addends[tile_start + index]
-                target = np.uint64(targets[row] + start)
-                residual_count = 0
-                for index in range(length):
-                    old_high, old_low, addend = high[target + index], low[target + index], tile[index]
-                    new_high, error = two_sum(old_high, addend)
-                    # A non-finite value stays in the high term, where IEEE addition is independent of order.
-                    is_finite = (abs(old_high) < np.inf) & (abs(addend) < np.inf)
-                    new_low, residual = two_sum(old_low, error if is_finite else 0.0)
-                    has_overflowed = residual != residual
-                    high[target + index] = old_high if has_overflowed else new_high
-                    low[target + index] = old_low if has_overflowed else new_low
-                    tile[index] = addend if has_overflowed else residual
-                    residual_count += residual != 0.0
-                if residual_count:
-                    if not len(residuals):
-                        residuals = np.empty(2 * len(sources) * row_length)
-                        for position in range(len(residuals)):
-                            residuals[position] = 0.0
-                    offset = np.uint64((addend_index * len(sources) + row) * row_length + start)
-                    for index in range(length):
-                        residuals[offset + index] = tile[index]
+    kernel = load_kernels()["add_rows"]
+    arrays = map(_get_pointer, (high, low, targets, first, second))
+    arguments = (*arrays, 2 if len(second) else 1, *_get_row_arguments(rows), _get_pointer(np.empty(TILE_LENGTH)))
+    if (step := kernel(*arguments, None, -1)) < 0:
+        return None
+    residuals = np.zeros((2, len(rows.offsets), rows.length))
+    kernel(*arguments, _get_pointer(residuals), step)
     return residuals
 
 
-@_compile_kernel(types.void(_INPUT_FLOATS, _OFFSETS, _OFFSETS, types.int64, _BYTES))
-def mark_filled_rows(values: Any, sources: Any, columns: Any, row_length: int, is_filled: Any) -> None:
-    """Set `is_filled` for each row that has a non-zero value. Rows are addressed as in `add_rows`."""
-    for row in range(len(sources)):
-        for index in range(row_length):
-            if values[sources[row] + (columns[index] if len(columns) else index)] != 0.0:
-                is_filled[row] = 1
-                break
+def find_filled_rows(terms: list[Floats], rows: Rows) -> NDArray[np.bool_]:
+    """Return a mask of the rows that are non-zero in any of `terms`."""
+    is_filled = np.zeros(len(rows.offsets), np.bool_)
+    for term in terms:
+        load_kernels()["mark_filled_rows"](_get_pointer(term), *_get_row_arguments(rows), _get_pointer(is_filled))
+    return is_filled
 
 
-def _get_word_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-    data = context.make_array(signature.args[0])(context, builder, arguments[0]).data
-    return builder.bitcast(builder.gep(data, [arguments[1]]), context.get_value_type(types.int64).as_pointer())
+def _get_packing_arguments(high: Floats, low: Floats, tags: Bytes, data: Bytes) -> tuple[Any, ...]:
+    words = np.empty(2 * TILE_LENGTH, np.int64)
+    return _get_pointer(high), _get_pointer(low), len(low), len(high), *map(_get_pointer, (tags, data, words))
 
 
-@intrinsic
-def _load_word(_: Any, data: Any, position: Any) -> Any:
-    """Read an unaligned int64 at the byte offset `position`."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.load(_get_word_pointer(context, builder, signature, arguments), align=1)
-
-    return types.int64(data, types.int64), generate_code
+def pack_pairs(high: Floats, low: Floats) -> tuple[Bytes, Bytes]:
+    """Return one tag per element of `high + low`, and the significant bytes with `RAW_PAIR_BYTES` of padding."""
+    tags, data = np.empty(len(high), np.uint8), np.empty(compute_max_packed_size(len(high)), np.uint8)
+    data = data[: load_kernels()["pack_pairs"](*_get_packing_arguments(high, low, tags, data)) + RAW_PAIR_BYTES]
+    data[-RAW_PAIR_BYTES:] = 0
+    return tags, data
 
 
-@intrinsic
-def _store_word(_: Any, data: Any, position: Any, word: Any) -> Any:
-    """Write an unaligned int64 at the byte offset `position`."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        builder.store(arguments[2], _get_word_pointer(context, builder, signature, arguments), align=1)
-
-    return types.void(data, types.int64, types.int64), generate_code
-
-
-@_compile_kernel(types.int64(_INPUT_FLOATS, _INPUT_FLOATS, _BYTES, _BYTES))
-def pack_pairs(high: Any, low: Any, tags: Any, data: Any) -> int:
-    """Write each `high + low` as one tag and up to 16 bytes of `data`. Returns the number of data bytes.
-
-    The data are the lower 7 bytes of the rounded sum, then its error as a 7-byte fixed-point fraction, without
-    trailing zero bytes. A tag has the sign, 3 bits for the top exponent byte, and 4 bits for the data length.
-    A pair that does not fit this form is copied as it is, under `_RAW_TAG`.
-    """
-    position = 0
-    for index in range(len(high)):
-        low_value = low[index] if len(low) else 0.0
-        total, error = two_sum(high[index], low_value)
-        bits: Any = np.float64(total).view(np.int64)
-        exponent_code = (((bits >> 56) & 0x7F) - _FIRST_EXPONENT_BYTE) * (total != 0.0)
-        scale_exponent = (2 * 1023 + _FRACTION_EXPONENT - (bits >> 52)) & 0x7FF
-        scaled_error = error * np.int64(scale_exponent << 52).view(np.float64)
-        if exponent_code & ~7 or np.int64(scaled_error) != scaled_error:
-            tags[index] = _RAW_TAG
-            _store_word(data, position, np.float64(high[index]).view(np.int64))
-            _store_word(data, position + 8, np.float64(low_value).view(np.int64))
-            position += RAW_PAIR_BYTES
-            continue
-        fraction = np.int64(scaled_error)
-        high_length = (7 - (trailing_zeros(bits | 1 << 48 | (fraction != 0)) >> 3)) * (total != 0.0)
-        low_length = 7 - (trailing_zeros(fraction | 1 << 56) >> 3)
-        _store_word(data, position, bits >> (56 - 8 * high_length))
-        _store_word(data, position + 7, fraction >> (56 - 8 * low_length))
-        tags[index] = (bits >> 56) & 0x80 | exponent_code << 4 | (high_length + low_length)
-        position += high_length + low_length
-    return position
+def unpack_pairs(tags: Bytes, data: Bytes, term_count: int) -> list[Floats]:
+    """Invert `pack_pairs`. Raises `ValueError`, without reading out of bounds, if `tags` and `data` disagree."""
+    high, low = np.empty(len(tags)), np.empty(len(tags)) if term_count == 2 else ABSENT_TERM
+    size = len(data) - RAW_PAIR_BYTES
+    if size < 0 or load_kernels()["unpack_pairs"](*_get_packing_arguments(high, low, tags, data), size) != size:
+        raise ValueError(f"the tags of a packed array do not describe its {size} bytes of data")
+    return [high, low][:term_count]
 
 
-@_compile_kernel(types.int64(_INPUT_BYTES, _INPUT_BYTES, _FLOATS, _FLOATS))
-def unpack_pairs(tags: Any, data: Any, high: Any, low: Any) -> int:
-    """Invert `pack_pairs`. Returns the number of bytes consumed, or -1 if `data` is too short.
-
-    `data` ends with `RAW_PAIR_BYTES` of padding, which keeps word loads in bounds.
-    """
-    position = 0
-    for index in range(len(tags)):
-        if position + RAW_PAIR_BYTES > len(data):
-            return -1
-        tag: Any = np.int64(tags[index])
-        length = tag & 15
-        if length == _RAW_TAG:
-            bits = _load_word(data, position)
-            low_value = np.int64(_load_word(data, position + 8)).view(np.float64)
-            length = RAW_PAIR_BYTES
-        else:
-            high_length = min(length, 7)
-            top_byte = (tag & 0x80 | ((tag >> 4) & 7) + _FIRST_EXPONENT_BYTE) & (-length >> 63)
-            bits = top_byte << 56 | (_load_word(data, position) << (56 - 8 * high_length)) & ((1 << 56) - 1)
-            fraction = _load_word(data, position + 7) << (56 - 8 * (length - high_length)) << 8 >> 8
-            unit_exponent = ((bits >> 52) - _FRACTION_EXPONENT) & 0x7FF
-            low_value = fraction * np.int64(unit_exponent << 52).view(np.float64)
-        high[index] = np.int64(bits).view(np.float64)
-        if len(low):
-            low[index] = low_value
-        position += length
-    return position
+def compute_max_packed_size(length: int) -> int:
+    return RAW_PAIR_BYTES * (length + 1)

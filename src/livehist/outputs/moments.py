@@ -6,7 +6,8 @@ sum of squared deviations; those of the moments are the weighted sums of the sam
 
 import numpy as np
 
-from livehist.outputs.exact import ExactArray, Floats
+from livehist.outputs.exact import ExactArray
+from livehist.outputs.kernels import Floats
 
 
 def _split_significand(values: Floats) -> tuple[Floats, Floats]:

@@ -8,7 +8,7 @@ from pyroaring import BitMap
 from livehist.errors import LivehistError
 from livehist.model.codec import Buffer
 from livehist.outputs.encoding import decode_partial, encode_partial
-from livehist.outputs.exact import load_kernels
+from livehist.outputs.kernels import load_kernels
 from livehist.outputs.tree import Outputs
 
 
@@ -71,5 +71,5 @@ def merge_partials(partials: Iterable[Partial]) -> Partial:
 
 
 def warm_up() -> None:
-    """Load the kernels now, so that the first merge does not wait for numba."""
+    """Load the kernels now, so that the first merge does not wait for them."""
     load_kernels()

@@ -11,8 +11,9 @@ from hist.chunked import ChunkedHist
 
 from livehist.errors import OutputError
 from livehist.outputs.axes import Axis, combine_offsets, list_axis_offsets
-from livehist.outputs.exact import CONTIGUOUS, ExactArray, Rows, find_filled_rows
+from livehist.outputs.exact import ExactArray
 from livehist.outputs.histogram import STORAGE_BY_NAME, HistogramNode, RowKey, StridedHistogramNode
+from livehist.outputs.kernels import CONTIGUOUS, Rows, find_filled_rows
 from livehist.outputs.moments import convert_from_moments, convert_to_moments
 from livehist.outputs.nodes import check_size, iter_orders
 from livehist.outputs.plain import decode_plain, encode_plain

@@ -1,0 +1,239 @@
+"""The source of the kernels. Running this module writes their object code for this CPU to standard output.
+
+Only the compiler process imports it. The kernels take raw pointers, and must neither allocate nor raise, because
+numba's runtime is absent where they run. `kernels` documents and checks their arguments.
+"""
+
+# numba supplies the first argument of an intrinsic.
+# mypy: disable-error-code="call-arg, var-annotated"
+
+import sys
+from typing import Any
+
+import llvmlite.binding as llvm
+import numba
+import numpy as np
+from numba import types
+from numba.cpython.unsafe.numbers import trailing_zeros
+from numba.extending import intrinsic, register_jitable
+
+from livehist.outputs.kernels import PARAMETER_TYPES, RAW_PAIR_BYTES, TILE_LENGTH, two_sum
+from livehist.outputs.object_code import create_target_machine
+
+_RAW_TAG = 15
+_FIRST_EXPONENT_BYTE = 0x3C  # A tag's three exponent bits cover magnitudes from 2**-62 to 2**65.
+_FRACTION_EXPONENT = 52 + 55  # The unit of a packed low term is 2**-55 ulp of the high term.
+
+register_jitable(two_sum)
+
+
+def _get_word_pointer(context: Any, builder: Any, arguments: Any) -> Any:
+    return builder.bitcast(builder.gep(arguments[0], [arguments[1]]), context.get_value_type(types.int64).as_pointer())
+
+
+@intrinsic
+def _load_word(_: Any, data: Any, position: Any) -> Any:
+    """Read an unaligned int64 at the byte offset `position`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.load(_get_word_pointer(context, builder, arguments), align=1)
+
+    return types.int64(data, types.int64), generate_code
+
+
+@intrinsic
+def _store_word(_: Any, data: Any, position: Any, word: Any) -> Any:
+    """Write an unaligned int64 at the byte offset `position`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        builder.store(arguments[2], _get_word_pointer(context, builder, arguments), align=1)
+
+    return types.void(data, types.int64, types.int64), generate_code
+
+
+@intrinsic
+def _cast_bits(_: Any, value: Any) -> Any:
+    """Reinterpret a float64 as an int64, or the reverse."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
+
+    return (types.int64 if value == types.float64 else types.float64)(value), generate_code
+
+
+def add_rows(
+    high: Any,
+    low: Any,
+    targets: Any,
+    first: Any,
+    second: Any,
+    addend_count: int,
+    sources: Any,
+    row_count: int,
+    row_length: int,
+    columns: Any,
+    has_columns: int,
+    tile: Any,
+    residuals: Any,
+    resumed_step: int,
+) -> int:
+    """Add one tile per step. Returns -1 when done.
+
+    A first call, with `resumed_step` -1, stops at the first step that leaves a non-zero residual in `tile`, and returns
+    that step. The caller then allocates `residuals` and resumes.
+    """
+    tile_count = (row_length + TILE_LENGTH - 1) // TILE_LENGTH
+    for step in range(max(resumed_step, 0), tile_count * row_count * addend_count):
+        position, addend_index = step // addend_count, step % addend_count
+        # Interleaved rows share cache lines, so one tile of every row is added before the next.
+        row = position % row_count if has_columns else position // tile_count
+        start = (position // row_count if has_columns else position % tile_count) * TILE_LENGTH
+        length = min(TILE_LENGTH, row_length - start)
+        if step != resumed_step:
+            addends, source = second if addend_index else first, sources[row]
+            if has_columns:
+                for index in range(length):
+                    tile[index] = addends[source + columns[start + index]]
+            else:
+                for index in range(length):
+                    tile[index] = addends[source + start + index]
+            if not _add_tile(high, low, targets[row] + start, tile, length):
+                continue
+            if resumed_step < 0:
+                return step
+        for index in range(length):
+            residuals[(addend_index * row_count + row) * row_length + start + index] = tile[index]
+    return -1
+
+
+@register_jitable
+def _add_tile(high: Any, low: Any, target: int, tile: Any, length: int) -> int:
+    """Replace each addend in `tile` by its residual, and return the number of non-zero residuals."""
+    residual_count = 0
+    for index in range(length):
+        old_high, old_low, addend = high[target + index], low[target + index], tile[index]
+        new_high, error = two_sum(old_high, addend)
+        # A non-finite value stays in the high term, where IEEE addition is independent of order.
+        is_finite = (abs(old_high) < np.inf) & (abs(addend) < np.inf)
+        new_low, residual = two_sum(old_low, error if is_finite else 0.0)
+        has_overflowed = residual != residual
+        high[target + index] = old_high if has_overflowed else new_high
+        low[target + index] = old_low if has_overflowed else new_low
+        tile[index] = addend if has_overflowed else residual
+        residual_count += residual != 0.0
+    return residual_count
+
+
+def mark_filled_rows(
+    values: Any, sources: Any, row_count: int, row_length: int, columns: Any, has_columns: int, is_filled: Any
+) -> int:
+    for row in range(row_count):
+        for index in range(row_length):
+            if values[sources[row] + (columns[index] if has_columns else index)] != 0.0:
+                is_filled[row] = 1
+                break
+    return 0
+
+
+@register_jitable
+def _pack_pair(high: Any, low: Any) -> Any:
+    """Return the tag and the two data words of `high + low`.
+
+    The data are the lower 7 bytes of the rounded sum, then its error as a 7-byte fixed-point fraction, without
+    trailing zero bytes. A tag has the sign, 3 bits for the top exponent byte, and 4 bits for the data length.
+    A pair that does not fit this form is copied as it is, under `_RAW_TAG`.
+    """
+    total, error = two_sum(high, low)
+    bits = _cast_bits(total)
+    exponent_code = (((bits >> 56) & 0x7F) - _FIRST_EXPONENT_BYTE) * (total != 0.0)
+    scale = _cast_bits(((2 * 1023 + _FRACTION_EXPONENT - (bits >> 52)) & 0x7FF) << 52)
+    is_in_range = exponent_code & ~7 == 0
+    scaled_error = error * scale if is_in_range else 0.0
+    fraction: Any = np.int64(scaled_error)
+    high_length = (7 - (trailing_zeros(bits | 1 << 48 | (fraction != 0)) >> 3)) * (total != 0.0)
+    low_length = 7 - (trailing_zeros(fraction | 1 << 56) >> 3)
+    fits = is_in_range & (fraction == scaled_error)
+    tag = (bits >> 56) & 0x80 | exponent_code << 4 | (high_length + low_length)
+    high_word, low_word = bits >> (56 - 8 * high_length), fraction >> (56 - 8 * low_length)
+    return tag if fits else _RAW_TAG, high_word if fits else _cast_bits(high), low_word if fits else _cast_bits(low)
+
+
+@register_jitable
+def _unpack_pair(tag: Any, high_word: Any, low_word: Any) -> Any:
+    length = tag & 15
+    high_length = min(length, 7)
+    top_byte = (tag & 0x80 | ((tag >> 4) & 7) + _FIRST_EXPONENT_BYTE) & (-length >> 63)
+    bits = top_byte << 56 | (high_word << (56 - 8 * high_length)) & ((1 << 56) - 1)
+    fraction = low_word << (56 - 8 * min(length - high_length, 7)) << 8 >> 8
+    low = fraction * _cast_bits((((bits >> 52) - _FRACTION_EXPONENT) & 0x7FF) << 52)
+    is_raw = length == _RAW_TAG
+    return _cast_bits(high_word if is_raw else bits), _cast_bits(low_word) if is_raw else low
+
+
+@register_jitable
+def _get_layout(tag: Any) -> Any:
+    """Return the offset of the second word within the data of a pair, and the length of those data."""
+    is_raw = tag & 15 == _RAW_TAG
+    return 7 + is_raw, (tag & 15) + is_raw
+
+
+def pack_pairs(high: Any, low: Any, has_low: int, count: int, tags: Any, data: Any, words: Any) -> int:
+    """Per tile, a vectorized loop computes `words` and a scalar loop appends them. Returns the size of the data."""
+    position = 0
+    for start in range(0, count, TILE_LENGTH):
+        length = min(TILE_LENGTH, count - start)
+        for index in range(length):
+            packed = _pack_pair(high[start + index], low[start + index] if has_low else 0.0)
+            tags[start + index], words[index], words[TILE_LENGTH + index] = packed
+        for index in range(length):
+            low_offset, size = _get_layout(np.int64(tags[start + index]))
+            _store_word(data, position, words[index])
+            _store_word(data, position + low_offset, words[TILE_LENGTH + index])
+            position += size
+    return position
+
+
+def unpack_pairs(high: Any, low: Any, has_low: int, count: int, tags: Any, data: Any, words: Any, limit: int) -> int:
+    """Returns the size of the data, or -1 if a pair starts after the offset `limit`."""
+    position = 0
+    for start in range(0, count, TILE_LENGTH):
+        length = min(TILE_LENGTH, count - start)
+        for index in range(length):
+            if position > limit:
+                return -1
+            low_offset, size = _get_layout(np.int64(tags[start + index]))
+            words[index] = _load_word(data, position)
+            words[TILE_LENGTH + index] = _load_word(data, position + low_offset)
+            position += size
+        for index in range(length):
+            pair = _unpack_pair(np.int64(tags[start + index]), words[index], words[TILE_LENGTH + index])
+            high[start + index] = pair[0]
+            if has_low:
+                low[start + index] = pair[1]
+    return position
+
+
+def compile_object_code() -> bytes:
+    module = llvm.parse_assembly("")
+    for name, codes in PARAMETER_TYPES.items():
+        parameters = [
+            types.int64 if code == "n" else types.CPointer(numba.from_dtype(np.dtype(code))) for code in codes
+        ]
+        kernel = numba.cfunc(types.int64(*parameters), error_model="numpy")(globals()[name])
+        module.link_in(llvm.parse_assembly(kernel.inspect_llvm()))
+        module.get_function(kernel.native_name).name = name
+    for function in module.functions:
+        if not function.is_declaration and function.name not in PARAMETER_TYPES:
+            function.linkage = "internal"  # Lets the optimizer prove that the wrappers' exception paths are dead.
+    target_machine = create_target_machine()
+    pass_builder = llvm.create_pass_builder(target_machine, llvm.create_pipeline_tuning_options(speed_level=3))
+    pass_builder.getModulePassManager().run(module, pass_builder)
+    if undefined := [item.name for item in module.functions if item.is_declaration and item.name[:5] != "llvm."]:
+        raise RuntimeError(f"the kernels call functions of numba's runtime: {undefined}")
+    return bytes(target_machine.emit_object(module))
+
+
+if __name__ == "__main__":
+    # numba would spend seconds on importing these optional extensions, which the kernels do not use.
+    sys.modules.update(dict.fromkeys(["awkward", "scipy", "vector"]))  # type: ignore[arg-type]
+    sys.stdout.buffer.write(compile_object_code())
