@@ -1,0 +1,1 @@
+"""Reading events: byte sources, the basket index, decoders and the lazy `events` array."""

@@ -1,0 +1,1 @@
+"""Byte access and directory listing, with one module per storage protocol."""

@@ -1,0 +1,145 @@
+"""Files at http:// and https:// URLs, read with range requests."""
+
+import bisect
+import functools
+import os
+import re
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
+from typing import NamedTuple
+
+import urllib3
+
+from livehist.errors import InvalidRequestError, ReadError
+from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
+from livehist.events.backends.retries import TransientError, call_with_retries, compute_timeout
+from livehist.model.codec import Buffer
+
+MAX_CONNECTION_COUNT = 8
+MAX_GAP_BYTES = 32 << 10
+MAX_COALESCED_BYTES = 8 << 20
+
+_READ_SIZE = 1 << 20
+_CONTENT_RANGE = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
+_REDIRECTS_ONLY = urllib3.Retry(total=None, connect=False, read=False, other=0, redirect=10, status=0)
+
+
+class _NotFoundError(ReadError):
+    """The server has no file at the URL."""
+
+
+class _RangeResponse(NamedTuple):
+    content: bytearray
+    file_size: int
+    stamp: bytes
+
+
+@functools.lru_cache(maxsize=1)
+def _get_pool(process_id: int) -> urllib3.PoolManager:
+    """`process_id` is the cache key, so that a forked process does not use its parent's connections."""
+    return urllib3.PoolManager(maxsize=MAX_CONNECTION_COUNT)
+
+
+def _check_status(url: str, status: int) -> None:
+    if status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+        raise _NotFoundError(f"cannot open {url}: HTTP status {status}")
+    if status >= 500 or status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
+        raise TransientError(f"HTTP status {status}")
+    if status == HTTPStatus.OK:
+        raise ReadError(f"cannot read {url}: the server does not support range requests")
+    if status != HTTPStatus.PARTIAL_CONTENT:
+        raise ReadError(f"cannot read {url}: HTTP status {status}")
+
+
+def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
+    timeout = compute_timeout(size)
+    deadline = time.monotonic() + timeout
+    last_offset = offset + size - 1
+    try:
+        with _get_pool(os.getpid()).request(
+            "GET",
+            url,
+            headers={"Range": f"bytes={offset}-{last_offset}"},
+            timeout=timeout,
+            retries=_REDIRECTS_ONLY,
+            preload_content=False,
+        ) as response:
+            _check_status(url, response.status)
+            headers = response.headers
+            match = _CONTENT_RANGE.fullmatch(headers.get("Content-Range", ""))
+            if match is None or (int(match[1]), int(match[2])) != (offset, last_offset):
+                raise TransientError(f"expected bytes {offset}-{last_offset}, got {headers.get('Content-Range')!r}")
+            content = bytearray()
+            while len(content) <= size and time.monotonic() < deadline and (data := response.read1(_READ_SIZE)):
+                content += data
+    except urllib3.exceptions.HTTPError as error:
+        raise TransientError(str(error)) from error
+    if len(content) != size:
+        raise TransientError(f"received {len(content)} bytes, expected {size}")
+    stamp = f"{match[3]} {headers.get('ETag')} {headers.get('Last-Modified')}".encode()
+    return _RangeResponse(content, int(match[3]), stamp)
+
+
+def _fetch_range(url: str, byte_range: ByteRange) -> _RangeResponse:
+    return call_with_retries(functools.partial(_request_range, url, *byte_range), url, byte_range[1])
+
+
+def coalesce_ranges(ranges: Sequence[ByteRange]) -> list[ByteRange]:
+    """Return disjoint ascending ranges, each of which contains one or more of the non-empty `ranges`."""
+    coalesced: list[ByteRange] = []
+    for offset, size in sorted(byte_range for byte_range in ranges if byte_range[1]):
+        if coalesced:
+            last_offset, last_size = coalesced[-1]
+            gap = offset - last_offset - last_size
+            if gap < 0 or (gap <= MAX_GAP_BYTES and last_size + gap + size <= MAX_COALESCED_BYTES):
+                coalesced[-1] = last_offset, max(last_size, last_size + gap + size)
+                continue
+        coalesced.append((offset, size))
+    return coalesced
+
+
+class HttpFile:
+    """Sends parallel single-range requests, since object stores do not implement multipart ranges."""
+
+    def __init__(self, url: str) -> None:
+        self._url = url
+        _, self.size, self.stamp = _fetch_range(url, (0, 1))
+
+    def _read_range(self, byte_range: ByteRange) -> memoryview:
+        response = _fetch_range(self._url, byte_range)
+        if response.stamp != self.stamp:
+            raise StaleHandleError(f"{self._url} changed while it was being read")
+        return memoryview(response.content)
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        requests = coalesce_ranges(ranges)
+        with ThreadPoolExecutor(MAX_CONNECTION_COUNT) as pool:
+            contents = list(pool.map(self._read_range, requests))
+        request_offsets = [offset for offset, _ in requests]
+
+        def extract_range(offset: int, size: int) -> Buffer:
+            index = bisect.bisect_right(request_offsets, offset) - 1
+            return contents[index][offset - request_offsets[index] :][:size]
+
+        return [extract_range(offset, size) if size else b"" for offset, size in ranges]
+
+    def close(self) -> None:
+        """Connections stay in the process's pool."""
+
+
+def open_file(location: str) -> HttpFile:
+    return HttpFile(location)
+
+
+def is_file(location: str) -> bool:
+    try:
+        HttpFile(location)
+    except _NotFoundError:
+        return False
+    return True
+
+
+def list_directory(location: str) -> list[DirectoryEntry]:
+    raise InvalidRequestError(f"cannot expand a glob under {location}: HTTP has no directory listing; name each file")

@@ -1,0 +1,55 @@
+"""What each storage protocol provides."""
+
+import importlib
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol, cast
+
+from livehist.errors import InvalidRequestError, ReadError
+from livehist.model.codec import Buffer
+from livehist.model.files import is_url
+
+ByteRange = tuple[int, int]  # (offset, size)
+
+_MODULE_BY_SCHEME = {"http": "http", "https": "http", "root": "xrootd", "roots": "xrootd"}
+
+
+class StaleHandleError(ReadError):
+    """The file's stamp changed after it was opened. Its content may or may not have changed."""
+
+
+class DirectoryEntry(NamedTuple):
+    name: str
+    is_directory: bool
+
+
+class FileHandle(Protocol):
+    """An open file. `stamp` encodes its size and modification times, and changes with every write."""
+
+    size: int
+    stamp: bytes
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        """Return the ranges as of `stamp`, or raise `ReadError`. Every range lies within the file."""
+
+    def close(self) -> None: ...
+
+
+class Backend(Protocol):
+    """The functions of a backend module. Each raises `ReadError` if the storage is unreachable."""
+
+    def open_file(self, location: str) -> FileHandle: ...
+
+    def is_file(self, location: str) -> bool: ...
+
+    def list_directory(self, location: str) -> list[DirectoryEntry]:
+        """Return the directory's entries, or none if it does not exist."""
+
+
+def get_backend(location: str) -> Backend:
+    module_name = _MODULE_BY_SCHEME.get(location.partition("://")[0]) if is_url(location) else "local"
+    if module_name is None:
+        raise InvalidRequestError(f"{location}: the URL scheme is not one of {', '.join(_MODULE_BY_SCHEME)}")
+    try:
+        return cast(Backend, importlib.import_module(f"livehist.events.backends.{module_name}"))
+    except ModuleNotFoundError as error:
+        raise ReadError(f"{location}: {error}; install livehist[{module_name}]") from error

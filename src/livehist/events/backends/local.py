@@ -1,0 +1,83 @@
+"""Files on a local or shared file system."""
+
+import os
+import stat
+from collections.abc import Sequence
+
+from livehist.errors import ReadError
+from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
+from livehist.model.codec import Buffer
+
+
+def _encode_stamp(status: os.stat_result) -> bytes:
+    # utime() can restore mtime but not ctime. st_dev is omitted: it differs between clients of a shared file system.
+    return b"%d %d %d %d" % (status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns)
+
+
+def _open_nonblocking(path: str, flags: int) -> int:
+    return os.open(path, flags | os.O_NONBLOCK)  # Opening a FIFO would block.
+
+
+class LocalFile:
+    def __init__(self, path: str) -> None:
+        self._path = path
+        try:
+            self._file = open(path, "rb", buffering=0, opener=_open_nonblocking)  # noqa: SIM115
+            status = os.fstat(self._file.fileno())
+        except OSError as error:
+            raise ReadError(f"cannot open {path}: {error.strerror}") from error
+        if not stat.S_ISREG(status.st_mode):
+            self.close()
+            raise ReadError(f"{path} is not a regular file")
+        self.size = status.st_size
+        self.stamp = _encode_stamp(status)
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        try:
+            descriptor = self._file.fileno()
+            buffers: list[Buffer] = [os.pread(descriptor, size, offset) for offset, size in ranges]
+            stamp = _encode_stamp(os.fstat(self._file.fileno()))
+        except (OSError, ValueError) as error:
+            raise ReadError(f"cannot read {self._path}: {error}") from error
+        if stamp != self.stamp or sum(map(len, buffers)) != sum(size for _, size in ranges):
+            raise StaleHandleError(f"{self._path} changed while it was being read")
+        return buffers
+
+    def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
+        for offset, size in ranges:
+            os.posix_fadvise(self._file.fileno(), offset, size, os.POSIX_FADV_WILLNEED)
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def open_file(location: str) -> LocalFile:
+    return LocalFile(location)
+
+
+def is_file(location: str) -> bool:
+    """A broken symbolic link counts as a file, so that its registration fails instead of omitting it."""
+    try:
+        os.lstat(location)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    except OSError as error:
+        raise ReadError(f"cannot access {location}: {error.strerror}") from error
+    return not os.path.isdir(location)
+
+
+def _links_to_ancestor(entry: os.DirEntry[str]) -> bool:
+    if not (entry.is_symlink() and entry.is_dir()):
+        return False
+    target = os.path.realpath(entry.path)
+    return os.path.commonpath([target, os.path.realpath(os.path.dirname(entry.path))]) == target
+
+
+def list_directory(location: str) -> list[DirectoryEntry]:
+    try:
+        with os.scandir(location) as entries:
+            return [DirectoryEntry(entry.name, entry.is_dir()) for entry in entries if not _links_to_ancestor(entry)]
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    except OSError as error:
+        raise ReadError(f"cannot list {location}: {error.strerror}") from error

@@ -1,0 +1,126 @@
+"""Files at root:// URLs, read with XRootD's vector reads."""
+
+import functools
+import itertools
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from XRootD.client.env import EnvPutInt
+from XRootD.client.file import File
+from XRootD.client.filesystem import FileSystem
+from XRootD.client.flags import DirListFlags, StatInfoFlags
+from XRootD.client.url import URL
+
+from livehist.errors import ReadError
+from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
+from livehist.events.backends.retries import TransientError, call_with_retries, compute_timeout, start_call
+from livehist.model.codec import Buffer
+
+# A server's default limits are 1024 segments per vector read and 2 MiB - 16 bytes per segment.
+MAX_SEGMENT_COUNT = 1024
+MAX_SEGMENT_BYTES = 1 << 20
+
+_NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
+_NOT_FOUND = 3011  # kXR_NotFound
+
+# By default the client waits 2 minutes between connection attempts, and fails all requests to a server for
+# 30 minutes after a connection error. `call_with_retries` replaces both. XRD_* environment variables take precedence.
+EnvPutInt("ConnectionRetry", 1)
+EnvPutInt("ConnectionWindow", 15)
+EnvPutInt("StreamErrorWindow", 0)
+EnvPutInt("TimeoutResolution", 1)
+
+
+class _NotFoundError(ReadError):
+    """The server has no file or directory at the URL."""
+
+
+def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_count: int = 0) -> Any:
+    status, response = method(*arguments, timeout=math.ceil(compute_timeout(byte_count)))
+    if status.ok:
+        return response
+    message = status.message.strip()
+    if status.errno == _NOT_FOUND:
+        raise _NotFoundError(f"cannot open {url}: {message}")
+    if status.errno == _NOT_AUTHORIZED:
+        raise ReadError(f"cannot read {url}: {message}")
+    raise TransientError(message)
+
+
+class XrootdFile:
+    def __init__(self, url: str) -> None:
+        self._url = url
+        self._idle_files: list[Any] = []
+        self.size, self.stamp = call_with_retries(lambda: self._use_file(self._read_status), url)
+
+    def _use_file(self, operation: Callable[[Any], Any]) -> Any:
+        """Call `operation` with an open file. A file is reused only after a success, so a retry opens the URL again."""
+        try:
+            file = self._idle_files.pop()
+        except IndexError:
+            file = File()
+            _call_server(self._url, file.open, self._url)
+        result = operation(file)
+        self._idle_files.append(file)
+        return result
+
+    def _read_status(self, file: Any) -> tuple[int, bytes]:
+        status = _call_server(self._url, functools.partial(file.stat, force=True))
+        return status.size, b"%d %d" % (status.size, status.modtime)
+
+    def _read_segments(self, segments: list[ByteRange], byte_count: int, file: Any) -> list[bytes]:
+        response = _call_server(self._url, file.vector_read, segments, byte_count=byte_count)
+        if self._read_status(file)[1] != self.stamp:
+            raise StaleHandleError(f"{self._url} changed while it was being read")
+        if [(chunk.offset, len(chunk.buffer)) for chunk in response.chunks] != segments:
+            raise TransientError("the server returned other ranges than those requested")
+        return [chunk.buffer for chunk in response.chunks]
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        segments_by_range = [
+            [(offset + start, min(MAX_SEGMENT_BYTES, size - start)) for start in range(0, size, MAX_SEGMENT_BYTES)]
+            for offset, size in ranges
+        ]
+        remaining_segments = itertools.chain.from_iterable(segments_by_range)
+        contents: list[bytes] = []
+        while segments := list(itertools.islice(remaining_segments, MAX_SEGMENT_COUNT)):
+            byte_count = sum(size for _, size in segments)
+            operation = functools.partial(self._read_segments, segments, byte_count)
+            contents += call_with_retries(functools.partial(self._use_file, operation), self._url, byte_count)
+        remaining_contents = iter(contents)
+        return [b"".join(itertools.islice(remaining_contents, len(segments))) for segments in segments_by_range]
+
+    def close(self) -> None:
+        """Close in the background, since the server may not answer."""
+        files, self._idle_files = self._idle_files, []
+        for file in files:
+            start_call(functools.partial(_call_server, self._url, file.close))
+
+
+def open_file(location: str) -> XrootdFile:
+    return XrootdFile(location)
+
+
+def _query_file_system(location: str, method_name: str, *arguments: object) -> Any:
+    """Return the response of a `FileSystem` method for the URL's path, or None if the path does not exist."""
+    url = URL(location)
+    method = getattr(FileSystem(f"{url.protocol}://{url.hostid}"), method_name)
+    try:
+        return call_with_retries(lambda: _call_server(location, method, url.path_with_params, *arguments), location)
+    except _NotFoundError:
+        return None
+
+
+def _is_directory(status: Any) -> bool:
+    return bool(status.flags & StatInfoFlags.IS_DIR)
+
+
+def is_file(location: str) -> bool:
+    status = _query_file_system(location, "stat")
+    return status is not None and not _is_directory(status)
+
+
+def list_directory(location: str) -> list[DirectoryEntry]:
+    listing = _query_file_system(location, "dirlist", DirListFlags.STAT)
+    return [DirectoryEntry(entry.name, _is_directory(entry.statinfo)) for entry in listing or ()]

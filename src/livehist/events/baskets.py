@@ -1,0 +1,114 @@
+"""Decoding of TTree baskets that hold numbers or lists of numbers.
+
+A basket is a key followed by a payload. The decompressed payload has the entries' big-endian data and then, if entries
+vary in size, a trailer: a 32-bit count and the position of each entry, measured from the start of the key.
+"""
+
+import math
+import struct
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livehist.events.compression import decompress_into
+from livehist.events.index import Block
+from livehist.events.kernels import accumulate_counts, strip_headers
+from livehist.model.codec import Buffer
+
+_KEY_START = struct.Struct(">i2xi4xh")  # fNbytes, fObjlen, fKeylen
+_KEY_END = struct.Struct(">iix")  # fNevBuf, fLast
+_POSITION = np.dtype(">i4")
+
+
+class Basket(NamedTuple):
+    payload: memoryview
+    key_size: int
+    uncompressed_size: int
+    data_size: int
+    entry_count: int
+
+
+def parse_basket(block: Block, content: Buffer) -> Basket:
+    record_size, uncompressed_size, key_size = _KEY_START.unpack_from(content)
+    entry_count, data_end = _KEY_END.unpack_from(content, key_size - _KEY_END.size)
+    data_size = data_end - key_size
+    if record_size != block.size or entry_count != block.stop - block.start or not 0 <= data_size <= uncompressed_size:
+        raise ValueError(f"the basket at offset {block.offset} has an invalid key")
+    return Basket(memoryview(content)[key_size:], key_size, uncompressed_size, data_size, entry_count)
+
+
+def encode_basket(data: bytes, entry_count: int, entry_positions: NDArray[Any] | None) -> bytes:
+    """Return an uncompressed basket with a minimal key. `entry_positions` are relative to `data`."""
+    key_size = _KEY_START.size + _KEY_END.size
+    payload = data
+    if entry_positions is not None:
+        payload += np.append(entry_count, entry_positions + key_size).astype(_POSITION).tobytes()
+    key_start = _KEY_START.pack(key_size + len(payload), len(payload), key_size)
+    return key_start + _KEY_END.pack(entry_count, key_size + len(data)) + payload
+
+
+def compute_item_size(dtype: str, item_shape: tuple[int, ...]) -> int:
+    return np.dtype(dtype).itemsize * math.prod(item_shape)
+
+
+def compute_offsets(counts: NDArray[Any]) -> NDArray[np.int64]:
+    """Return the cumulative sums of `counts`, from 0. A negative count wraps to a size that no basket has."""
+    offsets = np.empty(len(counts) + 1, np.int64)
+    accumulate_counts(counts.view(np.uint32) if counts.itemsize == 4 else counts.astype(np.uint32), offsets)
+    return offsets
+
+
+def _swap_bytes(values: NDArray[Any]) -> None:
+    """Convert from big-endian in place. numpy vectorizes this cast, but not `byteswap`."""
+    if values.itemsize > 1:
+        values[:] = values.view(values.dtype.newbyteorder(">"))
+
+
+def decode_values(baskets: Sequence[Basket], dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
+    """Return the baskets' data. Each is decompressed into the result and swapped while it is in the CPU cache."""
+    content = np.empty(sum(basket.data_size for basket in baskets), np.uint8)
+    position = 0
+    for basket in baskets:
+        destination = content[position : position + basket.data_size]
+        decompress_into(basket.payload, basket.uncompressed_size, destination.data)
+        _swap_bytes(destination.view(dtype))
+        position += basket.data_size
+    return content.view(dtype).reshape(-1, *item_shape)
+
+
+def _compute_entry_sizes(basket: Basket, content: NDArray[np.uint8]) -> NDArray[np.int64]:
+    positions = np.empty(basket.entry_count + 1, np.int64)
+    positions[:-1] = np.frombuffer(content.data, _POSITION, basket.entry_count, basket.data_size + _POSITION.itemsize)
+    positions[-1] = basket.key_size + basket.data_size
+    if positions[0] != basket.key_size:
+        raise ValueError(f"a basket's first entry is at position {positions[0]}, expected {basket.key_size}")
+    return positions[1:] - positions[:-1]
+
+
+def decode_lists(
+    baskets: Sequence[Basket], dtype: str, item_shape: tuple[int, ...], header_size: int
+) -> tuple[NDArray[np.int64], NDArray[Any]]:
+    """Return (offsets, values), taking the list sizes from the baskets' trailers."""
+    data = np.empty(sum(basket.data_size for basket in baskets), np.uint8)
+    counts = np.empty(sum(basket.entry_count for basket in baskets), np.uint32)
+    position = entry = 0
+    for basket in baskets:
+        if basket.entry_count == 0:
+            continue
+        content = np.empty(basket.uncompressed_size, np.uint8)
+        decompress_into(basket.payload, basket.uncompressed_size, content.data)
+        sizes = _compute_entry_sizes(basket, content) - header_size
+        if sizes.min() < 0:
+            raise ValueError("a basket's entry positions do not ascend")
+        counts[entry : entry + basket.entry_count] = sizes
+        position += strip_headers(content, sizes, header_size, data[position:])
+        entry += basket.entry_count
+    counts //= compute_item_size(dtype, item_shape)
+    values = data[:position].view(dtype)
+    _swap_bytes(values)
+    offsets, values = compute_offsets(counts), values.reshape(-1, *item_shape)
+    if offsets[-1] != len(values):
+        raise ValueError(f"an entry's size is not a multiple of the size of {dtype}")
+    return offsets, values

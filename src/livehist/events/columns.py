@@ -1,0 +1,166 @@
+"""The columns of one chunk, each read at most once."""
+
+import contextlib
+import struct
+import threading
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from typing import Any
+
+import awkward as ak
+import numpy as np
+
+from livehist.errors import InvalidRequestError, ReadError
+from livehist.events import lazy_events
+from livehist.events.compression import DECOMPRESSION_ERRORS
+from livehist.events.decoder import ColumnBuffers, RangeDecoder
+from livehist.events.fetcher import BlockFetcher
+from livehist.events.file_cache import FileCache, get_file_key
+from livehist.events.formats.parser import translate_errors
+from livehist.events.index import FileIndex
+from livehist.events.schema import Branch, BranchNotFoundError, Layout, parse_form
+from livehist.model.files import FileRecord
+
+
+class ChunkColumns:
+    """The entries [start, stop) of one file. It adds the name of each branch that it decodes to `used_names`."""
+
+    def __init__(
+        self,
+        file: FileRecord,
+        start: int,
+        stop: int,
+        index: FileIndex,
+        fetcher: BlockFetcher,
+        cache: FileCache,
+        used_names: set[str],
+    ) -> None:
+        self.file = file
+        self.start = start
+        self.stop = stop
+        self.schema = cache.get_schema(index)
+        self.schema_key: Hashable = index.schema_key
+        self.branch_names = self.schema.names
+        self.read_error: ReadError | None = None
+        self._fetcher = fetcher
+        self._cache = cache
+        self._used_names = used_names
+        self._decoder = RangeDecoder(index, self.schema, fetcher, start, stop)
+        self._buffers: dict[str, ColumnBuffers] = {}
+        self._layouts: dict[str, ak.contents.Content] = {}
+        self._index_by_offsets_id: dict[int, ak.index.Index64] = {}
+        self._lock = threading.RLock()
+
+    @property
+    def bytes_read(self) -> int:
+        """The number of compressed bytes received from the source."""
+        return self._fetcher.bytes_read
+
+    @property
+    def read_seconds(self) -> float:
+        """The time spent waiting for the source. Decoding is not included."""
+        return self._fetcher.read_seconds
+
+    def get_branch(self, name: str) -> Branch:
+        if name not in self.schema:
+            raise BranchNotFoundError(name, self.file.name, self.branch_names)
+        return self.schema[name]
+
+    def get_form(self, name: str) -> ak.forms.Form:
+        """Return the column's form without reading it; an `EmptyForm` if uproot does not know its type."""
+        return parse_form(self.get_branch(name).form)
+
+    def build_events(self, metadata: Mapping[str, Any]) -> ak.Array:
+        return lazy_events.build_events(self, metadata)
+
+    def read_column(self, name: str) -> ak.Array:
+        return ak.Array(self.read_layout(name))
+
+    def read_layout(self, name: str) -> ak.contents.Content:
+        """Return the column as a packed layout."""
+        branch = self.get_branch(name)
+        if branch.name not in self._layouts:
+            if branch.layout is Layout.UNINDEXED:
+                self._layouts[branch.name] = self._read_unindexed(branch)
+            else:
+                self._layouts[branch.name] = self._build_layout(self.read_buffers([name])[0])
+        return self._layouts[branch.name]
+
+    def read_buffers(self, names: Sequence[str]) -> list[ColumnBuffers]:
+        """Return (offsets or None, values) for columns of numbers or lists of numbers, with one vectored read."""
+        branches = [self.get_branch(name) for name in names]
+        for branch in branches:
+            if branch.name in self._buffers:
+                continue
+            if branch.layout is Layout.UNINDEXED:
+                self._buffers[branch.name] = self._extract_buffers(branch)
+            elif (cached := self._cache.get_column(self._get_cache_key(branch))) is not None:
+                self._buffers[branch.name] = cached
+        if pending := {branch.name: branch for branch in branches if branch.name not in self._buffers}:
+            self._decode_branches(list(pending.values()))
+        return [self._buffers[branch.name] for branch in branches]
+
+    def _get_cache_key(self, branch: Branch) -> Hashable:
+        return get_file_key(self.file), branch.name, self.start, self.stop
+
+    @contextlib.contextmanager
+    def _guard_read(self) -> Iterator[None]:
+        """Serialize reads, and record the first `ReadError` in case user code catches it."""
+        with self._lock:
+            try:
+                yield
+            except ReadError as error:
+                self.read_error = self.read_error or error
+                raise
+
+    def _decode_branches(self, branches: list[Branch]) -> None:
+        with self._guard_read():
+            suspects = branches
+            try:
+                self._decoder.fetch_branches(branches)
+                for branch in branches:
+                    suspects = [branch]
+                    buffers = self._buffers[branch.name] = self._decoder.decode_branch(branch)
+                    self._cache.put_column(self._get_cache_key(branch), buffers)
+                    self._used_names.add(branch.name)
+            except (*DECOMPRESSION_ERRORS, struct.error) as error:
+                names = " or ".join(repr(branch.name) for branch in suspects)
+                raise ReadError(f"branch {names} of {self.file.name} is corrupt: {error}") from error
+
+    def _build_layout(self, buffers: ColumnBuffers) -> ak.contents.Content:
+        offsets, values = buffers
+        layout = ak.contents.NumpyArray(values)
+        if values.ndim > 1:
+            layout = layout.to_RegularArray()
+        if offsets is None:
+            return layout
+        # awkward broadcasts lists without comparing their offsets if they have the same `Index` object.
+        if id(offsets) not in self._index_by_offsets_id:
+            self._index_by_offsets_id[id(offsets)] = ak.index.Index64(offsets)
+        return ak.contents.ListOffsetArray(self._index_by_offsets_id[id(offsets)], layout)
+
+    def _read_unindexed(self, branch: Branch) -> ak.contents.Content:
+        with self._guard_read(), translate_errors(f"branch {branch.name!r} of {self.file.name}"):
+            with self._cache.open_tree(self.file, self._fetcher.read_ranges) as tree:
+                array = tree.read_branch(branch.path, self.start, self.stop)
+            if len(array) != self.stop - self.start:
+                raise ValueError(f"it has {len(array)} entries in the range [{self.start}, {self.stop})")
+            return ak.to_packed(array, highlevel=False)
+
+    def _extract_buffers(self, branch: Branch) -> ColumnBuffers:
+        layout, offsets = _drop_unused_mask(self.read_layout(branch.name)), None
+        if isinstance(layout, ak.contents.ListOffsetArray) and layout.parameter("__array__") is None:
+            layout, offsets = _drop_unused_mask(layout.content), np.require(layout.offsets.data, np.int64, ("C", "W"))
+        if layout.is_regular:
+            layout = layout.maybe_to_NumpyArray() or layout
+        if not layout.is_numpy:
+            raise InvalidRequestError(
+                f"branch {branch.name!r} of {self.file.name} has the type {self.get_form(branch.name).type}; "
+                "expected numbers or lists of numbers, without missing values"
+            )
+        return offsets, np.require(layout.data, requirements=("C", "W"))
+
+
+def _drop_unused_mask(layout: ak.contents.Content) -> ak.contents.Content:
+    if layout.is_option and (present := layout.project()).length == layout.length:
+        return present.to_packed()
+    return layout

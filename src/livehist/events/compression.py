@@ -1,0 +1,78 @@
+"""ROOT's compression container: a sequence of frames, each with a 9-byte header that names its codec."""
+
+import lzma
+import threading
+from collections.abc import Callable
+
+import deflate
+import lz4.block
+import xxhash
+import zstandard
+
+# What decoding raises for corrupt input.
+DECOMPRESSION_ERRORS = (ValueError, deflate.DeflateError, lz4.block.LZ4BlockError, lzma.LZMAError, zstandard.ZstdError)
+
+_HEADER_SIZE = 9
+_LZ4_CHECKSUM_SIZE = 8
+
+
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        self.zstd_decompressor = zstandard.ZstdDecompressor()
+
+
+_thread_state = _ThreadState()
+
+
+def _decompress_zstd(frame: memoryview, size: int, destination: memoryview) -> None:
+    # With all input available and a large enough destination, libzstd decodes in one pass without a copy.
+    # With a shorter destination, it stops after the block that fills it.
+    reader = _thread_state.zstd_decompressor.stream_reader(frame, read_size=len(frame))
+    if reader.readinto(destination) != len(destination):
+        raise ValueError(f"a zstd frame has fewer than the {size} bytes in its header")
+
+
+def _copy_prefix(content: bytes | bytearray | memoryview, size: int, destination: memoryview) -> None:
+    if len(content) != size:
+        raise ValueError(f"a compressed frame has {len(content)} bytes, expected {size}")
+    destination[:] = memoryview(content)[: len(destination)]
+
+
+def _decompress_zlib(frame: memoryview, size: int, destination: memoryview) -> None:
+    _copy_prefix(deflate.zlib_decompress(frame, size), size, destination)
+
+
+def _decompress_lzma(frame: memoryview, size: int, destination: memoryview) -> None:
+    # The whole frame is decoded so that its checksum is verified.
+    _copy_prefix(lzma.LZMADecompressor().decompress(frame, size + 1), size, destination)
+
+
+def _decompress_lz4(frame: memoryview, size: int, destination: memoryview) -> None:
+    block = frame[_LZ4_CHECKSUM_SIZE:]
+    if xxhash.xxh64_digest(block) != frame[:_LZ4_CHECKSUM_SIZE]:
+        raise ValueError("an LZ4 frame has an incorrect checksum")
+    _copy_prefix(lz4.block.decompress(block, size), size, destination)
+
+
+_DECOMPRESSOR_BY_TAG: dict[bytes, Callable[[memoryview, int, memoryview], None]] = {
+    b"ZS": _decompress_zstd,
+    b"ZL": _decompress_zlib,
+    b"XZ": _decompress_lzma,
+    b"L4": _decompress_lz4,
+}
+
+
+def decompress_into(payload: memoryview, uncompressed_size: int, destination: memoryview) -> None:
+    """Fill `destination` with the first bytes of the content. A `payload` of `uncompressed_size` is the content."""
+    if len(payload) == uncompressed_size:
+        _copy_prefix(payload, uncompressed_size, destination)
+        return
+    while destination:
+        header = bytes(payload[:_HEADER_SIZE])
+        frame_end = _HEADER_SIZE + int.from_bytes(header[3:6], "little")
+        size = int.from_bytes(header[6:], "little")
+        decompress = _DECOMPRESSOR_BY_TAG.get(header[:2])
+        if decompress is None or size == 0 or not _HEADER_SIZE < frame_end <= len(payload):
+            raise ValueError(f"unsupported or invalid compression header {header!r}")
+        decompress(payload[_HEADER_SIZE:frame_end], size, destination[:size])
+        payload, destination = payload[frame_end:], destination[size:]

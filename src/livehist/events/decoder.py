@@ -1,0 +1,154 @@
+"""The indexed read path: from the baskets or pages of an entry range to numpy arrays."""
+
+import itertools
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livehist.events import baskets
+from livehist.events.baskets import Basket
+from livehist.events.fetcher import BlockFetcher
+from livehist.events.index import Block, FileIndex
+from livehist.events.pages import decode_pages
+from livehist.events.schema import Branch, Layout, Schema, Stream
+
+Offsets = NDArray[np.int64]
+ColumnBuffers = tuple[Offsets | None, NDArray[Any]]
+
+
+def plan_blocks(index: FileIndex, schema: Schema, branches: Iterable[Branch], start: int, stop: int) -> list[Block]:
+    """Return the blocks of entries [start, stop) that can be located without decoding anything."""
+    blocks: list[Block] = []
+    for branch in branches:
+        if branch.offsets is not None:
+            blocks += index.find_blocks(branch.offsets.id, max(start - 1, 0), stop)
+            if branch.values is not None:
+                blocks += _plan_whole_clusters(index, branch.offsets, branch.values, start, stop)
+        elif branch.values is not None and (found := index.find_blocks(branch.values.id, start, stop)):
+            blocks += found
+            if branch.counter is not None:
+                blocks += plan_blocks(index, schema, [schema[branch.counter]], found[0].start, found[-1].stop)
+    return blocks
+
+
+def _plan_whole_clusters(index: FileIndex, offsets: Stream, values: Stream, start: int, stop: int) -> list[Block]:
+    boundaries = zip(index.cluster_boundaries, index.cluster_offsets[offsets.id], strict=True)
+    elements = [element for entry, element in boundaries if start <= entry <= stop]
+    return index.find_blocks(values.id, elements[0], elements[-1]) if elements else []
+
+
+def _rebase_offsets(offsets: Offsets) -> Offsets:
+    return offsets - offsets[0] if offsets[0] else offsets
+
+
+class RangeDecoder:
+    """Decodes the entries [start, stop) of indexed branches. Branches of one collection share an offsets array.
+
+    Its methods raise `ValueError`, `struct.error` or a codec's error for corrupt data.
+    """
+
+    def __init__(self, index: FileIndex, schema: Schema, fetcher: BlockFetcher, start: int, stop: int) -> None:
+        self._index = index
+        self._schema = schema
+        self._fetcher = fetcher
+        self._start = start
+        self._stop = stop
+        self._flat_values: dict[tuple[str, int, int], NDArray[Any]] = {}
+        self._offsets_by_range: dict[tuple[str | int, int, int], Offsets] = {}
+        self._offsets_by_collection: dict[str | int, Offsets] = {}
+
+    def fetch_branches(self, branches: list[Branch]) -> None:
+        """Read the blocks of `branches` in one request."""
+        self._fetcher.fetch_new_blocks(plan_blocks(self._index, self._schema, branches, self._start, self._stop))
+
+    def decode_branch(self, branch: Branch) -> ColumnBuffers:
+        if branch.offsets is not None:
+            return self._decode_page_list(branch, branch.offsets)
+        assert branch.values is not None
+        if branch.layout is Layout.PAGE_FLAT:
+            return None, self._decode_elements(branch.values, self._start, self._stop)
+        if branch.layout is Layout.BASKET_FLAT:
+            return None, self._decode_flat_baskets(branch, self._start, self._stop)
+        return self._decode_list_baskets(branch, branch.values)
+
+    def _load_baskets(self, stream: Stream, start: int, stop: int) -> tuple[list[Basket], list[int]]:
+        """Return the baskets that overlap [start, stop), and their entry boundaries."""
+        blocks = self._index.find_blocks(stream.id, start, stop)
+        boundaries = [blocks[0].start if blocks else start, *(block.stop for block in blocks)]
+        return list(map(baskets.parse_basket, blocks, self._fetcher.take_payloads(blocks))), boundaries
+
+    def _decode_flat_baskets(self, branch: Branch, start: int, stop: int) -> NDArray[Any]:
+        assert branch.values is not None
+        key = branch.name, start, stop
+        if key not in self._flat_values:
+            loaded, boundaries = self._load_baskets(branch.values, start, stop)
+            item_size = baskets.compute_item_size(branch.values.dtype, branch.item_shape)
+            if any(basket.data_size != basket.entry_count * item_size for basket in loaded):
+                raise ValueError(f"a basket does not have {item_size} bytes per entry")
+            values = baskets.decode_values(loaded, branch.values.dtype, branch.item_shape)
+            self._flat_values[key] = values[start - boundaries[0] : stop - boundaries[0]]
+        return self._flat_values[key]
+
+    def _read_counter_offsets(
+        self, counter: str, item_size: int, loaded: list[Basket], boundaries: list[int]
+    ) -> Offsets | None:
+        """Return the offsets of the lists in `loaded`, or None if `counter` disagrees with a basket's size."""
+        key = counter, boundaries[0], boundaries[-1]
+        if key not in self._offsets_by_range:
+            counts = self._decode_flat_baskets(self._schema[counter], boundaries[0], boundaries[-1])
+            self._offsets_by_range[key] = baskets.compute_offsets(counts)
+        offsets = self._offsets_by_range[key]
+        expected_ends = [offsets.item(boundary - boundaries[0]) * item_size for boundary in boundaries[1:]]
+        return offsets if expected_ends == list(itertools.accumulate(basket.data_size for basket in loaded)) else None
+
+    def _decode_list_baskets(self, branch: Branch, stream: Stream) -> ColumnBuffers:
+        loaded, boundaries = self._load_baskets(stream, self._start, self._stop)
+        selected = slice(self._start - boundaries[0], self._stop - boundaries[0] + 1)
+        if branch.counter is not None:
+            item_size = baskets.compute_item_size(stream.dtype, branch.item_shape)
+            offsets = self._read_counter_offsets(branch.counter, item_size, loaded, boundaries)
+            if offsets is not None:
+                offsets = offsets[selected]
+                values = baskets.decode_values(loaded, stream.dtype, branch.item_shape)
+                return self._share_offsets(branch.counter, offsets), values[offsets[0] : offsets[-1]]
+        offsets, values = baskets.decode_lists(loaded, stream.dtype, branch.item_shape, branch.header_size)
+        offsets = offsets[selected]
+        return _rebase_offsets(offsets), values[offsets[0] : offsets[-1]]
+
+    def _share_offsets(self, collection: str | int, offsets: Offsets) -> Offsets:
+        if collection not in self._offsets_by_collection:
+            self._offsets_by_collection[collection] = _rebase_offsets(offsets)
+        return self._offsets_by_collection[collection]
+
+    def _decode_elements(self, stream: Stream, start: int, stop: int) -> NDArray[Any]:
+        blocks = self._index.find_blocks(stream.id, start, stop)
+        if not blocks:
+            return np.empty(0, stream.dtype)
+        values = decode_pages(stream, blocks, self._fetcher.take_payloads(blocks))
+        return values[start - blocks[0].start : stop - blocks[0].start]
+
+    def _decode_page_offsets(self, stream: Stream) -> Offsets:
+        """Return offsets from the start of the file. A page stores the end of each list relative to its cluster."""
+        first = max(self._start - 1, 0)
+        offsets = np.zeros(self._stop - self._start + 1, np.int64)
+        ends = offsets[first + 1 - self._start :]
+        ends[:] = self._decode_elements(stream, first, self._stop)
+        clusters = itertools.pairwise(self._index.cluster_boundaries)
+        for (cluster_start, cluster_stop), base in zip(clusters, self._index.cluster_offsets[stream.id], strict=False):
+            if cluster_stop > first and cluster_start < self._stop:
+                ends[max(cluster_start - first, 0) : cluster_stop - first] += base
+        if offsets[0] < 0 or (offsets[1:] < offsets[:-1]).any():
+            raise ValueError("its list offsets do not ascend")
+        return offsets
+
+    def _decode_page_list(self, branch: Branch, stream: Stream) -> ColumnBuffers:
+        key = stream.id, self._start, self._stop
+        if key not in self._offsets_by_range:
+            self._offsets_by_range[key] = self._decode_page_offsets(stream)
+        offsets = self._offsets_by_range[key]
+        if branch.values is None:
+            return None, np.diff(offsets).astype(stream.dtype, copy=False)
+        values = self._decode_elements(branch.values, offsets.item(0), offsets.item(-1))
+        return self._share_offsets(stream.id, offsets), values

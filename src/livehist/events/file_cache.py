@@ -1,0 +1,95 @@
+"""What an executor keeps between chunks: indexes, schemas, parsed metadata and, optionally, decoded columns."""
+
+import contextlib
+import threading
+from collections.abc import Hashable, Iterator, Sequence
+from typing import NoReturn
+
+from livehist.errors import ReadError
+from livehist.events.backends.interface import ByteRange
+from livehist.events.cache import LruCache
+from livehist.events.decoder import ColumnBuffers
+from livehist.events.formats.interface import ParsedTree, ReadRanges, SourceFile
+from livehist.events.formats.parser import build_index, parse_tree
+from livehist.events.index import FileIndex
+from livehist.events.index_store import decode_record, encode_record
+from livehist.events.schema import Schema
+from livehist.events.sources import FileSource, Source
+from livehist.model.files import FileRecord
+
+MAX_SCHEMA_COUNT = 32
+MAX_PARSED_TREE_COUNT = 2  # uproot's objects for a tree of 1,500 branches take about 30 MB.
+
+
+def get_file_key(file: FileRecord) -> Hashable:
+    return file.fingerprint, file.revisions, file.tree
+
+
+def _copy_buffers(buffers: ColumnBuffers) -> ColumnBuffers:
+    """User code may modify a column in place, so the cache shares no memory with a chunk."""
+    offsets, values = buffers
+    return None if offsets is None else offsets.copy(), values.copy()
+
+
+def _refuse_read(ranges: Sequence[ByteRange]) -> NoReturn:
+    raise ReadError("a cached tree was read outside open_tree()")
+
+
+class FileCache:
+    def __init__(self, index_cache_bytes: int, column_cache_bytes: int) -> None:
+        self._indexes: LruCache[FileIndex] = LruCache(index_cache_bytes)
+        self._schemas: LruCache[Schema] = LruCache(MAX_SCHEMA_COUNT)
+        self._trees: LruCache[tuple[SourceFile, ParsedTree]] = LruCache(MAX_PARSED_TREE_COUNT)
+        self._columns: LruCache[ColumnBuffers] = LruCache(column_cache_bytes)
+        self._tree_lock = threading.Lock()
+
+    def find_index(self, source: Source, file: FileRecord) -> FileIndex | None:
+        """Return the cached or stored index, if there is a valid one."""
+        if (index := self._indexes.get(get_file_key(file))) is not None:
+            return index
+        encoded = source.read_index() or b""
+        index = decode_record(encoded, FileIndex)
+        if index is None or (index.fingerprint, index.tree) != (file.fingerprint, file.tree):
+            return None
+        if not isinstance(source, FileSource):  # A `FileSource` reads its index anyway, to check the file's identity.
+            self._indexes.put(get_file_key(file), index, len(encoded))
+        return index
+
+    def load_index(self, source: Source, file: FileRecord) -> FileIndex:
+        if (index := self.find_index(source, file)) is None:
+            index = build_index(SourceFile(source.read_ranges, file.size, file.name), file.tree, file.fingerprint)
+            encoded = encode_record(index)
+            self._indexes.put(get_file_key(file), index, len(encoded))
+            if isinstance(source, FileSource):
+                source.write_index(encoded)
+        return index
+
+    def get_schema(self, index: FileIndex) -> Schema:
+        if (schema := self._schemas.get(index.schema_key)) is None:
+            schema = index.decode_schema()
+            self._schemas.put(index.schema_key, schema)
+        return schema
+
+    @contextlib.contextmanager
+    def open_tree(self, file: FileRecord, read_ranges: ReadRanges) -> Iterator[ParsedTree]:
+        """Yield the file's parsed metadata, which reads through `read_ranges` until the context exits."""
+        with self._tree_lock:
+            if (cached := self._trees.get(get_file_key(file))) is None:
+                source_file = SourceFile(read_ranges, file.size, file.name)
+                cached = source_file, parse_tree(source_file, file.tree)
+                self._trees.put(get_file_key(file), cached)
+            source_file, tree = cached
+            source_file.read_ranges = read_ranges
+            try:
+                yield tree
+            finally:
+                source_file.read_ranges = _refuse_read
+
+    def get_column(self, key: Hashable) -> ColumnBuffers | None:
+        buffers = self._columns.get(key)
+        return None if buffers is None else _copy_buffers(buffers)
+
+    def put_column(self, key: Hashable, buffers: ColumnBuffers) -> None:
+        if self._columns.capacity:
+            byte_count = sum(array.nbytes for array in buffers if array is not None)
+            self._columns.put(key, _copy_buffers(buffers), byte_count + 1024)

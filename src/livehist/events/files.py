@@ -1,0 +1,83 @@
+"""Finding files under a storage root, and describing them for the catalog."""
+
+import contextlib
+import fnmatch
+import functools
+import glob
+import os
+import posixpath
+from collections.abc import Iterator
+
+from livehist.errors import InvalidRequestError, ReadError
+from livehist.events.backends.interface import DirectoryEntry, get_backend
+from livehist.events.formats.interface import SourceFile
+from livehist.events.formats.parser import build_index
+from livehist.events.index import FileIndex
+from livehist.events.index_store import decode_record, encode_record
+from livehist.events.sources import FileSource, join_location
+from livehist.model.files import FileRecord, is_url
+
+MAX_DIRECTORY_DEPTH = 32
+
+
+def _matches_part(name: str, pattern_part: str) -> bool:
+    """As in a shell, a wildcard does not match a leading dot. A name with brackets matches itself."""
+    is_hidden = name.startswith(".") and not pattern_part.startswith(".")
+    return name == pattern_part or (not is_hidden and fnmatch.fnmatchcase(name, pattern_part))
+
+
+def list_files(location: str, pattern: str) -> list[str]:
+    """Return the sorted logical names under the storage root `location` that match a glob or equal a name."""
+    join_location(location, pattern.replace("?", "*"))  # Refuses a pattern that leaves the root.
+    if not is_url(location) and not os.path.isdir(location):
+        raise ReadError(f"the storage root {location} is not an accessible directory")
+    backend = get_backend(location)
+    parts = [part for part in pattern.split("/") if part not in ("", ".")]
+    if parts[-1:] == ["**"]:
+        parts.append("*")
+    visited: set[tuple[str, int]] = set()
+
+    @functools.lru_cache(maxsize=MAX_DIRECTORY_DEPTH)
+    def list_directory(directory: str) -> list[DirectoryEntry]:
+        return backend.list_directory(join_location(location, directory))
+
+    def match_parts(directory: str, index: int) -> Iterator[str]:
+        if (directory, index) in visited:
+            return
+        visited.add((directory, index))
+        if max(index, directory.count("/")) >= MAX_DIRECTORY_DEPTH:
+            raise InvalidRequestError(f"{pattern!r} descends more than {MAX_DIRECTORY_DEPTH} levels under {location}")
+        part, is_last = parts[index], index == len(parts) - 1
+        if part == "**":
+            yield from match_parts(directory, index + 1)
+        if glob.has_magic(part):
+            entries = (entry for entry in list_directory(directory) if entry.is_directory != is_last)
+            names = [posixpath.join(directory, entry.name) for entry in entries if _matches_part(entry.name, part)]
+        else:
+            name = posixpath.join(directory, part)
+            names = [name] if not is_last or backend.is_file(join_location(location, name)) else []
+        for name in names:
+            yield from [name] if is_last else match_parts(name, index if part == "**" else index + 1)
+
+    return sorted(match_parts("", 0)) if parts else []
+
+
+def describe_file(
+    location: str, name: str, tree: str, index_directory: str | None, *, refresh: bool = False
+) -> FileRecord:
+    """Identify the file at `location` and store its basket index. With `refresh`, ignore the index already stored."""
+    with contextlib.closing(FileSource(location, tree, index_directory, refresh=refresh)) as source:
+        identity, size = source.identity, source.handle.size
+        index = decode_record(identity.index, FileIndex)
+        if index is None:
+            index = build_index(SourceFile(source.read_ranges, size, location), tree, identity.fingerprint)
+            source.write_index(encode_record(index))
+    return FileRecord(
+        name=name,
+        tree=tree,
+        size=size,
+        entry_count=index.cluster_boundaries[-1],
+        fingerprint=identity.fingerprint,
+        cluster_boundaries=tuple(dict.fromkeys(index.cluster_boundaries)),
+        revisions=(identity.revision,),
+    )

@@ -1,0 +1,98 @@
+"""RNTuple metadata, and the field types that only uproot reads."""
+
+import itertools
+import json
+import re
+from typing import Any
+
+import awkward as ak
+
+from livehist.events.formats.interface import UnsupportedTypeError
+from livehist.events.index import IndexBuilder
+from livehist.events.schema import Branch, Layout, Stream
+
+_COLUMN_KEY = re.compile(r"column-(\d+)(-cardinality)?")  # uproot's form key for a physical column
+_UNINDEXED_TYPES = ("real32trunc", "real32quant", "switch")
+
+
+def _encode_form(form: ak.forms.Form) -> str:
+    return json.dumps(json.loads(form.to_json(), object_hook=_drop_form_key))
+
+
+def _drop_form_key(node: dict[str, Any]) -> dict[str, Any]:
+    return node | {"form_key": None} if isinstance(node.get("form_key"), str) else node
+
+
+class ParsedRNTuple:
+    def __init__(self, ntuple: Any) -> None:
+        self._ntuple = ntuple
+        self._field_by_name = {field.name: field for field in ntuple.fields}
+        self._stream_by_column: dict[int, Stream] = {}
+
+    def fill_index(self, builder: IndexBuilder) -> None:
+        entry_counts = (cluster.num_entries for cluster in self._ntuple.cluster_summaries)
+        builder.cluster_boundaries = list(itertools.accumulate(entry_counts, initial=0))
+        for name, field in self._field_by_name.items():
+            try:
+                form = field.to_akform()[0].content(name)
+            except NotImplementedError:
+                form = ak.forms.EmptyForm()
+            builder.branches.append(self._describe_field(name, form, builder))
+        # Collection sizes are differences of offsets, which need the element counts of one of the collection's lists.
+        builder.branches = [
+            branch
+            if branch.offsets is None or branch.offsets.id in builder.cluster_offsets
+            else Branch(branch.name, branch.path, branch.form)
+            for branch in builder.branches
+        ]
+
+    def _describe_field(self, name: str, form: ak.forms.Form, builder: IndexBuilder) -> Branch:
+        form_json = _encode_form(form)
+        if (column := self._find_column(form)) is None:
+            return Branch(name, name, form_json)
+        if form.is_numpy and form.form_key.endswith("-cardinality"):
+            return Branch(name, name, form_json, Layout.PAGE_COUNTS, offsets=self._add_stream(column, builder))
+        if form.is_numpy:
+            return Branch(name, name, form_json, Layout.PAGE_FLAT, values=self._add_stream(column, builder))
+        if not form.content.is_numpy or (value_column := self._find_column(form.content)) is None:
+            return Branch(name, name, form_json)
+        offsets, values = self._add_stream(column, builder), self._add_stream(value_column, builder)
+        element_counts = (sum(page.num_elements for page in pages) for pages in self._list_pages(value_column))
+        builder.cluster_offsets[offsets.id] = list(itertools.accumulate(element_counts, initial=0))
+        return Branch(name, name, form_json, Layout.PAGE_LIST, values=values, offsets=offsets)
+
+    def _find_column(self, form: ak.forms.Form) -> int | None:
+        """Return the physical column of a number or list, if it has one representation and starts at entry 0."""
+        match = _COLUMN_KEY.fullmatch(form.form_key or "")
+        if match is None or form.parameters or not isinstance(form, ak.forms.NumpyForm | ak.forms.ListOffsetForm):
+            return None
+        column = int(match[1])
+        is_indexable = (
+            self._ntuple.column_records[column].first_element_index == 0
+            and self._ntuple.get_field_metadata(column).dtype_str not in _UNINDEXED_TYPES
+            and all(column < len(cluster) and not cluster[column].suppressed for cluster in self._ntuple.page_link_list)
+        )
+        return column if is_indexable else None
+
+    def _list_pages(self, column: int) -> list[list[Any]]:
+        """Return the column's pages, grouped by cluster."""
+        return [cluster[column].pages for cluster in self._ntuple.page_link_list]
+
+    def _add_stream(self, column: int, builder: IndexBuilder) -> Stream:
+        if column not in self._stream_by_column:
+            pages = [page for pages in self._list_pages(column) for page in pages if page.num_elements]
+            stops = itertools.accumulate(page.num_elements for page in pages)
+            stream_id = builder.add_stream(
+                (page.locator.offset, page.locator.num_bytes, stop) for page, stop in zip(pages, stops, strict=True)
+            )
+            metadata = self._ntuple.get_field_metadata(column)
+            self._stream_by_column[column] = Stream(
+                stream_id, metadata.dtype.name, metadata.split, metadata.zigzag, metadata.delta
+            )
+        return self._stream_by_column[column]
+
+    def read_branch(self, path: str, start: int, stop: int) -> ak.Array:
+        try:
+            return self._field_by_name[path].array(entry_start=start, entry_stop=stop)
+        except NotImplementedError as error:
+            raise UnsupportedTypeError(str(error)) from error

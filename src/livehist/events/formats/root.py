@@ -1,0 +1,25 @@
+"""Lookup of a TTree or RNTuple in a ROOT file."""
+
+import uproot
+
+from livehist.errors import ReadError
+from livehist.events.formats.interface import ParsedTree, SourceFile
+from livehist.events.formats.rntuple import ParsedRNTuple
+from livehist.events.formats.ttree import ParsedTTree
+
+_TREE_CLASS_NAMES = ["TTree", "TNtuple", "TNtupleD", "ROOT::RNTuple"]
+
+
+def parse_root_tree(file: SourceFile, tree: str) -> ParsedTree:
+    """`tree` is a path such as "directory/Events". Without a ";cycle" suffix it selects the highest cycle."""
+    root_file = uproot.ReadOnlyFile(file, object_cache=None, array_cache=None, use_threads=False)
+    if root_file.fEND > file.size:
+        raise ReadError(f"{file.name} is truncated: it has {file.size} of {root_file.fEND} bytes")
+    directory = root_file.root_directory
+    found = directory.get(tree)
+    if isinstance(found, uproot.TTree):
+        return ParsedTTree(found)
+    if isinstance(found, uproot.behaviors.RNTuple.RNTuple):
+        return ParsedRNTuple(found)
+    tree_names = directory.keys(filter_classname=_TREE_CLASS_NAMES, cycle=False)
+    raise ReadError(f"{file.name} has no tree {tree!r}; its trees are: {', '.join(tree_names) or 'none'}")

@@ -1,0 +1,45 @@
+"""Decoding of RNTuple pages that hold numbers or list offsets."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livehist.events.compression import decompress_into
+from livehist.events.index import Block
+from livehist.events.schema import Stream
+from livehist.model.codec import Buffer
+
+
+def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
+    content = np.empty(size, np.uint8)
+    decompress_into(payload, size, content.data)
+    return content
+
+
+def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> None:
+    value_bytes = values.view(np.uint8)
+    if values.dtype == np.bool_:
+        bits = _decompress_page(payload, (len(values) + 7) // 8)
+        value_bytes[:] = np.unpackbits(bits, count=len(values), bitorder="little")
+    elif stream.is_split:
+        planes = _decompress_page(payload, values.nbytes).reshape(values.itemsize, len(values))
+        for byte_index, plane in enumerate(planes):
+            value_bytes[byte_index :: values.itemsize] = plane
+    else:
+        decompress_into(payload, values.nbytes, value_bytes.data)
+    if stream.is_zigzag:
+        unsigned = values.view(f"u{values.itemsize}")
+        unsigned[:] = (unsigned >> 1) ^ -(unsigned & 1)
+    if stream.is_delta:
+        np.cumsum(values, out=values)
+
+
+def decode_pages(stream: Stream, blocks: Sequence[Block], payloads: Sequence[Buffer]) -> NDArray[Any]:
+    """Return all elements of consecutive pages."""
+    first = blocks[0].start
+    values = np.empty(blocks[-1].stop - first, stream.dtype)
+    for block, payload in zip(blocks, payloads, strict=True):
+        _decode_page(stream, memoryview(payload), values[block.start - first : block.stop - first])
+    return values

@@ -1,0 +1,89 @@
+"""The names and types of a file's branches. Files with equal branches share one `Schema` object."""
+
+import difflib
+import enum
+import functools
+from collections.abc import Sequence
+
+import awkward as ak
+import msgspec
+
+from livehist.errors import NotFoundError
+
+
+class BranchNotFoundError(NotFoundError, AttributeError, ak.errors.FieldNotFoundError):
+    """The file has no such branch. The message is computed on demand, since `hasattr` discards it."""
+
+    def __init__(self, branch_name: str, file_name: str, branch_names: Sequence[str]) -> None:
+        super().__init__(branch_name, file_name, branch_names)
+
+    def __str__(self) -> str:
+        branch_name, file_name, branch_names = self.args
+        name_by_lowercase = {name.lower(): name for name in branch_names}
+        matches = difflib.get_close_matches(branch_name.lower(), name_by_lowercase)
+        suggestion = ", ".join(repr(name_by_lowercase[match]) for match in matches)
+        return f"no branch {branch_name!r} in {file_name}" + (f"; close matches: {suggestion}" if matches else "")
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({str(self)!r})"
+
+
+class Layout(enum.IntEnum):
+    """How a branch is stored."""
+
+    UNINDEXED = 0  # Read by uproot or pyarrow.
+    BASKET_FLAT = 1
+    BASKET_LIST = 2
+    PAGE_FLAT = 3
+    PAGE_LIST = 4
+    PAGE_COUNTS = 5  # The sizes of an RNTuple collection.
+
+
+class Stream(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The baskets of a branch, or the pages of an RNTuple column. `id` selects their rows in the `FileIndex`."""
+
+    id: int
+    dtype: str
+    is_split: bool = False
+    is_zigzag: bool = False
+    is_delta: bool = False
+
+
+class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One field of `events`.
+
+    `path` is the name that uproot or pyarrow uses. `form` is an awkward form as JSON. `item_shape` has the fixed
+    dimensions of each value. `counter` names the branch that holds the list sizes, and `header_size` is the number
+    of bytes before each list (10 for a `std::vector`).
+    """
+
+    name: str
+    path: str
+    form: str
+    layout: Layout = Layout.UNINDEXED
+    values: Stream | None = None
+    offsets: Stream | None = None
+    item_shape: tuple[int, ...] = ()
+    counter: str | None = None
+    header_size: int = 0
+
+
+@functools.lru_cache(maxsize=4096)
+def parse_form(form_json: str) -> ak.forms.Form:
+    return ak.forms.from_json(form_json)
+
+
+class Schema:
+    def __init__(self, branches: list[Branch]) -> None:
+        self.names = [branch.name for branch in branches]
+        self._branches = {branch.path: branch for branch in branches} | {branch.name: branch for branch in branches}
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._branches
+
+    def __getitem__(self, name_or_path: str) -> Branch:
+        return self._branches[name_or_path]
+
+    @functools.cached_property
+    def forms(self) -> dict[str, ak.forms.Form]:
+        return {name: parse_form(self._branches[name].form) for name in self.names}

@@ -1,0 +1,123 @@
+"""Byte sources: files whose identity has been checked. This module imports neither uproot nor awkward."""
+
+import os
+import urllib.parse
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+
+from livehist.errors import InvalidRequestError, ReadError
+from livehist.events.backends.interface import ByteRange, StaleHandleError, get_backend
+from livehist.events.identity import compute_fingerprint, compute_revision, have_conflict
+from livehist.events.index_store import IndexStore, StoredIndex
+from livehist.model.codec import Buffer
+from livehist.model.files import FileRecord, is_url
+
+
+class Source(Protocol):
+    """One replica of a registered file. A prefetch thread may call it while another thread does."""
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        """Return the bytes of each (offset, size), or raise `ReadError`."""
+
+    def read_index(self) -> Buffer | None:
+        """Return the encoded basket index, if one is stored."""
+
+    def close(self) -> None: ...
+
+
+class FileSource:
+    """A `Source` for a path or URL. Every read returns bytes of the revision that was opened, or raises."""
+
+    def __init__(
+        self,
+        location: str,
+        tree: str,
+        index_directory: str | None,
+        *,
+        expected: FileRecord | None = None,
+        refresh: bool = False,
+    ) -> None:
+        self.location = location if is_url(location) else os.path.abspath(location)
+        self._store = IndexStore(self.location, tree, index_directory)
+        self.handle = get_backend(location).open_file(self.location)
+        try:
+            if expected is not None and expected.size != self.handle.size:
+                raise self._build_change_error(f"its size is {self.handle.size} bytes, expected {expected.size}")
+            self.identity = self._identify_file(None if refresh else self._store.load())
+            if expected is not None and (
+                expected.fingerprint != self.identity.fingerprint
+                or have_conflict([self.identity.revision], expected.revisions)
+            ):
+                difference = "modification time or content" if is_url(location) else "content"
+                raise self._build_change_error(f"its {difference} differs")
+        except BaseException:
+            self.close()
+            raise
+
+    def _build_change_error(self, reason: str) -> ReadError:
+        return ReadError(f"{self.location} changed after registration ({reason}); restore it or refresh the data set")
+
+    def _identify_file(self, stored: StoredIndex | None) -> StoredIndex:
+        """Return `stored` if its stamp is current. Otherwise hash the file, and keep the index if it still applies."""
+        if stored is not None and stored.stamp == self.handle.stamp:
+            return stored
+        hashes = compute_fingerprint(self.handle), compute_revision(self.location, self.handle)
+        index = memoryview(b"")
+        if stored is not None and (stored.fingerprint, stored.revision) == hashes:
+            index = stored.index
+        identity = StoredIndex(self.handle.stamp, *hashes, index)
+        self._store.save(identity)
+        return identity
+
+    def _reopen_file(self) -> None:
+        """Replace a stale handle, unless the content has changed. `touch` and `chmod` change only the stamp."""
+        handle = get_backend(self.location).open_file(self.location)
+        try:
+            if compute_revision(self.location, handle) != self.identity.revision:
+                raise self._build_change_error("it was modified while open")
+            self.handle, handle = handle, self.handle
+        finally:
+            handle.close()
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        file_size = self.handle.size
+        for offset, size in ranges:
+            if not 0 <= offset <= offset + size <= file_size:
+                raise ReadError(f"{self.location}: {size} bytes at offset {offset} exceed its size of {file_size}")
+        try:
+            return self.handle.read_ranges(ranges)
+        except StaleHandleError:
+            self._reopen_file()
+        return self.handle.read_ranges(ranges)
+
+    def read_index(self) -> Buffer | None:
+        return self.identity.index or None
+
+    def write_index(self, index: bytes) -> None:
+        self.identity = msgspec.structs.replace(self.identity, index=memoryview(index))
+        self._store.save(self.identity)
+
+    def close(self) -> None:
+        self.handle.close()
+
+
+def open_source(location: str, file: FileRecord, index_directory: str | None) -> Source:
+    """Open a path or URL. Raise `ReadError` if it is unreadable or is not the file that `file` describes."""
+    return FileSource(location, file.tree, index_directory, expected=file)
+
+
+def join_location(root_location: str, name: str) -> str:
+    """Return the path or URL of a logical name under a storage root. Symbolic links inside the root are followed."""
+    parts = name.split("/")
+    if name.startswith("/") or ".." in parts or "\0" in name or is_url(name):
+        raise InvalidRequestError(f"the name {name!r} is not a relative path inside the storage root")
+    if not is_url(root_location):
+        return os.path.join(root_location, name)
+    if root_location.startswith("http"):
+        name = urllib.parse.quote(name)
+    elif "?" in name:
+        raise InvalidRequestError(f"the name {name!r} contains '?', which starts the parameters of a root:// URL")
+    path, separator, parameters = root_location.partition("?")
+    return f"{path.removesuffix('/')}/{name}{separator}{parameters}"

@@ -1,0 +1,105 @@
+"""Every column of every public sample file, against uproot and pyarrow."""
+
+import contextlib
+
+import awkward as ak
+import numpy as np
+import pytest
+import uproot
+
+from livehist.errors import InvalidRequestError, ReadError
+from livehist.events.files import describe_file
+from livehist.events.reader import EventReader
+from livehist.events.schema import Layout
+from livehist.events.sources import open_source
+
+RNTUPLE_NAME = "Run2012BC_DoubleMuParked_Muons_1000evts_rntuple_v1-0-0-0.root"
+TREE_BY_FILE = {
+    "nano_dy.root": "Events",
+    "nano_dimuon.root": "Events",
+    "nanoAOD_2015_CMS_Open_Data_ttbar.root": "Events",
+    "nano_dy_empty.root": "Events",
+    "nano_dy.parquet": "Events",
+    RNTUPLE_NAME: "Events",
+    "PHYSLITE_example.root": "CollectionTree",
+    "uproot-issue513.root": "Delphes",
+    "pduneana.root": "pduneana/beamana",
+    "uproot-HZZ-lz4.root": "events",
+    "uproot-Zmumu-zstd.root": "events",
+    "uproot-Zmumu-lzma.root": "events",
+    "uproot-sample-5.26.00-uncompressed.root": "sample",
+    "uproot-issue31.root": "T",
+}
+
+
+def read_reference(path, tree_name):
+    """Return each branch's array, or None where uproot fails."""
+    if path.suffix == ".parquet":
+        table = ak.from_parquet(path)
+        return {name: table[name] for name in table.fields}
+    with uproot.open(path) as file:
+        tree = file[tree_name]
+        arrays = dict.fromkeys(tree.keys(recursive=isinstance(tree, uproot.TTree)))
+        for name in arrays:
+            with contextlib.suppress(Exception):
+                arrays[name] = tree[name].array()
+        return arrays
+
+
+@contextlib.contextmanager
+def open_file(path, index_directory):
+    record = describe_file(str(path), path.name, TREE_BY_FILE[path.name], str(index_directory))
+    reader = EventReader()
+    with contextlib.closing(open_source(str(path), record, str(index_directory))) as source:
+        yield record, lambda start, stop: reader.open_chunk(source, record, start, stop)
+
+
+@pytest.mark.parametrize("file_name", TREE_BY_FILE)
+def test_every_column_equals_the_reference(public_files, tmp_path, file_name):
+    reference = read_reference(public_files / file_name, TREE_BY_FILE[file_name])
+    with open_file(public_files / file_name, tmp_path) as (record, open_chunk):
+        random_ranges = np.sort(np.random.default_rng(1).integers(0, record.entry_count + 1, (2, 2))).tolist()
+        chunks = [open_chunk(start, stop) for start, stop in [(0, record.entry_count), *random_ranges]]
+        for name, expected in reference.items():
+            if expected is None:
+                with pytest.raises(InvalidRequestError, match=f"{file_name} has an unsupported type"):
+                    chunks[0].read_column(name)
+                continue
+            expected_entries = expected.tolist()
+            for chunk in chunks:
+                actual = chunk.read_column(name)
+                assert actual.type.content == expected.type.content == chunk.get_form(name).type, name
+                # repr() compares NaN as equal and distinguishes -0.0 from 0.0.
+                assert repr(actual.tolist()) == repr(expected_entries[chunk.start : chunk.stop]), name
+        assert all(chunk.read_error is None for chunk in chunks)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "branch_name", "layout"),
+    [
+        ("PHYSLITE_example.root", "AnalysisJetsAuxDyn.pt", Layout.BASKET_LIST),
+        ("nanoAOD_2015_CMS_Open_Data_ttbar.root", "Jet_pt", Layout.BASKET_LIST),
+        ("uproot-issue513.root", "Particle.PT", Layout.BASKET_LIST),
+        (RNTUPLE_NAME, "Muon_pt", Layout.PAGE_LIST),
+        (RNTUPLE_NAME, "nMuon", Layout.PAGE_COUNTS),
+    ],
+)
+def test_numeric_branches_are_read_without_uproot(public_files, tmp_path, monkeypatch, file_name, branch_name, layout):
+    with open_file(public_files / file_name, tmp_path) as (_, open_chunk):
+        monkeypatch.delattr(uproot, "ReadOnlyFile")
+        chunk = open_chunk(2, 9)
+        assert chunk.get_branch(branch_name).layout is layout
+        assert len(chunk.build_events({})[branch_name]) == 7
+
+
+def test_only_the_highest_cycle_is_read_unless_one_is_named(public_files):
+    path = str(public_files / "uproot-issue31.root")
+    with uproot.open(path) as file:
+        expected_counts = [file[tree].num_entries for tree in ("T;2", "T;1")]
+    assert [describe_file(path, "a.root", tree, None).entry_count for tree in ("T", "T;1")] == expected_counts
+
+
+@pytest.mark.parametrize("tree", ["Events", "pduneana", "pduneana/beamana/run"])
+def test_missing_tree_error_lists_the_trees(public_files, tree):
+    with pytest.raises(ReadError, match=r"pduneana\.root has no tree .*: pduneana/beamana"):
+        describe_file(str(public_files / "pduneana.root"), "a.root", tree, None)
