@@ -133,8 +133,8 @@ class Stream(asyncio.Protocol):
         try:
             await self._loop.run_in_executor(threads, run_transfer)
         except BaseException:
-            with contextlib.suppress(OSError):
-                self.get_socket().shutdown(socket.SHUT_RDWR)  # Interrupts the thread's system call.
+            with contextlib.suppress(OSError), self.get_socket().dup() as tcp_socket:
+                tcp_socket.shutdown(socket.SHUT_RDWR)  # Interrupts the thread's system call.
             self.close()
             raise
         self._unsent_byte_count = self._count_unsent_bytes()
