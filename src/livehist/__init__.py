@@ -10,8 +10,10 @@ _MODULE_BY_NAME = {
     "Query": "livehist.client.query",
     "LocalCluster": "livehist.deploy.local_cluster",
     "run_local": "livehist.execution.local",
+    "jit": "livehist.compiled.decorator",
     "show": "livehist.web.widget",
     "Column": "livehist.outputs.column",
+    "export_view": "livehist.export.files",
     "EventRange": "livehist.model.view",
     "MissingRange": "livehist.model.view",
     "View": "livehist.model.view",
@@ -28,6 +30,8 @@ __all__ = sorted(_MODULE_BY_NAME)
 
 
 def __getattr__(name: str) -> Any:
+    if name == "coffea":
+        return importlib.import_module("livehist.coffea")
     if name not in _MODULE_BY_NAME:
         raise AttributeError(f"module 'livehist' has no attribute {name!r}")
     return getattr(importlib.import_module(_MODULE_BY_NAME[name]), name)

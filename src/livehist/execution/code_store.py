@@ -56,10 +56,10 @@ class CodeStore:
         for path in evicted_paths:
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
-    async def clear(self) -> None:
+    def clear(self) -> None:
         while self._tasks:
             self._tasks.popitem()[1].cancel()
-        await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
+        shutil.rmtree(self._directory, ignore_errors=True)
 
     def _forget_failure(self, key: CodeKey, task: asyncio.Task[CodeDirectory]) -> None:
         if task.cancelled() or task.exception():

@@ -4,6 +4,7 @@ import copy
 import gc
 import hashlib
 import os
+import queue
 import random
 import sys
 import time
@@ -65,7 +66,11 @@ class Executor:
         self._status = status
         self._log_descriptor = log_descriptor
         self._loader = AnalysisLoader(code_directory, library_objects)
-        self._sources = PacketSources(read_channels, status)
+        self._read_channels: queue.SimpleQueue[BlockingChannel] = queue.SimpleQueue()
+        for channel in read_channels:
+            self._read_channels.put(channel)
+        self._sources: PacketSources
+        self._knows_columns = False
         self._reader = EventReader()
 
     def serve_packets(self, channel: BlockingChannel) -> None:
@@ -79,6 +84,7 @@ class Executor:
     def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()
         partial, report = Partial(BitMap(), Outputs()), PacketReport([], Usage())
+        self._sources = PacketSources(packet, self._read_channels, self._status)
         for position, chunk in enumerate(packet.chunks):
             if time.monotonic() > self._status.lease_deadline:
                 break
@@ -90,9 +96,9 @@ class Executor:
                 if failure.kind is not FailureKind.READ:
                     break
             gc.collect(1)  # Lazy arrays form reference cycles, which hold a chunk's columns.
-        self._sources.close_all()
+        self._sources.close()
         encode_start = time.monotonic()
-        payload = partial.encode() if partial.coverage else []
+        payload = partial.encode(dense=True) if partial.coverage else []
         report.usage.merge_seconds += time.monotonic() - encode_start
         report.usage.cpu_seconds = time.process_time() - cpu_start
         with suppress(OSError, ValueError):  # The analysis may have closed the streams.
@@ -111,6 +117,7 @@ class Executor:
         try:
             self._analyze_chunk(packet.job, chunk, columns, partial, usage)
         except MemoryError:
+            partial.coverage, partial.outputs = BitMap(), Outputs()  # A merge may have been interrupted.
             reason = failures.describe_memory_limit(self._settings.memory_limit_bytes)
             failure = failures.build_crash_failure(chunk, reason)
         except BaseException as error:
@@ -120,17 +127,12 @@ class Executor:
         return failure if columns.read_error is None else failures.build_read_failure(chunk, columns.read_error)
 
     def _open_chunk(self, packet: RunPacket, position: int) -> ChunkColumns:
-        chunk = packet.chunks[position]
-        source = self._sources.get_source(chunk, packet.locations[position])
-        self._sources.set_current(source)
-        source.open()
-        columns = self._reader.open_chunk(source, chunk.file, chunk.start, chunk.stop)
-        if position + 1 < len(packet.chunks):
-            following = packet.chunks[position + 1]
-            following_source = self._sources.get_source(following, packet.locations[position + 1])
+        if position + 1 < len(packet.chunks) and self._knows_columns:
+            chunk = packet.chunks[position + 1]
             with suppress(ReadError):  # That chunk reports it.
-                self._reader.prefetch(following_source, following.file, following.start, following.stop)
-        return columns
+                self._reader.prefetch(self._sources.select_source(position + 1), chunk.file, chunk.start, chunk.stop)
+        chunk = packet.chunks[position]
+        return self._reader.open_chunk(self._sources.select_source(position), chunk.file, chunk.start, chunk.stop)
 
     def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: Partial, usage: Usage) -> None:
         load_start = time.monotonic()
@@ -140,13 +142,9 @@ class Executor:
         value = analysis(columns.build_events(_build_metadata(job, chunk)))
         if columns.read_error is not None:
             return
+        self._knows_columns = True
         merge_start = time.monotonic()
-        try:
-            partial.outputs.add_user(value, chunk.rank)
-        except BaseException:
-            # Some of this chunk's outputs may have been added, so the packet's earlier chunks must be redone.
-            partial.coverage, partial.outputs = BitMap(), Outputs()
-            raise
+        partial.outputs.add_user(value, chunk.rank)
         partial.coverage.add(chunk.index)
         usage.merge_seconds += time.monotonic() - merge_start
 

@@ -32,7 +32,6 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-MAX_IDLE_EXECUTORS_PER_SLOT = 32
 MAX_IDLE_SECONDS = 600.0
 _COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template do not raise its resident size.
 _RETRY_DELAY_SECONDS = 0.2
@@ -57,7 +56,11 @@ class ExecutorPool:
         hidden_paths: Sequence[str],
         memory_limit_bytes: int,
         execution_log: Path | None = None,
+        idle_executors_per_slot: int = 32,
     ) -> None:
+        self.isolation: str | None = None  # The mechanism that hides paths, known after `start`.
+        self._has_secrets = bool(hidden_paths)
+        self._max_idle_count = idle_executors_per_slot * slot_count
         self._slot_count = slot_count
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
         self._network = network
@@ -90,8 +93,10 @@ class ExecutorPool:
                     os.makedirs(root.index_directory, exist_ok=True)
         if self._settings.execution_log is not None:
             os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
-        await self._code_store.clear()
+        self._code_store.clear()
         await self._get_template()
+        if self.isolation is None and self._has_secrets:
+            logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
         self._start_task(self._expire_idle_executors())
 
     async def close(self) -> None:
@@ -102,7 +107,7 @@ class ExecutorPool:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         if self._template is not None:
             await self._template.close()
-        await self._code_store.clear()
+        self._code_store.clear()
 
     def set_lease_deadline(self, deadline: float) -> None:
         self._lease_deadline = deadline
@@ -212,7 +217,7 @@ class ExecutorPool:
                 self._template = None
             if self._template is None:
                 self._template = TemplateProcess()
-                await self._template.configure(self._settings)
+                self.isolation = (await self._template.configure(self._settings)).isolation
             return self._template
 
     def _discard_executor(self, executor: ExecutorProcess) -> None:
@@ -220,13 +225,12 @@ class ExecutorPool:
         self._start_task(executor.reap(wait_seconds=0))
 
     def _evict_idle_executors(self) -> None:
-        max_count = MAX_IDLE_EXECUTORS_PER_SLOT * self._slot_count
         remaining_bytes = self._settings.memory_limit_bytes // 2 * self._slot_count
         oldest_time = time.monotonic() - MAX_IDLE_SECONDS
         for count, executor in enumerate(list(reversed(self._idle)), start=1):
             remaining_bytes -= executor.grown_bytes + _COPIED_PAGE_BYTES
             is_over_budget = remaining_bytes < 0 and count > self._slot_count
-            if is_over_budget or count > max_count or executor.last_used_at < oldest_time:
+            if is_over_budget or count > self._max_idle_count or executor.last_used_at < oldest_time:
                 del self._idle[executor]
                 self._discard_executor(executor)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import ctypes
-import logging
 import mmap
 import os
 import signal
@@ -19,8 +18,6 @@ from livehist.execution import protocol
 from livehist.execution.channel import AsyncChannel
 from livehist.execution.profile import build_profile_environment
 from livehist.model.codec import Buffer
-
-logger = logging.getLogger(__name__)
 
 MAX_PRINTED_BYTES = 16 << 10
 _READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
@@ -51,10 +48,9 @@ class TemplateProcess:
     def is_alive(self) -> bool:
         return self._process.poll() is None
 
-    async def configure(self, settings: protocol.TemplateSettings) -> None:
+    async def configure(self, settings: protocol.TemplateSettings) -> protocol.TemplateReady:
         await self._channel.send(settings)
-        if (await self._channel.receive(protocol.TemplateReady))[0].isolation is None:
-            logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
+        return (await self._channel.receive(protocol.TemplateReady))[0]
 
     async def call(self, request: object, descriptors: Sequence[int] = ()) -> protocol.ExecutorState:
         """Must not be cancelled while the template stays in use: the next call would receive this one's reply."""
@@ -70,7 +66,8 @@ class TemplateProcess:
         self._process.terminate()
         self._process.send_signal(signal.SIGCONT)
         self._channel.close()
-        await asyncio.to_thread(self._process.wait)
+        while self.is_alive:  # Not in a thread: `run_local` calls this at exit, when no thread can be started.
+            await asyncio.sleep(0.005)
 
 
 class _OutputCapture:
@@ -108,7 +105,7 @@ class ExecutorProcess:
     """One executor. It is untrusted: so are its messages and `status`."""
 
     def __init__(self, template: TemplateProcess, code_directory: Path) -> None:
-        self.code_directory = code_directory
+        self._code_directory = code_directory
         self.channel = AsyncChannel()
         self.output = _OutputCapture()
         self.read_handler: ReadHandler | None = None
@@ -132,7 +129,7 @@ class ExecutorProcess:
         peers = [channel.peer_socket.detach() for channel in (self.channel, *self._read_channels)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
-            request = protocol.ForkExecutor(str(self.code_directory), libraries)
+            request = protocol.ForkExecutor(str(self._code_directory), libraries)
             self._pid = (await self._template.call(request, descriptors)).pid
         finally:
             for descriptor in descriptors:

@@ -109,11 +109,11 @@ class SharedStatus(ctypes.Structure):
     """Memory that an executor shares with its daemon, so it survives a crash.
 
     The daemon writes `lease_deadline`, on the monotonic clock. The executor writes the running chunk's position in
-    the packet, and whether a read of that chunk's file is under way.
+    the packet, and the position of the chunk whose file it is waiting for, or -1.
     """
 
     _fields_ = (
         ("lease_deadline", ctypes.c_double),
         ("chunk_position", ctypes.c_int64),
-        ("is_reading", ctypes.c_int64),
+        ("reading_position", ctypes.c_int64),
     )

@@ -1,21 +1,24 @@
 """An executor's access to files: directly or through its daemon, and with a record of reads that are under way."""
 
+import functools
 import itertools
 import queue
 import threading
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from livehist.errors import ReadError
-from livehist.events.sources import Source, open_source
+from livehist.events.sources import FileSource, Source, open_source
 from livehist.execution.channel import BlockingChannel
-from livehist.execution.protocol import FileLocation, ReadRemote, ReadReply, SharedStatus
+from livehist.execution.protocol import FileLocation, ReadRemote, ReadReply, RunPacket, SharedStatus
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
-from livehist.model.files import FileRecord
+from livehist.model.files import FileRecord, is_url
 
 _MAX_OPEN_SOURCE_COUNT = 3
+
+TrackRead = Callable[[], AbstractContextManager[None]]
 
 
 class RemoteSource:
@@ -54,21 +57,29 @@ class RemoteSource:
         return data
 
 
-class MonitoredSource:
-    """A source that opens on first use, in the calling thread, and calls `notify` when a read starts or ends."""
+class _TrackedFileSource(FileSource):
+    """A local file. The reader recognizes the base class, and leaves prefetching to the kernel."""
 
-    def __init__(self, open_inner: Callable[[], Source], notify: Callable[[], None]) -> None:
-        self.reading_threads: set[int] = set()
+    def __init__(self, location: FileLocation, file: FileRecord, track_read: TrackRead) -> None:
+        self._track_read = track_read
+        with track_read():
+            super().__init__(location.location, file.tree, location.index_directory, expected=file)
+
+    def read_ranges(self, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
+        with self._track_read():
+            return super().read_ranges(ranges)
+
+
+class _DeferredSource:
+    """A file on the network. It opens on first use, which may be in the reader's prefetch thread."""
+
+    def __init__(self, open_inner: Callable[[], Source], track_read: TrackRead) -> None:
         self._open_inner = open_inner
-        self._notify = notify
+        self._track_read = track_read
         self._inner: Source | None = None
+        self._reading_threads: set[int] = set()
         self._lock = threading.Lock()
         self._is_closed = False
-
-    def open(self) -> None:
-        """Check the file's identity, even if the analysis reads no column."""
-        with self._use_inner():
-            return
 
     def read_ranges(self, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
         with self._use_inner() as inner:
@@ -81,7 +92,7 @@ class MonitoredSource:
     def close(self) -> None:
         """Close the file once no read is under way."""
         self._is_closed = True
-        if not self.reading_threads:
+        if not self._reading_threads:
             with self._lock:
                 inner, self._inner = self._inner, None
             if inner is not None:
@@ -89,56 +100,69 @@ class MonitoredSource:
 
     @contextmanager
     def _use_inner(self) -> Iterator[Source]:
-        self.reading_threads.add(threading.get_ident())
-        self._notify()
+        self._reading_threads.add(threading.get_ident())
         try:
-            with self._lock:
-                if self._is_closed:
-                    raise ReadError("the file was read after its chunk had ended")
-                inner = self._inner = self._inner or self._open_inner()
-            yield inner
+            with self._track_read():
+                with self._lock:
+                    if self._is_closed:
+                        raise ReadError("the file was read after its chunk had ended")
+                    inner = self._inner = self._inner or self._open_inner()
+                yield inner
         finally:
-            self.reading_threads.remove(threading.get_ident())
-            self._notify()
+            self._reading_threads.remove(threading.get_ident())
             if self._is_closed:
                 self.close()
 
 
 class PacketSources:
-    """The open files of the current packet. Publishes in `status` whether the current one is being read."""
+    """The open files of one packet. Publishes in `status` when the file that the executor needs is being read."""
 
-    def __init__(self, read_channels: Sequence[BlockingChannel], status: SharedStatus) -> None:
-        self._channels: queue.SimpleQueue[BlockingChannel] = queue.SimpleQueue()
-        for channel in read_channels:
-            self._channels.put(channel)
+    def __init__(self, packet: RunPacket, channels: "queue.SimpleQueue[BlockingChannel]", status: SharedStatus) -> None:
+        self._packet = packet
+        self._channels = channels
         self._status = status
-        self._status_lock = threading.Lock()
-        self._sources: OrderedDict[FileRecord, MonitoredSource] = OrderedDict()
-        self._current: MonitoredSource | None = None
+        self._lock = threading.Lock()
+        self._sources: OrderedDict[FileRecord, Source] = OrderedDict()
+        self._read_counts: Counter[str] = Counter()
+        self._position = 0
 
-    def get_source(self, chunk: Chunk, location: FileLocation | None) -> MonitoredSource:
-        def open_inner() -> Source:
-            if location is None:
-                return RemoteSource(self._channels, chunk.index)
-            return open_source(location.location, chunk.file, location.index_directory)
-
-        if chunk.file not in self._sources:
-            self._sources[chunk.file] = MonitoredSource(open_inner, self._publish_status)
-        self._sources.move_to_end(chunk.file)
+    def select_source(self, position: int) -> Source:
+        """Return the source of the chunk at `position`, which is at fault if a read of its file hangs from now on."""
+        file = self._packet.chunks[position].file
+        self._position = position
+        self._add_read_count(file.name, 0)
+        if file not in self._sources:
+            self._sources[file] = self._open_source(self._packet.chunks[position], self._packet.locations[position])
+        self._sources.move_to_end(file)
         if len(self._sources) > _MAX_OPEN_SOURCE_COUNT:
             self._sources.popitem(last=False)[1].close()
-        return self._sources[chunk.file]
+        return self._sources[file]
 
-    def set_current(self, source: MonitoredSource | None) -> None:
-        self._current = source
-        self._publish_status()
-
-    def close_all(self) -> None:
-        self.set_current(None)
+    def close(self) -> None:
         while self._sources:
             self._sources.popitem()[1].close()
+        with self._lock:
+            self._status = SharedStatus()  # A prefetch that ends later must not affect the next packet.
 
-    def _publish_status(self) -> None:
-        with self._status_lock:
-            current = self._current
-            self._status.is_reading = current is not None and bool(current.reading_threads)
+    def _open_source(self, chunk: Chunk, location: FileLocation | None) -> Source:
+        track_read = functools.partial(self._track_read, chunk.file.name)
+        if location is None:
+            return _DeferredSource(lambda: RemoteSource(self._channels, chunk.index), track_read)
+        if is_url(location.location):
+            open_url = functools.partial(open_source, location.location, chunk.file, location.index_directory)
+            return _DeferredSource(open_url, track_read)
+        return _TrackedFileSource(location, chunk.file, track_read)
+
+    @contextmanager
+    def _track_read(self, file_name: str) -> Iterator[None]:
+        self._add_read_count(file_name, 1)
+        try:
+            yield
+        finally:
+            self._add_read_count(file_name, -1)
+
+    def _add_read_count(self, file_name: str, change: int) -> None:
+        with self._lock:
+            self._read_counts[file_name] += change
+            is_reading = self._read_counts[self._packet.chunks[self._position].file.name] > 0
+            self._status.reading_position = self._position if is_reading else -1

@@ -14,10 +14,10 @@ from livehist.execution.protocol import PacketReport, RunPacket
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.outputs.partial import Partial
+from livehist.tasks import run_sized
 
 _CHECK_INTERVAL_SECONDS = 0.25
 _EXIT_CODE_TIMEOUT_SECONDS = 1.0
-_MAX_EVENT_LOOP_DECODE_BYTES = 64 << 10
 
 
 def _describe_exit(exit_code: int | None) -> str:
@@ -37,14 +37,14 @@ class PacketSupervisor:
         self._timeout = packet.job.options.chunk_timeout
         self._check_interval = min(_CHECK_INTERVAL_SECONDS, self._timeout / 4)
         self._limit_failure: ChunkFailure | None = None
-        self._position = 0
+        self._position = self._reading_position = 0
         # Time is counted in checks, so that a pause of the whole node is not charged to the chunk.
         self._chunk_check_count = self._read_check_count = 0
         self._timer: asyncio.TimerHandle
 
     async def run_packet(self) -> PacketResult:
         """Return the validated result. An executor that crashed, hung or broke the protocol is reaped."""
-        self._executor.status.chunk_position = 0
+        self._executor.status.chunk_position, self._executor.status.reading_position = 0, -1
         try:
             result = await self._validate_result(*await self._call_executor())
         except (ConnectionError, ProtocolError) as error:
@@ -74,7 +74,8 @@ class PacketSupervisor:
 
     def _check_limits(self) -> None:
         self._chunk_check_count += 1
-        self._read_check_count += bool(self._executor.status.is_reading)
+        if 0 <= (position := self._executor.status.reading_position) < len(self._packet.chunks):
+            self._reading_position, self._read_check_count = position, self._read_check_count + 1
         chunk = self._update_position()
         if self._executor.measure_growth() > self._memory_limit_bytes:
             reason = failures.describe_memory_limit(self._memory_limit_bytes)
@@ -83,6 +84,7 @@ class PacketSupervisor:
             self._schedule_check()
             return
         elif 2 * self._read_check_count >= self._chunk_check_count:
+            chunk = self._packet.chunks[self._reading_position]
             self._limit_failure = failures.build_read_failure(chunk, f"reading exceeded chunk_timeout={self._timeout}")
         else:
             self._limit_failure = failures.build_crash_failure(chunk, f"it exceeded chunk_timeout={self._timeout}")
@@ -90,11 +92,7 @@ class PacketSupervisor:
         self._executor.channel.close()  # A process in an uninterruptible read does not close its end.
 
     async def _validate_result(self, report: PacketReport, payload: memoryview) -> PacketResult:
-        partial = None
-        if len(payload) > _MAX_EVENT_LOOP_DECODE_BYTES:
-            partial = await asyncio.to_thread(Partial.decode, payload)
-        elif payload:
-            partial = Partial.decode(payload)
+        partial = await run_sized(len(payload), Partial.decode, payload) if payload else None
         replicas = {chunk.index: chunk.file.replicas[0] for chunk in self._packet.chunks}
         coverage = BitMap() if partial is None else partial.coverage
         if not coverage.issubset(BitMap(replicas)) or (partial is not None and not coverage):

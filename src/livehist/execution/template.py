@@ -50,8 +50,7 @@ def _limit_resources(memory_limit_bytes: int) -> None:
 def _redirect_output(descriptor: int) -> None:
     for stream in (sys.stdout, sys.stderr):
         os.dup2(descriptor, stream.fileno())
-        stream.reconfigure(encoding="utf-8", errors="backslashreplace", line_buffering=True)  # type: ignore[union-attr]
-    os.close(descriptor)
+    sys.stdout = sys.stderr = os.fdopen(descriptor, "w", buffering=1, encoding="utf-8", errors="backslashreplace")
     faulthandler.enable(all_threads=False)
 
 

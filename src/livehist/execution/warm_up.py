@@ -9,13 +9,14 @@ import hist
 import numpy as np
 from pyroaring import BitMap
 
+from livehist.events import reader
 from livehist.outputs import partial
 from livehist.outputs.tree import Outputs
 
-_PRELOADED_MODULES = ("livehist.events.reader", "uproot", "vector", "vector.backends.awkward")
+_PRELOADED_MODULES = ("livehist.compiled.decorator", "uproot", "vector", "vector.backends.awkward")
 # Imported when the first analysis needs them. The template runs unconfined, so it imports only from this table.
 _MODULES_BY_LIBRARY = {
-    "coffea": ("livehist.coffea.nanoevents", "coffea.processor", "coffea.analysis_tools"),
+    "coffea": ("coffea.nanoevents.methods.nanoaod", "coffea.processor", "coffea.analysis_tools"),
     "correctionlib": ("correctionlib.highlevel",),
     "scipy": ("scipy.special", "scipy.stats"),
 }
@@ -31,11 +32,12 @@ def preload_libraries(libraries: Iterable[str]) -> None:
 def warm_up_libraries() -> None:
     for name in _PRELOADED_MODULES:
         importlib.import_module(name)
+    reader.warm_up()
     partial.warm_up()
     outputs = Outputs()
     for rank in range(2):
         outputs.add_user(_run_sample_analysis(), rank)
-    partial.Partial(BitMap([0, 1]), outputs).encode()
+    partial.Partial(BitMap([0, 1]), outputs).encode(dense=True)
 
 
 def _run_sample_analysis() -> dict[str, object]:

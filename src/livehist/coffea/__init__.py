@@ -1,0 +1,11 @@
+"""Unmodified coffea processors and filesets on a livehist cluster."""
+
+import importlib.util
+
+if importlib.util.find_spec("coffea") is None:
+    raise ModuleNotFoundError("livehist.coffea requires coffea: pip install 'livehist[coffea]'", name="coffea")
+
+from livehist.coffea.adapter import ProcessorAnalysis
+from livehist.coffea.runner import ProcessorQuery, Runner
+
+__all__ = ["ProcessorAnalysis", "ProcessorQuery", "Runner"]

@@ -1,0 +1,84 @@
+"""A coffea processor as a livehist analysis."""
+
+import copy
+import posixpath
+import uuid
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+from coffea.nanoevents import NanoAODSchema
+
+from livehist.coffea.nanoevents import build_nanoevents
+from livehist.errors import InvalidRequestError
+from livehist.events.reader import get_chunk_columns
+
+RESERVED_METADATA_KEYS = frozenset({"dataset", "filename", "treename", "entrystart", "entrystop", "fileuuid"})
+
+
+class FilesetEntry:
+    """One data set as the fileset has it: the catalog knows it, and its files, under other names."""
+
+    __livehist_shared__ = True
+
+    def __init__(self, name: str, paths: Iterable[str], metadata: Mapping[str, Any]) -> None:
+        if reserved_keys := RESERVED_METADATA_KEYS.intersection(metadata):
+            raise InvalidRequestError(f"the metadata of data set {name!r} has reserved keys: {sorted(reserved_keys)}")
+        self.name = name
+        self._metadata = dict(metadata)
+        self._paths_by_base_name: dict[str, list[str]] = {}
+        for path in sorted(paths, key=len):
+            self._paths_by_base_name.setdefault(posixpath.basename(path), []).append(path)
+
+    def build_metadata(self, logical_name: str) -> dict[str, Any]:
+        paths = self._paths_by_base_name.get(posixpath.basename(logical_name), [])
+        filename = next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
+        return copy.deepcopy(self._metadata) | {"dataset": self.name, "filename": filename}
+
+
+class _SchemaSettings:
+    """Class attributes such as `NanoAODSchema.warn_missing_crossrefs`, which a pickle of the class leaves out."""
+
+    __livehist_shared__ = True
+
+    def __init__(self, schema: Any) -> None:
+        schema_class = getattr(schema, "__self__", schema)  # `NanoAODSchema.v7` is a class method.
+        self._attributes = [
+            (base, name, value)
+            for base in getattr(schema_class, "__mro__", ())
+            if base.__module__.startswith("coffea.")
+            for name, value in vars(base).items()
+            if not name.startswith("_") and isinstance(value, bool | dict | list)
+        ]
+
+    def apply_attributes(self) -> None:
+        for base, name, value in self._attributes:
+            setattr(base, name, value)
+
+
+class ProcessorAnalysis:
+    """Calls `processor`, a `ProcessorABC` or a function, with NanoEvents. `run_local` and `Client.submit` accept it."""
+
+    def __init__(
+        self, processor: Any, schema: Any = NanoAODSchema, entries: Mapping[str, FilesetEntry] | None = None
+    ) -> None:
+        if isinstance(processor, type) or not callable(getattr(processor, "process", processor)):
+            raise InvalidRequestError(f"expected a processor instance or a function, not {processor!r}")
+        if not callable(schema):
+            raise InvalidRequestError(f"schema must be a NanoEvents schema class, not {schema!r}")
+        self.__name__ = getattr(processor, "__name__", type(processor).__name__)
+        self._processor = processor
+        self._schema = schema
+        self._schema_settings = _SchemaSettings(schema)
+        self._entries = entries or {}
+
+    def __call__(self, events: Any) -> Any:
+        if (columns := get_chunk_columns(events)) is None:
+            raise TypeError("ProcessorAnalysis requires the unmodified events of a chunk")
+        metadata = events.metadata | {"fileuuid": str(uuid.uuid5(uuid.NAMESPACE_OID, columns.file.fingerprint.hex()))}
+        if (entry := self._entries.get(metadata["dataset"])) is not None:
+            metadata |= entry.build_metadata(metadata["filename"])
+        self._schema_settings.apply_attributes()
+        nanoevents = build_nanoevents(columns, self._schema, metadata)
+        if (output := getattr(self._processor, "process", self._processor)(nanoevents)) is None:
+            raise ValueError("the processor returned None instead of an accumulator")
+        return output

@@ -1,0 +1,128 @@
+"""NanoEvents over livehist's reader. This uses coffea's private API, which is why its version is pinned.
+
+coffea applies the schema and builds a virtual array for every branch of every chunk. Here the schema is applied once
+per distinct set of branches, and a collection's virtual arrays are built when the processor first uses it.
+"""
+
+import copy
+import functools
+import json
+import weakref
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import awkward as ak
+import cachetools
+from coffea.nanoevents import NanoEventsFactory
+from coffea.nanoevents.factory import _key_formatter
+from coffea.nanoevents.mapping.base import BaseSourceMapping
+from coffea.nanoevents.mapping.uproot import CannotBeNanoEvents, _lazify_form
+from coffea.nanoevents.util import tuple_to_key
+
+from livehist.events.lazy_record import LazyFields, LazyRecord
+from livehist.events.reader import ChunkColumns
+
+_MAX_CACHED_SCHEMA_COUNT = 16
+
+
+class _AppliedSchema(NamedTuple):
+    schema: Any
+    form_by_field: dict[str, ak.forms.Form]
+
+
+def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
+    """Describe the branches as coffea's uproot mapping does, leaving out those that NanoEvents cannot represent."""
+    forms = {}
+    for branch in map(columns.get_branch, columns.branch_names):
+        if "," not in branch.path and "!" not in branch.path:
+            with suppress(CannotBeNanoEvents):
+                forms[branch.path] = _lazify_form(json.loads(branch.form), f"{branch.path},!load", docstr="")
+    return {
+        "class": "RecordArray",
+        "contents": list(forms.values()),
+        "fields": list(forms),
+        "parameters": {"__doc__": "", "metadata": {}},
+        "form_key": None,
+    }
+
+
+@cachetools.cached(
+    cachetools.LRUCache(_MAX_CACHED_SCHEMA_COUNT), key=lambda columns, schema_class: (columns.schema_key, schema_class)
+)
+def _apply_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSchema:
+    schema = schema_class(_build_base_form(columns))
+    forms = map(ak.forms.from_dict, schema.form["contents"])
+    return _AppliedSchema(schema, dict(zip(schema.form["fields"], forms, strict=True)))
+
+
+class _ColumnMapping(BaseSourceMapping):
+    """Evaluates coffea's form keys, such as "nMuon,!load,!counts2offsets", on a chunk's columns."""
+
+    def __init__(self, columns: ChunkColumns) -> None:
+        super().__init__(None, columns.start, columns.stop, cache={}, virtual=True)
+        self._columns = columns
+
+    @classmethod
+    def _extract_base_form(cls, source: ChunkColumns) -> dict[str, Any]:
+        return _build_base_form(source)
+
+    def _column_source(self, uuid: str, path_in_source: str) -> ChunkColumns:
+        return self._columns
+
+    def get_column_handle(self, columnsource: ChunkColumns, name: str, allow_missing: bool) -> str:
+        return name
+
+    def extract_column(self, columnhandle: str, start: int, stop: int, allow_missing: bool, **_: Any) -> ak.Array:
+        return self._columns.read_column(columnhandle)
+
+    def __len__(self) -> int:
+        return self._columns.stop - self._columns.start
+
+    def __iter__(self) -> Iterator[str]:
+        raise TypeError("form keys are programs, and cannot be enumerated")
+
+
+class _Collections(LazyFields):
+    @functools.cached_property
+    def _all_contents(self) -> list[ak.contents.Content]:
+        return [self.get_field(name) for name in self.names]  # They are virtual, so this reads nothing.
+
+
+class _NanoRecord(LazyRecord):
+    # The base class would read every field of a selected record, such as all of HLT for `events[mask].HLT.IsoMu24`.
+    _carry = ak.contents.RecordArray._carry
+
+
+class _Factory(NanoEventsFactory):
+    """coffea resolves cross-references, such as `muon.matched_jet`, through `events.attrs["@events_factory"]`."""
+
+    def __init__(self, columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any]) -> None:
+        schema, self._form_by_field = _apply_schema(columns, schema_class)
+        key = tuple_to_key((columns.file.fingerprint.hex(), columns.file.tree, f"{columns.start}-{columns.stop}"))
+        super().__init__(schema, _ColumnMapping(columns), key, mode="virtual")
+        self._file_name = columns.file.name
+        parameters = schema.form["parameters"]
+        self._parameters = parameters | {"metadata": {**metadata, **copy.deepcopy(parameters.get("metadata", {}))}}
+
+    def events(self) -> ak.Array:
+        if (events := self._events()) is not None:
+            return events
+        mapping, forms = self._mapping, self._form_by_field
+        buffer_key = functools.partial(_key_formatter, self._partition_key)
+
+        def build_collection(name: str) -> ak.contents.Content:
+            byte_order = ak._util.native_byteorder
+            return ak.from_buffers(
+                forms[name], len(mapping), mapping, buffer_key, byteorder=byte_order, highlevel=False
+            )
+
+        layout = _NanoRecord(_Collections(self._file_name, len(mapping), forms, build_collection), self._parameters)
+        attributes = {"@events_factory": self, "@form": self._schema.form, "@buffer_key": buffer_key}
+        events = ak.Array(layout, behavior=self._schema.behavior(), attrs=attributes)
+        self._events: Any = weakref.ref(events)
+        return events
+
+
+def build_nanoevents(columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any]) -> ak.Array:
+    return _Factory(columns, schema_class, metadata).events()

@@ -1,0 +1,135 @@
+"""The counterpart of `coffea.processor.Runner`."""
+
+import copy
+import hashlib
+import os
+import warnings
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any
+
+from coffea.nanoevents import NanoAODSchema
+
+from livehist.client.file_lists import parse_fileset
+from livehist.coffea.adapter import FilesetEntry, ProcessorAnalysis
+from livehist.errors import AuthenticationError, IncompleteResultError
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE
+from livehist.model.codec import encode
+from livehist.model.files import FilePattern
+from livehist.model.view import View
+
+if TYPE_CHECKING:  # Executors import this package, and need no client.
+    from livehist.client.client import Client
+    from livehist.client.query import Query
+
+
+class ProcessorQuery:
+    """A running processor. Its views have been through `postprocess`; those of the underlying `query` have not."""
+
+    def __init__(self, query: "Query", processor: Any) -> None:
+        self.query = query
+        self._processor = processor
+
+    def iter_views(self) -> Iterator[View]:
+        return map(self._postprocess_view, self.query.iter_views())
+
+    def result(self, timeout: float | None = None) -> View:
+        try:
+            return self._postprocess_view(self.query.result(timeout))
+        except IncompleteResultError as error:
+            raise IncompleteResultError(self._postprocess_view(error.view)) from None
+
+    def _postprocess_view(self, view: View) -> View:
+        if not view.event_count or not hasattr(self._processor, "postprocess"):
+            return view
+        # Each view has its own outputs, which `postprocess` may edit in place.
+        if (outputs := self._processor.postprocess(view.outputs)) is not None:
+            view = copy.copy(view)
+            view.outputs = outputs
+        return view
+
+
+class Runner:
+    """Runs coffea processors on the cluster of `client`. Other keywords, such as `files`, go to `Client.submit`."""
+
+    def __init__(
+        self,
+        client: "Client",
+        schema: Any = NanoAODSchema,
+        chunksize: int = DEFAULT_CHUNK_SIZE,
+        *,
+        maxchunks: int | None = None,
+        skipbadfiles: bool = False,
+        savemetrics: bool = False,
+        **options: Any,
+    ) -> None:
+        self._client = client
+        self._schema = schema
+        self._skips_bad_files = skipbadfiles
+        self._saves_metrics = savemetrics
+        self._options: dict[str, Any] = {
+            "chunk_size": chunksize,
+            "max_events": maxchunks and maxchunks * chunksize,
+            **options,
+        }
+
+    def submit(self, fileset: Any, processor_instance: Any, *, treename: str | None = None) -> ProcessorQuery:
+        """Register the files of `fileset`, start the processor, and return without waiting for it."""
+        entries = {}
+        for name, (patterns, metadata) in parse_fileset(fileset, treename or "Events").items():
+            entry = FilesetEntry(name, [item.pattern for item in patterns], metadata)
+            entries[self._register_files(name, [_resolve_pattern(item) for item in patterns])] = entry
+        analysis = ProcessorAnalysis(processor_instance, self._schema, entries)
+        return ProcessorQuery(self._client.submit(analysis, list(entries), **self._options), processor_instance)
+
+    def __call__(
+        self,
+        fileset: Any,
+        processor_instance: Any,
+        *,
+        treename: str | None = None,
+        report_view: Callable[[View], None] | None = None,
+    ) -> Any:
+        """Return the output, or (output, metrics) with `savemetrics`. `report_view` receives each live view."""
+        query = self.submit(fileset, processor_instance, treename=treename)
+        try:
+            if report_view is not None:
+                for view in query.iter_views():
+                    report_view(view)
+            view = query.result()
+        except IncompleteResultError as error:
+            if not self._skips_bad_files:
+                raise
+            warnings.warn(f"skipbadfiles: {error}", stacklevel=2)
+            view = error.view
+        except KeyboardInterrupt:
+            query.query.stop()
+            raise
+        return (view.outputs, _build_metrics(view)) if self._saves_metrics else view.outputs
+
+    def _register_files(self, name: str, patterns: list[FilePattern]) -> str:
+        """Return the catalog name. It depends on the files, so that it never replaces another data set."""
+        base_name = f"{name} #{hashlib.sha256(encode(patterns)).hexdigest()[:12]}"
+        index = 0
+        while True:
+            try:
+                return self._client.register_dataset(f"{base_name}.{index}", patterns).name
+            except AuthenticationError:
+                self._client.get_dataset(f"{base_name}.{index}")  # Raises unless another user owns the name.
+                index += 1
+
+
+def _resolve_pattern(item: FilePattern) -> FilePattern:
+    """A relative path means what it does in coffea if that file exists here, and is a logical name otherwise."""
+    is_local_file = not os.path.isabs(item.pattern) and os.path.isfile(item.pattern)
+    return FilePattern(os.path.abspath(item.pattern), item.tree) if is_local_file else item
+
+
+def _build_metrics(view: View) -> dict[str, Any]:
+    usage = view.info.usage
+    return {
+        "bytesread": usage.node_bytes + usage.site_bytes + usage.remote_bytes,
+        "chunks": usage.chunk_count,
+        "entries": view.event_count,
+        "processtime": usage.slot_seconds,
+        "missing": view.missing,
+    }

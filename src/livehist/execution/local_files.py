@@ -1,0 +1,69 @@
+"""The files of a `run_local` call, described as the catalog would describe them."""
+
+import glob
+import os
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+from livehist.catalog.manifests import combine_replicas
+from livehist.errors import InvalidRequestError, ReadError, RegistrationError
+from livehist.events.files import describe_file, list_files
+from livehist.events.sources import join_location
+from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
+from livehist.model.files import FileRecord, is_url
+
+DEFAULT_DATASET = "local"
+
+Patterns = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
+
+
+def locate_file(name: str, root: str | None) -> str:
+    """Return the absolute path or URL of the file with logical name `name`."""
+    if is_url(name):
+        return name
+    return os.path.abspath(name) if root is None else join_location(root, name)
+
+
+def _expand_pattern(pattern: str, root: str | None) -> list[str]:
+    if root is not None and is_url(root):
+        pattern = pattern.removeprefix(f"{root.rstrip('/')}/")
+        return [pattern] if is_url(pattern) else list_files(root, pattern)
+    if is_url(pattern):
+        return [pattern]
+    pattern = os.path.normpath(os.path.expanduser(pattern))
+    if root is not None and not pattern.startswith(("/", "../")) and (names := list_files(root, pattern)):
+        return names
+    paths = [pattern] if os.path.isfile(pattern) else list(filter(os.path.isfile, glob.glob(pattern, recursive=True)))
+    names = paths if root is None else [os.path.relpath(path, root) for path in paths]
+    if root is not None and any(name.startswith("../") for name in names):
+        raise InvalidRequestError(f"pattern {pattern!r} matches files outside root={root!r}")
+    return names
+
+
+def _list_names(patterns: Patterns, root: str | None) -> list[str]:
+    name_by_location: dict[str, str] = {}
+    for pattern in map(os.fspath, [patterns] if isinstance(patterns, str | os.PathLike) else patterns):
+        if not (names := _expand_pattern(pattern, root)):
+            raise RegistrationError(f"pattern {pattern!r} matches no file")
+        for name in names:
+            name_by_location.setdefault(locate_file(name, root), name)
+    return list(name_by_location.values())
+
+
+def describe_datasets(
+    paths: Patterns | Mapping[str, Patterns], tree: str, root: str | None, index_directory: str, allow_duplicates: bool
+) -> dict[str, list[FileRecord]]:
+    """Return each data set's files. A logical name is relative to `root` or, without one, the path as given."""
+    patterns_by_dataset: Mapping[Any, Any] = paths if isinstance(paths, Mapping) else {DEFAULT_DATASET: paths}
+    if not patterns_by_dataset:
+        raise InvalidRequestError("paths must name at least one data set")
+    files_by_dataset = {}
+    for dataset, patterns in patterns_by_dataset.items():
+        if not (names := _list_names(patterns, root)):
+            raise RegistrationError(f"data set {dataset!r} names no file")
+        try:
+            files = [describe_file(locate_file(name, root), name, tree, index_directory) for name in names]
+        except ReadError as error:
+            raise RegistrationError(str(error)) from error
+        files_by_dataset[dataset] = combine_replicas({EXTERNAL_ROOT: Descriptions(files, [])}, allow_duplicates)
+    return files_by_dataset
