@@ -10,7 +10,6 @@ from typing import Annotated, Any
 
 import msgspec
 import numpy as np
-import zstandard
 from msgspec import Meta, Struct
 from pyroaring import BitMap
 
@@ -94,7 +93,7 @@ class _BodyWriter:
         else:
             for pair in iter_pairs(terms):
                 tags, data = pack_pairs(*pair)
-                record.packed_sizes.append((self._write_section(compress_tags(tags)), self._write_section(data)))
+                record.packed_sizes.append((self._write_section(compress_tags(tags)), self._write_section(data.data)))
         if field.carries is not None:
             self._write_section(field.carries.tobytes())
         return record

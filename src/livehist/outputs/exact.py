@@ -88,6 +88,7 @@ class ExactArray:
         term_count = len(self.buffers)
         return self.length * (9 if term_count == 2 else 8 * min(term_count, 2))
 
+    @np.errstate(invalid="ignore")
     def copy(self) -> "ExactArray":
         carries = None if self.carries is None else self.carries.copy()
         return ExactArray(self.length, [term + 0.0 for term in self.terms], carries)  # Turns -0.0 into 0.0.

@@ -17,7 +17,7 @@ from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic, register_jitable
 
-from livehist.outputs.kernels import PARAMETER_TYPES, RAW_PAIR_BYTES, TILE_LENGTH, two_sum
+from livehist.outputs.kernels import PARAMETER_TYPES, TILE_LENGTH, two_sum
 from livehist.outputs.object_code import create_target_machine
 
 _RAW_TAG = 15

@@ -13,7 +13,7 @@ Bytes = NDArray[np.uint8]
 
 ABSENT_TERM: Floats = np.empty(0)
 CONTIGUOUS: Offsets = np.empty(0, np.int64)
-TILE_LENGTH = 512
+TILE_LENGTH = 128
 RAW_PAIR_BYTES = 16
 # "n" is an integer; the others are the numpy type codes of arrays. Every kernel returns an integer.
 PARAMETER_TYPES = {
@@ -53,7 +53,7 @@ def load_kernels() -> dict[str, Any]:
     return kernels
 
 
-def _get_pointer(array: NDArray[Any]) -> Any:
+def _get_pointer(array: Any) -> Any:
     # from_buffer takes a quarter of the time of `array.ctypes.data`, but needs a writable array.
     return _EmptyBuffer.from_buffer(array) if array.flags.writeable else array.ctypes.data
 

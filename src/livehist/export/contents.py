@@ -1,0 +1,102 @@
+"""What every export format writes: the named outputs of a view, and the statement of what they cover."""
+
+import json
+import numbers
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import boost_histogram as bh
+import hist
+from hist.chunked import ChunkedHist
+
+from livehist.model.queries import Status
+from livehist.model.view import View
+
+METADATA_DIRECTORY = "livehist"
+_WRAPPER_CLASS_NAMES = ("Column", "column_accumulator", "value_accumulator")
+
+
+def format_status(view: View) -> str:
+    is_partial = view.status not in (Status.COMPLETE, Status.INCOMPLETE)
+    status = f"partial ({view.status})" if is_partial else view.status
+    options = view.info.options
+    limits = [f", {name}={value}" for name in ("max_events", "fraction") if (value := getattr(options, name))]
+    return f"{status}: {view.event_count:,} of {view.total_event_count:,} events{''.join(limits)}"
+
+
+def summarize_view(view: View) -> dict[str, str | int]:
+    return {
+        "query_id": view.info.id,
+        "sequence": view.sequence,
+        "status": str(view.status),
+        "is_complete": view.status == Status.COMPLETE,
+        "event_count": view.event_count,
+        "total_event_count": view.total_event_count,
+        "description": format_status(view),
+    }
+
+
+def _convert_for_json(value: Any) -> Any:
+    if isinstance(value, Mapping):
+        return dict(zip(_deduplicate_names(map(str, value)), map(_convert_for_json, value.values()), strict=True))
+    if isinstance(value, list | tuple):
+        return [_convert_for_json(item) for item in value]
+    if isinstance(value, set | frozenset):
+        return _convert_for_json(sorted(value, key=repr))
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
+def format_json(value: Any) -> str:
+    return json.dumps(_convert_for_json(value), default=repr)
+
+
+def _deduplicate_names(names: Iterable[str], reserved_names: Iterable[str] = ()) -> Iterator[str]:
+    used_names = set(reserved_names)
+    for name in names:
+        while name in used_names:
+            name += "_"
+        used_names.add(name)
+        yield name
+
+
+def create_names(keys: Iterable[Any]) -> Iterator[str]:
+    """Return a distinct path component per key, with percent-encoding of what ROOT or ZIP paths would interpret."""
+    names = (re.sub(r"[/\\;:%\x00-\x1f]|^\.", lambda match: f"%{ord(match[0]):02X}", str(key)) for key in keys)
+    return _deduplicate_names(names, ["", METADATA_DIRECTORY])
+
+
+def build_category_histogram(values: Mapping[Any, Any]) -> Any:
+    histogram: Any = hist.Hist(hist.axis.StrCategory(_deduplicate_names(map(str, values)), label=" "))
+    histogram.view()[:] = [float(value) for value in values.values()]
+    return histogram
+
+
+def iter_named_outputs(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
+    """Yield each leaf under its slash-separated path. A nested dict of numbers, a cut flow, becomes one histogram."""
+    if type(value).__name__ in _WRAPPER_CLASS_NAMES:
+        value = value.value
+    if isinstance(value, ChunkedHist):
+        value = value.to_hist()
+    if not isinstance(value, Mapping):
+        yield name or "output", value
+    elif name and value and all(isinstance(item, numbers.Real) and float(item) == item for item in value.values()):
+        yield name, build_category_histogram(value)
+    else:
+        for child_name, child in zip(create_names(value), value.values(), strict=True):
+            yield from iter_named_outputs(child, f"{name}/{child_name}" if name else child_name)
+
+
+def is_histogram(value: Any) -> bool:
+    return isinstance(value, bh.Histogram)
+
+
+def get_axis_label(axis: Any) -> str:
+    return str(getattr(axis, "label", "") or getattr(axis, "name", ""))
+
+
+def list_bin_labels(axis: Any) -> list[str]:
+    """Return the labels of a category or boolean axis, and an empty list for a numeric one."""
+    if isinstance(axis, bh.axis.Boolean):
+        return [str(bool(item)) for item in axis]
+    return [] if axis.traits.ordered else [str(item) for item in axis]

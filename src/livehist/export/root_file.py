@@ -1,0 +1,95 @@
+"""Export to a ROOT file."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import awkward as ak
+import boost_histogram as bh
+import hist
+import numpy as np
+import uproot
+
+from livehist.export.contents import (
+    METADATA_DIRECTORY,
+    build_category_histogram,
+    create_names,
+    format_json,
+    format_status,
+    get_axis_label,
+    is_histogram,
+    iter_named_outputs,
+    list_bin_labels,
+    summarize_view,
+)
+from livehist.model.queries import Status
+from livehist.model.view import EventRange, MissingRange, View
+
+
+def _split_histogram(name: str, axes: Sequence[Any], bins: Any, max_axis_count: int) -> Iterator[tuple[str, Any, Any]]:
+    """Yield slices that ROOT can hold, with one directory level per removed axis. Category axes are removed first."""
+    if len(axes) <= max_axis_count:
+        yield name, axes, bins
+        return
+    index = min(range(len(axes)), key=lambda index: (not list_bin_labels(axes[index]), axes[index].size))
+    axis, other_axes = axes[index], [*axes[:index], *axes[index + 1 :]]
+    labels = list_bin_labels(axis) or [f"bin_{number}" for number in range(axis.size)]
+    labels = ["underflow"] * axis.traits.underflow + labels + ["overflow"] * axis.traits.overflow
+    for label, slice_bins in zip(create_names(labels), np.moveaxis(bins, index, 0), strict=True):
+        yield from _split_histogram(f"{name}/{label}", other_axes, slice_bins, max_axis_count)
+
+
+def _build_numeric_axis(axis: Any) -> Any:
+    edges = axis.edges if axis.size else [0, 1]
+    if isinstance(axis, bh.axis.Variable) or getattr(axis, "transform", None) is not None:
+        return hist.axis.Variable(edges, label=get_axis_label(axis))
+    return hist.axis.Regular(len(edges) - 1, edges[0], edges[-1], label=get_axis_label(axis))
+
+
+@np.errstate(invalid="ignore")  # uproot computes moments from bin centers, which may be infinite.
+def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: str) -> Any:
+    """uproot drops all flow bins unless every axis has both, so it is given numeric axes and the labels are added."""
+    histogram: Any = hist.Hist(*map(_build_numeric_axis, axes), storage=storage, name=title)
+    starts = [int(not axis.traits.underflow) for axis in axes]
+    region = tuple(slice(start, start + extent) for start, extent in zip(starts, bins.shape, strict=True))
+    np.asarray(histogram.view(flow=True))[region] = bins
+    model = uproot.to_writable(histogram)
+    for axis, member in zip(axes, ("fXaxis", "fYaxis", "fZaxis"), strict=False):
+        if labels := list_bin_labels(axis):
+            labelled_axis = uproot.to_writable(build_category_histogram(dict.fromkeys(labels, 0))).member("fXaxis")
+            model.member(member).members["fLabels"] = labelled_axis.member("fLabels")
+    return model
+
+
+def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) -> None:
+    axes, bins = histogram.axes, np.asarray(histogram.view(flow=True))
+    if not axes:
+        axes, bins = [bh.axis.Integer(0, 1, underflow=False, overflow=False)], bins.reshape(1)
+    storage = histogram.storage_type() if bins.dtype.names else bh.storage.Double()
+    title = f"{getattr(histogram, 'label', '') or getattr(histogram, 'name', '') or name}{title_suffix}"
+    for slice_name, *contents in _split_histogram(name, axes, bins, 1 if histogram.kind == "MEAN" else 3):
+        file[slice_name] = _build_root_histogram(contents[0], contents[1], storage, title)
+
+
+def _write_ranges(file: Any, name: str, fields: Sequence[str], ranges: Sequence[Any]) -> None:
+    types = {field: np.int64 if field in ("start", "stop") else "string" for field in fields}
+    tree = file.mktree(f"{METADATA_DIRECTORY}/{name}", types)
+    if ranges:
+        tree.extend(dict(zip(fields, map(ak.Array, map(list, zip(*ranges, strict=True))), strict=True)))
+
+
+def write_root_file(view: View, path: Path) -> None:
+    title_suffix = "" if view.status == Status.COMPLETE else f" [{format_status(view)}]"
+    with path.open("w+b") as stream, uproot.recreate(stream) as file:
+        for name, value in iter_named_outputs(view.outputs):
+            if is_histogram(value):
+                _write_histogram(file, name, value, title_suffix)
+            elif isinstance(value, ak.Array) or (isinstance(value, np.ndarray) and value.dtype.kind in "biufV"):
+                array = ak.Array(value)
+                file[name] = array if array.fields and array.ndim == 1 else ak.Array({"values": array})
+            else:
+                file[name] = format_json(value)
+        summary = {**summarize_view(view), "event_counts_by_dataset": view.event_counts_by_dataset}
+        file[f"{METADATA_DIRECTORY}/summary"] = format_json(summary)
+        _write_ranges(file, "coverage", EventRange._fields, view.coverage)
+        _write_ranges(file, "missing", MissingRange._fields, view.missing)

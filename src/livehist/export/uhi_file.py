@@ -1,0 +1,52 @@
+"""Export to the JSON and ZIP containers of UHI, which hold only named histograms."""
+
+import json
+import zipfile
+from pathlib import Path
+from typing import Any
+
+import uhi.io.json
+import uhi.io.zip
+
+from livehist.export.contents import (
+    METADATA_DIRECTORY,
+    build_category_histogram,
+    format_json,
+    is_histogram,
+    iter_named_outputs,
+    summarize_view,
+)
+from livehist.model.view import View
+
+
+def _serialize_histogram(histogram: Any, view: View) -> Any:
+    serialized = histogram._to_uhi_()
+    serialized.setdefault("metadata", {}).update(
+        {f"livehist_{key}": item for key, item in summarize_view(view).items()}
+    )
+    for metadata in (owner.get("metadata", {}) for owner in (serialized, *serialized["axes"])):
+        for key, value in metadata.items():
+            metadata[key] = value if isinstance(value, str | int | float) else format_json(value)
+    return serialized
+
+
+def _serialize_view(view: View) -> dict[str, Any]:
+    """The histogram of covered events per data set carries the ranges and the other outputs as metadata."""
+    outputs = dict(iter_named_outputs(view.outputs))
+    histograms = {name: value for name, value in outputs.items() if is_histogram(value)}
+    coverage = build_category_histogram({name: counts[0] for name, counts in view.event_counts_by_dataset.items()})
+    coverage.coverage = [event_range._asdict() for event_range in view.coverage]
+    coverage.missing = [event_range._asdict() for event_range in view.missing]
+    coverage.other_outputs = {name: value for name, value in outputs.items() if name not in histograms}
+    histograms[f"{METADATA_DIRECTORY}/coverage"] = coverage
+    return {name: _serialize_histogram(histogram, view) for name, histogram in histograms.items()}
+
+
+def write_uhi_json(view: View, path: Path) -> None:
+    path.write_text(json.dumps(_serialize_view(view), default=uhi.io.json.default), encoding="utf-8")
+
+
+def write_uhi_zip(view: View, path: Path) -> None:
+    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+        for name, histogram in _serialize_view(view).items():
+            uhi.io.zip.write(archive, name, histogram)

@@ -1,0 +1,123 @@
+import json
+import zipfile
+from types import SimpleNamespace
+
+import awkward as ak
+import boost_histogram as bh
+import hist
+import numpy as np
+import pytest
+import uhi.io.json
+import uhi.io.zip
+import uproot
+from PIL import Image
+from pyroaring import BitMap
+
+from livehist import Column, export_view
+from livehist.errors import InvalidRequestError
+from livehist.model.chunks import ChunkPlan
+from livehist.model.queries import QueryInfo, QueryOptions, Status
+from livehist.model.view import View
+from tests.unit.output_samples import create_mixed_output
+
+
+def create_view(build_outputs, status=Status.INCOMPLETE):
+    file = SimpleNamespace(name="dy/µ.root", entry_count=30, cluster_boundaries=[0, 30], replicas=())
+    plan = ChunkPlan({"dy": [file]}, 10)
+    covered = plan.all_chunks if status == Status.COMPLETE else BitMap([0, 1])
+    missing = {"no replica": BitMap([2])} if status == Status.INCOMPLETE else {}
+    info = QueryInfo("q1", "user", "name", [], QueryOptions(), 0, 0, 30, status, 4, plan.count_events(covered))
+    return View(info, plan, covered, missing, build_outputs)
+
+
+def create_outputs():
+    coordinates = np.random.default_rng(0).integers(-1, 4, (4, 500))
+    return create_mixed_output(1) | {
+        "4d": hist.Hist.new.Reg(3, 0, 3).IntCat([2, 1]).Int(0, 2).Var([0, 1, np.inf]).Int64().fill(*coordinates),
+        "flow": hist.Hist.new.IntCat([2, 1]).Reg(2, 0, 2, label=r"$\bad{$").Weight().fill(*coordinates[:2], weight=2),
+        "profile_2d": hist.Hist.new.Bool().Int(0, 3).Mean().fill(*coordinates[:2], sample=coordinates[2]),
+        "boost": bh.Histogram(bh.axis.Regular(3, 1, 8, transform=bh.axis.transform.log, metadata={"a": 1})),
+        "unfilled": hist.Hist.new.StrCat([], growth=True).Double(),
+        "muons": Column(ak.Array([[{"pt": 1.5}], []])),
+        "no_events": Column(np.zeros(0)),
+        "livehist": 2**70 + 1,
+        "../a;1": [{(1, 2): b"x"}],
+        1: 1,
+        "1": 2,
+    }
+
+
+def test_root_file_holds_every_output(tmp_path):
+    view = create_view(create_outputs)
+    export_view(view, tmp_path / "result.root")
+    outputs = view.outputs
+    with uproot.open(tmp_path / "result.root") as file:
+        assert np.array_equal(file["growing"].variances(), outputs["growing"].variances())
+        assert file["growing"].axis(0).labels() == list(outputs["growing"].axes[0])
+        assert np.array_equal(file["flow"].values(flow=True)[1:], outputs["flow"].values(flow=True))
+        assert np.array_equal(file["4d/1"].values(flow=True), outputs["4d"][:, 1, :, :].values(flow=True))
+        assert sum(part.values(flow=True).sum() for part in file["4d"].values()) == 500
+        np.testing.assert_allclose(file["profile"].values(), outputs["profile"].values())
+        np.testing.assert_allclose(file["profile_2d/True"].values(), outputs["profile_2d"].values()[1])
+        np.testing.assert_allclose(file["boost"].axis().edges(), [1, 2, 4, 8])
+        assert file["nested/cutflow"].values().tolist() == [40, 1]
+        assert file["muons"].arrays()["values"].tolist() == [[{"pt": 1.5}], []]
+        assert file["array"].arrays()["values"].tolist() == outputs["array"].tolist()
+        assert [json.loads(file[name]) for name in ("livehist_", "1", "1_", "seeds")] == [2**70 + 1, 1, 2, [1]]
+        assert "%2E.%2Fa%3B1" in file
+
+
+@pytest.mark.parametrize(
+    ("status", "expected_title"),
+    [
+        (Status.COMPLETE, "output"),
+        (Status.INCOMPLETE, "output [incomplete: 20 of 30 events]"),
+        (Status.STOPPED, "output [partial (stopped): 20 of 30 events]"),
+    ],
+)
+def test_root_file_states_status_and_coverage(tmp_path, status, expected_title):
+    view = create_view(hist.Hist.new.Reg(2, 0, 1).Double, status)
+    export_view(view, tmp_path / "result.root")
+    with uproot.open(tmp_path / "result.root") as file:
+        assert file["output"].title == expected_title
+        assert json.loads(file["livehist/summary"])["status"] == status
+        assert file["livehist/coverage"].arrays().tolist() == [item._asdict() for item in view.coverage]
+        assert file["livehist/missing"].arrays().tolist() == [item._asdict() for item in view.missing]
+
+
+def read_uhi_histogram(path, name):
+    if path.suffix == ".json":
+        return hist.Hist(json.loads(path.read_text(), object_hook=uhi.io.json.object_hook)[name])
+    with zipfile.ZipFile(path) as archive:
+        return hist.Hist(uhi.io.zip.read(archive, name))
+
+
+@pytest.mark.parametrize("file_name", ["result.json", "result.zip"])
+def test_uhi_file_holds_histograms_and_coverage(tmp_path, file_name):
+    view = create_view(create_outputs)
+    export_view(view, tmp_path / file_name)
+    for name in ("growing", "4d", "flow"):
+        histogram = read_uhi_histogram(tmp_path / file_name, name)
+        assert np.array_equal(histogram.view(flow=True), view.outputs[name].view(flow=True))
+        assert (histogram.livehist_status, histogram.livehist_is_complete) == ("incomplete", False)
+    coverage = read_uhi_histogram(tmp_path / file_name, "livehist/coverage")
+    assert coverage["dy"] == 20
+    assert json.loads(coverage.missing) == [item._asdict() for item in view.missing]
+    assert json.loads(coverage.other_outputs)["muons"] == [[{"pt": 1.5}], []]
+
+
+@pytest.mark.parametrize("build_outputs", [create_outputs, dict])
+def test_png_file_states_that_the_result_is_partial(tmp_path, build_outputs):
+    export_view(create_view(build_outputs, Status.RUNNING), tmp_path / "result.png")
+    with Image.open(tmp_path / "result.png") as image:
+        assert image.text["Description"].startswith("partial (running): 20 of 30 events")
+
+
+def test_failed_export_keeps_the_existing_file(tmp_path):
+    path = tmp_path / "result.root"
+    path.write_text("previous")
+    with pytest.raises(ZeroDivisionError):
+        export_view(create_view(lambda: 1 / 0), path)
+    with pytest.raises(InvalidRequestError, match=r"\.root, \.json"):
+        export_view(create_view(dict), tmp_path / "result.txt")
+    assert (list(tmp_path.iterdir()), path.read_text()) == ([path], "previous")
