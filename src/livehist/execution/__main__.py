@@ -1,7 +1,6 @@
 """The entry point of the template process: python -m livehist.execution CHANNEL_DESCRIPTOR DAEMON_PID"""
 
 import gc
-import os
 import signal
 import sys
 from contextlib import suppress
@@ -21,9 +20,8 @@ def main() -> None:
     from livehist.execution.channel import BlockingChannel
     from livehist.execution.template import Template
 
-    with suppress(ConnectionError, SystemExit):
+    with suppress(ConnectionError):
         Template(BlockingChannel(channel_descriptor)).serve_requests()
-    os._exit(0)
 
 
 if __name__ == "__main__":

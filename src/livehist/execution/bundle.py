@@ -5,7 +5,7 @@ import linecache
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import ModuleType
 from typing import Any
 
 from livehist.errors import InvalidRequestError
@@ -49,7 +49,7 @@ def build_bundle(
         ANALYSIS_FORMAT_VERSION,
         sorted(collector.libraries),
         pickled_analysis,
-        _collect_source_lines(pickler.functions),
+        _collect_source_lines(pickler),
         collector.find_assigned_constants(),
     )
     artifacts: dict[str, bytes] = {}
@@ -111,13 +111,14 @@ def _check_limits(paths: Mapping[str, Path], pickle_size: int) -> None:
         )
 
 
-def _collect_source_lines(functions: Iterable[FunctionType]) -> dict[str, dict[int, str]]:
+def _collect_source_lines(pickler: AnalysisPickler) -> dict[str, dict[int, str]]:
     """Take only the functions' own lines: the rest of a script or notebook cell may hold a token."""
     source_lines: dict[str, dict[int, str]] = {}
-    for function in functions:
+    for function in pickler.functions:
         code = function.__code__
         last_line = max((end_line or 0 for _, end_line, _, _ in code.co_positions()), default=0)
         lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 : last_line]
         if lines:
-            source_lines.setdefault(code.co_filename, {}).update(enumerate(lines, code.co_firstlineno))
+            name = pickler.get_source_name(code.co_filename)
+            source_lines.setdefault(name, {}).update(enumerate(lines, code.co_firstlineno))
     return source_lines

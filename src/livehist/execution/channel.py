@@ -26,7 +26,7 @@ _LENGTHS = struct.Struct("<IQ")
 
 def _build_frame(message: object, payload: Sequence[Buffer]) -> list[Buffer]:
     encoded = encode(message)
-    views = [view.cast("B") for view in map(memoryview, payload) if view.nbytes]
+    views = [view.cast("B") for part in payload if (view := memoryview(part)).nbytes]
     payload_size = sum(map(len, views))
     parts: list[Buffer] = [_LENGTHS.pack(len(encoded), payload_size) + encoded, *views]
     return [b"".join(parts)] if payload_size < _SEND_BUFFER_BYTES else parts
@@ -90,7 +90,8 @@ class AsyncChannel:
         self._waiter: asyncio.Event | None = None
 
     async def send(self, message: object, payload: Sequence[Buffer] = ()) -> None:
-        for view in map(memoryview, _build_frame(message, payload)):
+        for part in _build_frame(message, payload):
+            view = memoryview(part)
             while view:
                 self._check_open()
                 with suppress(BlockingIOError):

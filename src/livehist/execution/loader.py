@@ -4,7 +4,7 @@ import ast
 import importlib
 import linecache
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
@@ -51,13 +51,11 @@ class AnalysisLoader:
             all_lines = [lines.get(number, "\n") for number in range(1, max(lines) + 1)]
             linecache.cache[filename] = (0, None, all_lines, filename)
 
-    def load_analysis(self) -> Callable[[Any], Any]:
+    def load_analysis(self) -> Any:
         """Return the analysis, with its modules, in the state that they had when first loaded."""
-        analysis: Callable[[Any], Any]
         # A module that the last chunk imported is not in the snapshot, and may have been modified already.
         if self._snapshot is not None and self._finder.list_modules() == self._snapshot_modules:
-            analysis = self._snapshot.restore_analysis()
-            return analysis
+            return self._snapshot.restore_analysis()
         self._snapshot = None
         analysis = self._import_analysis()
         if self._can_snapshot:

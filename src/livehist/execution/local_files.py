@@ -42,7 +42,7 @@ def _expand_pattern(pattern: str, root: str | None) -> list[str]:
 
 def _list_names(patterns: Patterns, root: str | None) -> list[str]:
     name_by_location: dict[str, str] = {}
-    for pattern in map(os.fspath, [patterns] if isinstance(patterns, str | os.PathLike) else patterns):
+    for pattern in map(os.fsdecode, [patterns] if isinstance(patterns, str | os.PathLike) else patterns):
         if not (names := _expand_pattern(pattern, root)):
             raise RegistrationError(f"pattern {pattern!r} matches no file")
         for name in names:

@@ -8,6 +8,7 @@ import inspect
 import os
 import sys
 import sysconfig
+import time
 import warnings
 from collections import Counter
 from collections.abc import Iterator
@@ -74,6 +75,14 @@ def _find_constants(source: bytes) -> dict[str, str]:
     return constants
 
 
+def _get_process_start_time() -> float:
+    """Return the Unix time, rounded up to a clock tick. psutil's alone has the error of a boot time in whole seconds."""
+    start_time = psutil.Process().create_time()
+    if sys.platform == "linux":
+        start_time += time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) - psutil.boot_time() + 0.01
+    return float(start_time)
+
+
 def _locate_top_level(name: str) -> tuple[str | None, list[str]]:
     """Return the file and the search path of a top-level module, without importing it."""
     if (module := sys.modules.get(name)) is not None:
@@ -133,7 +142,7 @@ class ModuleCollector:
             current = {name: repr(namespace[name]) for name in constants if name in namespace}
             if not (changed := {name: value for name, value in current.items() if value != constants[name]}):
                 continue
-            is_unedited = path.stat().st_ctime < psutil.Process().create_time()
+            is_unedited = path.stat().st_ctime < _get_process_start_time()
             if is_unedited and all(_find_constants(f"_ = {value}".encode()) for value in changed.values()):
                 assigned[module_name] = changed
             else:

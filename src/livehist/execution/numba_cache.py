@@ -13,7 +13,6 @@ import secrets
 import warnings
 from contextlib import suppress
 from pathlib import Path
-from types import FunctionType
 from typing import Any, ClassVar
 
 import numba
@@ -38,11 +37,11 @@ class _DirectoryLocator(caching._CacheLocator):
         return self._directory.name
 
 
-def _open_cache(function: FunctionType, directory: Path) -> Any:
+def _open_cache(function: object, directory: Path) -> Any:
     """Return a cache that stores the overloads of `function`, and nothing else, in `directory`."""
 
     class Implementation(caching.CompileResultCacheImpl):
-        def __init__(self, _: FunctionType) -> None:
+        def __init__(self, _: object) -> None:
             self._lineno, self._locator, self._filename_base = 0, _DirectoryLocator(directory), "overloads"
 
     class Cache(caching.Cache):
@@ -78,7 +77,7 @@ class SharingDispatcher(registry.CPUDispatcher):
     cache_directory: ClassVar[Path | None] = None
     _cache: Any
 
-    def compile(self, signature: object) -> Any:
+    def compile(self, signature: Any) -> Any:
         directory = self.cache_directory
         if directory is None:
             return super().compile(signature)
@@ -88,7 +87,7 @@ class SharingDispatcher(registry.CPUDispatcher):
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             return self._compile_with_cache(signature, self._open_shared_cache(directory))
 
-    def _compile_with_cache(self, signature: object, shared_cache: object) -> Any:
+    def _compile_with_cache(self, signature: Any, shared_cache: object) -> Any:
         own_cache = self._cache
         self._cache = _CacheChain(own_cache, shared_cache)
         try:

@@ -3,15 +3,16 @@
 import functools
 import inspect
 import io
+import os
 import pickle
 import sys
 from collections.abc import Callable
 from importlib.machinery import SourceFileLoader
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
-from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _dynamic_class_reduce
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _code_reduce, _dynamic_class_reduce
 
 from livehist.execution.local_modules import is_local_path
 
@@ -35,6 +36,10 @@ def is_importable(value: Any) -> bool:
     for name in getattr(value, "__qualname__", "").split("."):
         found = inspect.getattr_static(found, name, None)
     return found is value
+
+
+def _rebuild_code(arguments: tuple[Any, ...], filename: str) -> CodeType:
+    return CodeType(*arguments).replace(co_filename=filename)
 
 
 def _rebuild_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
@@ -73,11 +78,20 @@ class AnalysisPickler(cloudpickle.Pickler):
         super().__init__(self._file, protocol=5)
         self.module_names: set[str] = set()
         self.functions: list[FunctionType] = []
+        self._source_names: dict[str, str] = {}
         self._sorted_sets: dict[int, tuple[object, tuple[type, list[str]]]] = {}
 
     def dump_bytes(self, value: object) -> bytes:
         self.dump(value)
         return self._file.getvalue()
+
+    def get_source_name(self, filename: str) -> str:
+        """Return the name of `filename` in tracebacks. That of a notebook cell would change with each execution."""
+        if filename not in self._source_names:
+            name = os.path.basename(filename) if os.path.isfile(filename) else "<cell>"
+            is_taken = name in self._source_names.values()
+            self._source_names[filename] = f"{name} #{len(self._source_names) + 1}" if is_taken else name
+        return self._source_names[filename]
 
     def persistent_id(self, value: Any) -> object:
         """Sort sets of strings, whose order depends on the hash seed. `reducer_override` is not called for sets."""
@@ -88,6 +102,8 @@ class AnalysisPickler(cloudpickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
             self.module_names.add(value.__name__)
+        elif isinstance(value, CodeType):
+            return _rebuild_code, (_code_reduce(value)[1], self.get_source_name(value.co_filename))
         elif isinstance(value, type | FunctionType):
             reduction = self._reduce_class(value) if isinstance(value, type) else self._reduce_function(value)
             if reduction is NotImplemented and value.__module__:

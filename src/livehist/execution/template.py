@@ -71,7 +71,7 @@ class Template:
         self._freeze_heap()
 
     def serve_requests(self) -> None:
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        signal.signal(signal.SIGTERM, lambda *_: self._exit())
         self._channel.send(protocol.TemplateReady(self._isolation))
         try:
             while True:
@@ -79,9 +79,13 @@ class Template:
                     self._reap_killed_children()
                 self._reap_killed_children()
                 self._serve_request()
-        finally:
-            for pid in self._children:
-                _kill_process_group(pid)
+        except ConnectionError:
+            self._exit()
+
+    def _exit(self) -> NoReturn:
+        for pid in self._children:
+            _kill_process_group(pid)
+        os._exit(0)
 
     def _serve_request(self) -> None:
         # One byte precedes each request and carries its file descriptors.

@@ -1,0 +1,176 @@
+"""Processors give the same results through a cluster as through coffea's own runner."""
+
+import functools
+from collections import defaultdict
+from typing import ClassVar
+
+import awkward as ak
+import hist
+import numpy as np
+import pytest
+import uproot
+from coffea import nanoevents, processor
+
+import livehist
+from livehist.events.generator import write_file
+
+pytestmark = pytest.mark.filterwarnings("ignore:::coffea")
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("data")
+
+
+@pytest.fixture(scope="module")
+def cluster(public_files, data_directory):
+    sites = {"cern": public_files, "fnal": data_directory}
+    with livehist.LocalCluster(sites=sites, workers_per_site=1, slots_per_worker=1, wan_rtt_ms=0) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    return cluster.connect()
+
+
+def collect_columns(**columns):
+    return {name: ak.to_list(ak.nan_to_none(column)) for name, column in columns.items()}
+
+
+class NanoProcessor(processor.ProcessorABC):
+    def __init__(self):
+        self.jet_pt = hist.Hist.new.StrCat([], growth=True).Reg(20, 0, 200).Weight()
+
+    def process(self, events):
+        dataset = events.metadata["dataset"]
+        selected = events[events.HLT.IsoMu24 | (events.MET.pt > 20)]
+        columns = collect_columns(
+            matched_jet=selected.Muon.matched_jet.pt,
+            nearest_muon=selected.Jet.nearest(selected.Muon).eta,
+            trigger=selected[:1000].HLT.Mu50,
+        )
+        if "GenPart" in events.fields:
+            columns |= collect_columns(parent=events.GenPart.distinctParent.pdgId)
+        events["Jet", "scaled_pt"] = events.Jet.pt * 2
+        first, second = ak.unzip(ak.combinations(events.Muon, 2))
+        columns |= collect_columns(charge=(first + second).charge, scaled=events.Muon.matched_jet.scaled_pt)
+        return {
+            "jet_pt": self.jet_pt.fill(dataset, ak.flatten(events.Jet.pt), weight=events.metadata["weight"]),
+            "cutflow": defaultdict(int, all=len(events), selected=len(selected)),
+            "count": processor.value_accumulator(int, len(events)),
+            "files": processor.set_accumulator({events.metadata["filename"]}),
+            dataset: {"columns": columns, "event": processor.column_accumulator(ak.to_numpy(events.event))},
+        }
+
+    def postprocess(self, accumulator):
+        accumulator["cutflow"]["all"] *= 10
+
+
+def list_fields(events):
+    return {f"{name}.{field}" for name in events.fields for field in events.layout.content(name).fields}
+
+
+class DelphesSchemaWithoutTracks(nanoevents.DelphesSchema):
+    """The public file's tracks have no mass, which coffea's Track mixin requires."""
+
+    mixins: ClassVar = {name: mixin for name, mixin in nanoevents.DelphesSchema.mixins.items() if mixin != "Track"}
+
+
+def process_physlite(events):
+    electrons = events.Electrons
+    return {"fields": list_fields(events)} | collect_columns(
+        electron_pt=electrons.pt, track=electrons.trackParticles.z0, jet_eta=events.Jets[events.Jets.pt > 3e4].eta
+    )
+
+
+def process_delphes(events):
+    return {"fields": list_fields(events)} | collect_columns(
+        jet_pt=events.Jet.pt, tau=events.Jet.Tau_5, area=events.Jet.Area.t, met=events.MissingET.MET
+    )
+
+
+def run_coffea(fileset, instance, **arguments):
+    return processor.Runner(processor.IterativeExecutor(status=False), **arguments)(fileset, instance)
+
+
+def test_nanoaod_processor_equals_coffea(client, public_files):
+    files = {"data": "nano_dimuon.root", "dy": "nano_dy.root"}
+    fileset = {
+        name: {"files": {str(public_files / file): "Events"}, "metadata": {"weight": np.float32(len(name))}}
+        for name, file in files.items()
+    }
+    views = []
+    actual = livehist.coffea.Runner(client, chunksize=15)(fileset, NanoProcessor(), report_view=views.append)
+    expected = run_coffea(fileset, NanoProcessor())
+    assert {key: type(value) for key, value in actual.items()} == {key: type(value) for key, value in expected.items()}
+    assert actual["cutflow"] == expected["cutflow"] == views[-1].outputs["cutflow"]
+    assert (actual["count"].value, actual["files"]) == (expected["count"].value, expected["files"])
+    for name in files:
+        assert actual["jet_pt"][name, :] == expected["jet_pt"][name, :]
+        assert actual[name]["columns"] == expected[name]["columns"]
+        np.testing.assert_array_equal(actual[name]["event"].value, expected[name]["event"].value)
+
+
+@pytest.mark.parametrize(
+    ("file", "tree", "schema", "function"),
+    [
+        ("PHYSLITE_example.root", "CollectionTree", nanoevents.PHYSLITESchema, process_physlite),
+        ("uproot-issue513.root", "Delphes", DelphesSchemaWithoutTracks, process_delphes),
+        (
+            "nanoAOD_2015_CMS_Open_Data_ttbar.root",
+            "Events",
+            nanoevents.NanoAODSchema,
+            lambda events: collect_columns(pt=events.Jet.matched_gen.pt, weights=events.LHEScaleWeight),
+        ),
+        ("uproot-HZZ-lz4.root", "events", nanoevents.BaseSchema, lambda events: collect_columns(px=events.Muon_Px)),
+    ],
+)
+def test_schema_equals_coffea(client, public_files, file, tree, schema, function):
+    fileset = {"sample": {"files": [str(public_files / file)], "treename": tree}}
+    actual = livehist.coffea.Runner(client, schema=schema, chunksize=7 if tree == "Delphes" else 70)(fileset, function)
+    assert actual == run_coffea(fileset, function, schema=schema)
+
+
+def test_one_field_of_a_selection_reads_only_its_branches(client):
+    runner = livehist.coffea.Runner(client, savemetrics=True)
+    _, metrics = runner({"dy": ["nano_dy.root"]}, lambda events: ak.sum(events[events.MET.pt > 20].HLT.IsoMu24))
+    assert metrics["entries"] == 40
+    assert metrics["bytesread"] < 2000
+
+
+def test_users_and_filesets_with_one_name_do_not_interfere(cluster, client):
+    client.register_dataset("sample", "nano_dimuon.root")
+    for user, year in [("alice", 2016), ("bob", 2017), ("alice", 2018)]:
+        fileset = {"sample": {"files": ["nano_dy.root"], "metadata": {"year": year}}}
+        runner = livehist.coffea.Runner(cluster.connect(user=user), chunksize=10, maxchunks=2)
+        assert runner(fileset, lambda events: [events.metadata["year"]]) == [year] * 2
+    assert [file.name for file in client.list_files("sample")] == ["nano_dimuon.root"]
+
+
+def test_schema_class_attributes_reach_the_executors(client, monkeypatch):
+    monkeypatch.setitem(nanoevents.NanoAODSchema.mixins, "PV", "Vertex")
+    runner = livehist.coffea.Runner(client)
+    assert runner({"dy": ["nano_dy.root"]}, lambda events: {events.PV.layout.parameter("__record__")}) == {"Vertex"}
+
+
+def test_processor_that_returns_none_fails(client):
+    with pytest.raises(livehist.QueryFailedError, match="returned None"):
+        livehist.coffea.Runner(client)({"dy": ["nano_dy.root"]}, lambda events: None)
+
+
+def test_corrupt_file_fails_by_default_and_is_listed_when_skipped(client, data_directory):
+    for index, name in enumerate(["good.root", "bad.root"]):
+        write_file(data_directory / name, seed=1, file_index=index, event_count=1000)
+    with uproot.open(data_directory / "bad.root") as file:
+        key = file["Events"]["nMuon"].basket_key(0)
+    with (data_directory / "bad.root").open("r+b") as file:
+        file.seek(key.fSeekKey + key.fKeylen)
+        file.write(bytes(32))
+    create_runner = functools.partial(livehist.coffea.Runner, client, savemetrics=True, unavailable_timeout=0)
+    arguments = {"dy": ["good.root", "bad.root"]}, lambda events: len(ak.to_numpy(ak.num(events.Muon)))
+    with pytest.raises(livehist.IncompleteResultError, match=r"bad\.root"):
+        create_runner()(*arguments)
+    with pytest.warns(UserWarning, match=r"bad\.root"):
+        event_count, metrics = create_runner(skipbadfiles=True)(*arguments)
+    assert (event_count, [item[1:4] for item in metrics["missing"]]) == (1000, [("bad.root", 0, 1000)])

@@ -1,0 +1,122 @@
+import linecache
+import os
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from livehist.errors import InvalidRequestError, QueryFailedError
+from livehist.execution import bundle
+from livehist.execution.bundle import build_bundle
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+
+def run_script(project, source, **environment):
+    project.write_file("script.py", source)
+    return subprocess.check_output([sys.executable, "script.py"], env=os.environ | environment, text=True)
+
+
+def test_imports_are_followed_through_modules_and_packages(project):
+    project.write_file("unused.py")
+    project.write_file("tools/__init__.py")
+    project.write_file("tools/data/offset.json", "5")
+    project.write_file("tools/cuts.py", "from .tables import OFFSET\nfrom shared.units import GEV")
+    project.write_file(
+        "tools/tables.py",
+        "import pathlib\nOFFSET = int((pathlib.Path(__file__).parent / 'data/offset.json').read_text())",
+    )
+    project.write_file("shared/units.py", "GEV = 100")
+    project.write_file("shared/unused.py")
+    analysis = project.load_module("def process(events):\n from tools import cuts\n return cuts.OFFSET + cuts.GEV")
+    assert [path for path, _ in build_bundle(analysis)[0].files] == [
+        "analysis.py",
+        "shared/units.py",
+        "tools/__init__.py",
+        "tools/cuts.py",
+        "tools/data/offset.json",
+        "tools/tables.py",
+    ]
+    assert project.compute_outputs(analysis) == 3 * 105
+
+
+def test_edited_module_and_data_file_are_never_stale(project):
+    analysis = project.load_cell("def process(events):\n import helper\n return helper.get() + int(open('t/w').read())")
+    for factor, weight in [(1, 10), (2, 10), (2, 20), (1, 10)]:
+        project.write_file("helper.py", f"def get(): return {factor}")
+        project.write_file("t/w", str(weight))
+        assert project.compute_outputs(analysis, files=["t"]) == 3 * (factor + weight)
+
+
+def test_constant_edited_after_import_is_read_from_the_file(project):
+    analysis = project.load_module("CUT = 1\ndef process(events): return CUT")
+    project.write_file("analysis.py", "CUT = 2\ndef process(events): return CUT")
+    with pytest.warns(UserWarning, match="CUT"):
+        assert project.compute_outputs(analysis) == 6
+
+
+def test_constant_assigned_by_the_client_is_shipped(project):
+    project.write_file("analysis.py", "YEAR = 2016\ndef process(events): return YEAR")
+    source = """
+        import analysis, livehist
+        analysis.YEAR = 2018
+        print(livehist.run_local(analysis.process, "events.root").outputs)
+    """
+    assert run_script(project, source) == "2018\n"
+
+
+def test_digest_is_equal_in_different_processes(project):
+    source = """
+        import dataclasses, hist, livehist, numba
+        from livehist.execution.bundle import build_bundle
+        TRIGGERS = {"IsoMu24", "IsoMu27", "Mu50", "Ele32"}
+        @numba.njit
+        def double(value): return 2 * value
+        @livehist.jit
+        def count(events): return len(events)
+        @dataclasses.dataclass
+        class Analysis:
+            total: hist.Hist
+            def __call__(self, events): return double(len(TRIGGERS)), count(events), "a" in {"a", "b", "c", "d"}
+        print(build_bundle(Analysis(hist.Hist.new.Reg(3, 0, 1).Double()))[0])
+    """
+    assert run_script(project, source, PYTHONHASHSEED="1") == run_script(project, source, PYTHONHASHSEED="2")
+
+
+def test_notebook_traceback_has_source_lines_and_other_lines_stay_private(project, monkeypatch):
+    source = "token = 'private'\ndef process(events):\n    return len(events) // 0\n"
+    monkeypatch.setitem(linecache.cache, "<cell 1>", (len(source), None, source.splitlines(True), "<cell 1>"))
+    namespace = {"__name__": "__main__"}
+    exec(compile(source, "<cell 1>", "exec"), namespace)
+    with pytest.raises(QueryFailedError, match=r"return len\(events\) // 0"):
+        project.compute_outputs(namespace["process"])
+    assert b"private" not in b"".join(build_bundle(namespace["process"])[1].values())
+
+
+def test_missing_module_is_named_and_can_be_shipped_explicitly(project):
+    project.write_file("plugin.py", "VALUE = 4")
+    analysis = project.load_cell("import importlib\nprocess = lambda events: importlib.import_module('plugin').VALUE")
+    with pytest.raises(QueryFailedError, match=r"modules=\['plugin'\]"):
+        project.compute_outputs(analysis)
+    assert project.compute_outputs(analysis, modules=["plugin"]) == 12
+
+
+def test_error_in_a_module_shows_its_relative_path(project):
+    with pytest.raises(QueryFailedError, match=r'File "analysis.py", line 2, in process\n\s+raise KeyError'):
+        project.compute_outputs(project.load_module("def process(events):\n raise KeyError"))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        ({"analysis": "analysis.py"}, "must be callable"),
+        ({"analysis": threading.Lock().acquire}, "cannot be pickled"),
+        ({"analysis": len, "files": ["absent.json"]}, "absent.json"),
+        ({"analysis": len, "modules": ["absent_module"]}, "absent_module"),
+        ({"analysis": len, "files": "events.root"}, "largest part is events.root"),
+    ],
+)
+def test_invalid_bundle_is_refused(project, monkeypatch, arguments, expected):
+    monkeypatch.setattr(bundle, "MAX_BUNDLE_BYTES", 1000)
+    with pytest.raises(InvalidRequestError, match=expected):
+        build_bundle(**arguments)

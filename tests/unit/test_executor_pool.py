@@ -1,0 +1,354 @@
+import asyncio
+import ctypes
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+
+import awkward as ak
+import msgspec
+import numpy as np
+import psutil
+import pytest
+import uproot
+import uvloop
+
+from livehist.catalog.file_service import FileService
+from livehist.errors import UnavailableError
+from livehist.events.files import describe_file
+from livehist.execution.bundle import build_bundle
+from livehist.execution.pool import ExecutorPool
+from livehist.execution.processes import MAX_PRINTED_BYTES
+from livehist.model.chunks import Chunk
+from livehist.model.files import StorageRoot
+from livehist.model.queries import Code, FailureKind, Job, QueryOptions
+from livehist.transport.interface import Request, Response
+
+MEMORY_LIMIT_BYTES = 512 << 20
+MAX_IDLE_COUNT = 4
+
+
+class ServiceNetwork:
+    """Routes every call to one file service."""
+
+    def __init__(self, service):
+        self.service = service
+        self.fault = None
+        self.call_count = 0
+
+    async def call(self, address, message, payload=(), *, timeout):
+        self.call_count += 1
+        if self.fault is not None:
+            await self.fault()
+        reply = await self.service.handle_request(Request(message, b"".join(payload), None))
+        return Response(reply.message, bytearray().join(reply.payload))
+
+
+class Node:
+    """A pool with one file of 4 chunks of 10 events, readable as the roots "local" and "remote"."""
+
+    def __init__(self, directory, runner):
+        self.directory, self.runner, self.artifacts = directory, runner, {}
+        for name in ("data", "state"):
+            (directory / name).mkdir()
+        (directory / "state/key").write_text("secret")
+        root = StorageRoot("local", str(directory / "data"), str(directory / "state/index"))
+        with uproot.recreate(directory / "data/a.root") as file:
+            tree = file.mktree("Events", {"x": np.int64, "y": np.int64})
+            for values in np.arange(40).reshape(4, 10):
+                tree.extend({"x": values, "y": 2 * values})
+        self.file = describe_file(str(directory / "data/a.root"), "a.root", "Events", root.index_directory)
+        self.network = ServiceNetwork(FileService([msgspec.structs.replace(root, name="remote")], 1))
+        self.pool = ExecutorPool(
+            self.fetch_artifact,
+            node_name="node",
+            slot_count=1,
+            storage_roots=[root],
+            network=self.network,
+            scratch_directory=directory / "state/scratch",
+            hidden_paths=[str(directory / "state")],
+            memory_limit_bytes=MEMORY_LIMIT_BYTES,
+            execution_log=directory / "state/execution.jsonl",
+            idle_executors_per_slot=MAX_IDLE_COUNT,
+        )
+
+    async def fetch_artifact(self, digest):
+        if digest not in self.artifacts:
+            raise UnavailableError("the sub-master is down")
+        return self.artifacts[digest]
+
+    def build_job(self, analysis, user="alice", job_id="job", **options):
+        code, artifacts = build_bundle(analysis)
+        self.artifacts |= artifacts
+        return Job(job_id, "query", user, code, QueryOptions(**options), {"dy": {"year": 2018}})
+
+    def build_chunks(self, replica="local"):
+        file = msgspec.structs.replace(self.file, replicas=(replica,))
+        return [Chunk(index, index, "dy", file, 10 * index, 10 * index + 10) for index in range(4)]
+
+    def run_job(self, job, replica="local"):
+        return self.runner.run(self.pool.run_packet(job, self.build_chunks(replica), {"remote": "peer"}))
+
+    def run_analysis(self, analysis, replica="local", **arguments):
+        return self.run_job(self.build_job(analysis, **arguments), replica)
+
+    def compute_outputs(self, analysis, **arguments):
+        result = self.run_analysis(analysis, **arguments)
+        assert result.failures == []
+        return result.partial.outputs.to_user()
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        node = Node(tmp_path_factory.mktemp("node"), runner)
+        runner.run(node.pool.start())
+        yield node
+        runner.run(node.pool.close())
+        node.network.service.close()
+
+
+def wait_until_exited(pid):
+    deadline = time.monotonic() + 30
+    with suppress(psutil.NoSuchProcess):
+        while psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
+            assert time.monotonic() < deadline, f"process {pid} is still running"
+            time.sleep(0.01)
+
+
+def sum_columns(events):
+    return int(ak.sum(events.x + events.y))
+
+
+def collect_pids(events):
+    return {os.getpid()}
+
+
+def test_packet_has_outputs_coverage_and_usage(node):
+    result = node.run_analysis(sum_columns)
+    assert result.partial.outputs.to_user() == 3 * sum(range(40))
+    assert list(result.partial.coverage) == [0, 1, 2, 3]
+    assert result.usage.chunk_count == 4
+    assert result.usage.node_bytes > 0
+
+
+def test_metadata_is_fresh_for_each_chunk(node):
+    def analysis(events):
+        text = json.dumps(events.metadata)
+        events.metadata["year"] += 1
+        return [text]
+
+    expected = {"dataset": "dy", "filename": "a.root", "treename": "Events", "entrystart": 30, "entrystop": 40}
+    assert json.loads(node.compute_outputs(analysis)[-1]) == expected | {"year": 2018}
+
+
+def test_large_partial_is_transferred(node):
+    outputs = node.compute_outputs(lambda events: np.arange(2e6) + events.x[0])
+    np.testing.assert_array_equal(outputs, 4 * np.arange(2e6) + 60)
+
+
+def test_executor_is_reused_across_jobs_but_not_users_or_code_versions(node):
+    pids = node.compute_outputs(collect_pids)
+    assert node.compute_outputs(collect_pids, job_id="another") == pids
+    assert node.compute_outputs(collect_pids, user="bob") != pids
+    assert node.compute_outputs(lambda events: {os.getpid()}) != pids
+    assert psutil.Process(pids.pop()).nice() == min(19, psutil.Process().nice() + 10)
+
+
+def test_least_recently_used_executor_is_evicted(node):
+    pids = [node.compute_outputs(collect_pids, user=f"user{index}") for index in range(MAX_IDLE_COUNT + 1)]
+    wait_until_exited(pids[0].pop())
+    assert node.compute_outputs(collect_pids, user="user1") == pids[1]
+
+
+def test_executor_that_retains_memory_is_recycled_without_losing_work(node):
+    def analysis(events):
+        vars(sys).setdefault("leaked_arrays", []).append(np.ones(MEMORY_LIMIT_BYTES // 7, np.uint8))
+        return {os.getpid()}
+
+    assert node.compute_outputs(analysis) != node.compute_outputs(analysis)
+
+
+def test_killed_idle_executor_and_template_are_replaced(node):
+    for get_pid in (os.getpid, os.getppid):
+        job = node.build_job(lambda events, get_pid=get_pid: [get_pid(), os.getpid()])
+        pid, executor_pid, *_ = node.run_job(job).partial.outputs.to_user()
+        os.kill(pid, signal.SIGKILL)
+        wait_until_exited(pid)
+        wait_until_exited(executor_pid)
+        assert node.run_job(job).partial.outputs.to_user()[0] != pid
+
+
+def test_user_failure_has_only_user_frames_and_ends_the_packet(node):
+    def analysis(events):
+        return 1 / (events.metadata["entrystart"] - 10)
+
+    result = node.run_analysis(analysis)
+    (failure,) = result.failures
+    assert (failure.chunk_index, failure.kind, list(result.partial.coverage)) == (1, FailureKind.USER, [0])
+    for expected in ("'dy'", "a.root", "[10, 20)", "ZeroDivisionError", 'return 1 / (events.metadata["entrystart"]'):
+        assert expected in failure.message
+    assert failure.message.count('File "') == 1
+
+
+@pytest.mark.parametrize(
+    ("analysis", "expected"),
+    [(lambda events: {"bad": object()}, "bad"), (lambda events: sys.exit(3), "SystemExit")],
+)
+def test_unsupported_output_and_exit_are_user_failures(node, analysis, expected):
+    (failure,) = node.run_analysis(analysis).failures
+    assert failure.kind is FailureKind.USER
+    assert expected in failure.message
+
+
+@pytest.mark.parametrize(
+    ("fail", "chunk_timeout", "expected"),
+    [
+        (lambda: ctypes.string_at(0), 600, "SIGSEGV"),
+        (lambda: os._exit(7), 600, "code 7"),
+        (lambda: np.ones(2 * MEMORY_LIMIT_BYTES, np.uint8), 600, "memory limit of 512 MiB"),
+        (lambda: time.sleep(600), 3, "chunk_timeout=3"),
+    ],
+)
+def test_crash_is_attributed_to_the_running_chunk(node, fail, chunk_timeout, expected):
+    result = node.run_analysis(lambda events: fail() if events.x[0] == 20 else 1, chunk_timeout=chunk_timeout)
+    (failure,) = result.failures
+    assert (failure.chunk_index, failure.kind, result.partial) == (2, FailureKind.CRASH, None)
+    assert expected in failure.message
+
+
+def test_partial_with_a_foreign_chunk_is_rejected(node):
+    def analysis(events):
+        sys._getframe(1).f_locals["partial"].coverage.add(99)
+        return 1
+
+    result = node.run_analysis(analysis)
+    assert result.partial is None
+    assert "outside the packet" in result.failures[0].message
+
+
+def test_prints_are_captured_and_bounded(node):
+    def analysis(events):
+        print("héllo")
+        return os.write(2, b"x" * 1_000_000)
+
+    text = node.run_analysis(analysis).printed_text
+    assert text.startswith("héllo\nxxx")
+    assert text.endswith("more bytes of output were dropped]\n")
+    assert len(text) < MAX_PRINTED_BYTES + 100
+
+
+def test_lease_is_checked_before_every_chunk(node):
+    deadline = time.monotonic() + 2
+    node.pool.set_lease_deadline(deadline)
+    try:
+        result = node.run_analysis(lambda events: time.sleep(deadline - time.monotonic()) or 1)
+        expired_result = node.run_analysis(sum_columns)
+    finally:
+        node.pool.set_lease_deadline(float("inf"))
+    assert (list(result.partial.coverage), result.failures) == ([0], [])
+    assert (expired_result.partial, expired_result.usage.chunk_count) == (None, 0)
+
+
+def test_cancellation_kills_the_executor_and_its_log_record_survives(node):
+    def analysis(events):
+        os.symlink(str(os.getpid()), "pid")
+        time.sleep(600)
+
+    async def cancel_packet():
+        job = node.build_job(analysis, job_id="cancelled")
+        task = asyncio.create_task(node.pool.run_packet(job, node.build_chunks(), {}))
+        while not (links := list(node.directory.glob("state/scratch/code/*/files/pid*"))):
+            assert not task.done()
+            await asyncio.sleep(0.01)
+        task.cancel()
+        await asyncio.wait([task])
+        return int(os.readlink(links[0]))
+
+    wait_until_exited(node.runner.run(cancel_packet()))
+    record = json.loads((node.directory / "state/execution.jsonl").read_text().splitlines()[-1])
+    assert record.pop("time") == pytest.approx(time.time(), abs=600)
+    expected = {"node": "node", "job_id": "cancelled", "query_id": "query", "dataset": "dy", "file": "a.root"}
+    assert record == expected | {"start": 0, "stop": 10}
+
+
+def test_remote_chunk_needs_one_request_once_its_columns_are_known(node):
+    node.compute_outputs(sum_columns, replica="remote", user="remote")
+    node.network.call_count = 0
+    assert node.compute_outputs(sum_columns, replica="remote", user="remote") == 3 * sum(range(40))
+    assert node.network.call_count <= 4 + 1  # And one for the index.
+
+
+def test_caught_read_error_is_a_read_failure(node, monkeypatch):
+    def analysis(events):
+        with suppress(Exception):
+            return sum_columns(events)
+        return 0
+
+    async def fail_after_index():
+        if node.network.call_count > 1:
+            raise UnavailableError("the link is down")
+
+    node.network.call_count = 0
+    monkeypatch.setattr(node.network, "fault", fail_after_index)
+    result = node.run_analysis(analysis, "remote")
+    assert result.partial is None
+    assert {(failure.kind, failure.replica) for failure in result.failures} == {(FailureKind.READ, "remote")}
+    assert "the link is down" in result.failures[0].message
+
+
+def test_hung_read_is_a_read_failure(node, monkeypatch):
+    monkeypatch.setattr(node.network, "fault", lambda: asyncio.sleep(600))
+    (failure,) = node.run_analysis(sum_columns, "remote", user="hung", chunk_timeout=2).failures
+    assert (failure.chunk_index, failure.kind, failure.replica) == (0, FailureKind.READ, "remote")
+
+
+def test_unknown_replica_is_a_read_failure(node):
+    result = node.run_analysis(sum_columns, "unknown")
+    assert [(failure.kind, failure.replica) for failure in result.failures] == [(FailureKind.READ, "unknown")] * 4
+
+
+def test_unavailable_code_fails_no_chunk(node):
+    job = node.build_job(sum_columns, user="unavailable")
+    artifact = node.artifacts.pop(job.code.function_digest)
+    result = node.run_job(job)
+    assert (result.partial, result.failures) == (None, [])
+    node.artifacts[job.code.function_digest] = artifact
+    assert len(node.run_job(job).partial.coverage) == 4
+
+
+def test_shipped_path_cannot_leave_the_code_directory(node):
+    job = node.build_job(sum_columns)
+    digest, path = job.code.function_digest, node.directory / "escaped"
+    (failure,) = node.run_job(msgspec.structs.replace(job, code=Code(digest, ((str(path), digest),)))).failures
+    assert (failure.kind, path.exists()) == (FailureKind.USER, False)
+
+
+def test_state_is_hidden_but_the_index_inside_it_is_readable(node):
+    index_path = next(path for path in (node.directory / "state/index").rglob("*") if path.is_file())
+    assert node.compute_outputs(lambda events: len(index_path.read_bytes())) == 4 * index_path.stat().st_size
+    if node.pool.isolation is None:
+        pytest.skip("this kernel permits neither mount namespaces nor Landlock")
+    key_path = node.directory / "state/key"
+    (failure,) = node.run_analysis(lambda events: len(key_path.read_text())).failures
+    assert str(key_path) in failure.message
+
+
+def test_executor_and_its_children_die_with_a_killed_daemon(node):
+    script = f"""
+import livehist, os, subprocess, time
+def analysis(events):
+    return [os.getpid(), os.getppid(), subprocess.Popen(["sleep", "600"]).pid]
+print(livehist.run_local(analysis, {str(node.directory / "data/a.root")!r}).outputs, flush=True)
+time.sleep(600)
+"""
+    environment = os.environ | {"TMPDIR": str(node.directory)}
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, env=environment) as daemon:
+        pids = json.loads(daemon.stdout.readline())
+        daemon.kill()
+    assert len(pids) == 3
+    for pid in pids:
+        wait_until_exited(pid)

@@ -1,0 +1,93 @@
+import asyncio
+import sys
+
+import numba
+import numpy as np
+import pytest
+
+import livehist
+from livehist.errors import VersionMismatchError
+from livehist.execution.profile import build_profile_environment, check_client_profile, check_profile, get_profile
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+
+def list_chunks(events):
+    return [f"{events.metadata['dataset']} {events.metadata['filename']} {len(events)}"]
+
+
+def test_paths_may_be_one_path_a_glob_a_list_or_a_mapping(project):
+    project.write_events("data/dy/a.root", np.arange(3))
+    project.write_events("data/dy/b.root", np.arange(4))
+    assert livehist.run_local(len, project.directory / "events.root").outputs == 30
+    assert livehist.run_local(len, ["data/**/*.root", "./data/dy/a.root"]).outputs == 7
+    view = livehist.run_local(list_chunks, {"z": "dy/a.root", "y": project.directory / "data/dy/*.root"}, root="data")
+    assert view.outputs == ["y dy/a.root 3", "y dy/b.root 4", "z dy/a.root 3"]
+    assert view.coverage == [("y", "dy/a.root", 0, 3), ("y", "dy/b.root", 0, 4), ("z", "dy/a.root", 0, 3)]
+    assert (view.status, view.event_count, view.total_event_count) == ("complete", 10, 10)
+
+
+def test_metadata_belongs_to_the_query_and_data_set_not_the_file(project):
+    def analysis(events):
+        return {events.metadata["dataset"]: events.metadata["weight"]}
+
+    for weight in (1, 2):
+        metadata = {"a": {"weight": weight}, "b": {"weight": 10}}
+        view = livehist.run_local(analysis, dict.fromkeys("ab", "events.root"), metadata=metadata)
+        assert view.outputs == {"a": weight, "b": 10}
+
+
+def test_event_limits_apply_inside_a_running_event_loop(project):
+    async def count_events():
+        return project.compute_outputs(len, max_events=12), project.compute_outputs(len, fraction=0.5)
+
+    assert asyncio.run(count_events()) == (12, 15)
+    assert [path.name for path in project.directory.iterdir()] == ["events.root"]
+
+
+@pytest.mark.parametrize(
+    ("paths", "tree", "expected"),
+    [("absent*.root", "Events", "absent"), ("text.root", "Events", "text.root"), ("events.root", "Runs", "Runs")],
+)
+def test_bad_input_is_a_registration_error(project, paths, tree, expected):
+    project.write_file("text.root", "not a ROOT file")
+    with pytest.raises(livehist.RegistrationError, match=expected):
+        livehist.run_local(len, paths, tree)
+
+
+def test_crashing_chunk_is_reported_as_missing(project):
+    analysis = project.load_cell("import os\nprocess = lambda events: os.abort() if events.x[0] == 10 else len(events)")
+    with pytest.raises(livehist.IncompleteResultError, match="SIGABRT") as raised:
+        project.compute_outputs(analysis)
+    view = raised.value.view
+    assert (view.outputs, [(item.start, item.stop) for item in view.missing]) == (20, [(10, 20)])
+
+
+def test_global_random_generators_are_seeded_per_chunk(project):
+    analysis = project.load_cell("import numpy, random\nprocess = lambda _: [numpy.random.random(), random.random()]")
+    values = project.compute_outputs(analysis)
+    assert len(set(values)) == 6
+    assert project.compute_outputs(analysis) == values
+
+
+def test_executor_has_the_numeric_profile(project):
+    def analysis(events):
+        target = np.lib.introspect.opt_func_info("cosh", "float32")["cosh"]["ff"]["current"]
+        return [sys.flags.hash_randomization, numba.config.NUMBA_NUM_THREADS, numba.config.CPU_NAME, target]
+
+    *settings, numpy_target = project.compute_outputs(analysis, max_events=1)
+    assert settings == [0, 1, build_profile_environment()["NUMBA_CPU_NAME"]]
+    assert "X86_V4" not in numpy_target
+
+
+def test_profile_mismatch_names_both_versions():
+    local = get_profile()
+    for check in (check_profile, check_client_profile):
+        with pytest.raises(VersionMismatchError, match=rf"worker-1.*python 3\.99.*{local['python']}"):
+            check(local, local | {"python": "3.99"}, "worker-1")
+
+
+def test_platform_matters_only_between_nodes():
+    local, remote = get_profile(), get_profile() | {"instruction set": "riscv64"}
+    check_client_profile(local, remote, "the client")
+    with pytest.raises(VersionMismatchError, match="riscv64"):
+        check_profile(local, remote, "worker-1")
