@@ -68,7 +68,8 @@ def create_names(keys: Iterable[Any]) -> Iterator[str]:
 
 def build_category_histogram(values: Mapping[Any, Any]) -> Any:
     histogram: Any = hist.Hist(hist.axis.StrCategory(_deduplicate_names(map(str, values)), label=" "))
-    histogram.view()[:] = [float(value) for value in values.values()]
+    if values:  # A weighted fill marks the variances as unknown: the values need not be counts.
+        histogram.fill(list(histogram.axes[0]), weight=[float(value) for value in values.values()])
     return histogram
 
 

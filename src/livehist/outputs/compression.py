@@ -10,15 +10,11 @@ from livehist.model.codec import Buffer
 from livehist.outputs.kernels import Bytes
 from livehist.outputs.nodes import check_format
 
-# Tags have few distinct values but no repeats other than runs. A tiny hash table leaves the work to the Huffman coder.
-_TAG_PARAMETERS = zstandard.ZstdCompressionParameters(
-    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7
-)
 _MAX_WINDOW_BYTES = 2**23
 
 
 def compress_tags(tags: Bytes) -> bytes:
-    return zstandard.ZstdCompressor(compression_params=_TAG_PARAMETERS).compress(tags.data)
+    return zstandard.ZstdCompressor(level=1).compress(tags.data)
 
 
 def compress_buffers(buffers: Sequence[Buffer]) -> list[Buffer]:
