@@ -59,6 +59,10 @@ def restore_backup(backup_directory, directory, *, is_block_level=False):
         (directory / "state.json").write_text(json.dumps(record))
 
 
+def fail_write(path, content):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
 def corrupt_log(directory):
     with min(directory.glob("data/member/wal/*.wal")).open("r+b") as file:
         file.seek(200)
@@ -170,6 +174,26 @@ async def test_old_disk_does_not_vote(tmp_path, is_block_level):
 
 
 @run_in_event_loop
+async def test_higher_counter_in_etcd_forces_a_rejoin_only_before_the_start(tmp_path, monkeypatch):
+    async def has_adopted_counter():
+        await cluster.store.transact({}, {"etcd/counters/c": b"1000"})
+        return read_counter(tmp_path / "c", "c") > 1000
+
+    async with EtcdCluster(tmp_path) as cluster:
+        member_ids = await cluster.bootstrap_members()
+        await wait_until(has_adopted_counter)
+        assert await cluster.wait_for_voters("abc") == member_ids
+        await cluster.stop_members("c")
+        writers = {"a": fail_write, "b": fail_write, "c": etcd_state_file.write_file}  # the peers' copies lag
+        monkeypatch.setattr(
+            etcd_state_file, "write_file", lambda path, content: writers[path.parent.name](path, content)
+        )
+        await wait_until(lambda: cluster.store.transact({}, {"etcd/counters/c": b"2000"}))
+        cluster.start_members("c")
+        assert (await cluster.wait_for_voters("abc"))["c"] != member_ids["c"]
+
+
+@run_in_event_loop
 async def test_two_empty_disks_wait_for_the_operator(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
@@ -218,9 +242,6 @@ async def test_rejoin_survives_a_crash_after_each_membership_change(tmp_path, mo
 
 @run_in_event_loop
 async def test_rejoin_waits_while_the_disk_is_full(tmp_path, monkeypatch):
-    def fail_write(path, content):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
     async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
         await cluster.bootstrap_members()
         await cluster.stop_members("c")

@@ -29,6 +29,7 @@ _MONITOR_INTERVAL_SECONDS = 0.5
 _RESTART_DELAY_SECONDS = 0.5
 _ADMISSION_POLL_SECONDS = 0.05
 _ALL_PEERS_TIMEOUT_SECONDS = 1.5
+_COUNTER_READ_TIMEOUT_SECONDS = 0.7
 _WARNING_INTERVAL_SECONDS = 10.0
 _MAX_CONSECUTIVE_CRASHES = 3
 _MIN_HEALTHY_UPTIME_SECONDS = 30.0
@@ -132,6 +133,7 @@ class EtcdMember:
             counters.update({member.name: _FORCED_COUNTER_INCREMENT for member in self._members})
             await self._state_file.update_state(phase=Phase.VOTER, counters=dict(counters))
         else:
+            await self._compare_committed_counter()
             admission, peers = await self._wait_for_admission()
             if admission is Admission.BOOTSTRAP:
                 await self._record_bootstrap(peers)
@@ -142,6 +144,15 @@ class EtcdMember:
         is_new_cluster = self._state_file.state.phase is Phase.BOOTSTRAPPING
         return self._configuration.build_arguments(cluster, is_new_cluster=is_new_cluster, is_forced=is_forced)
 
+    async def _compare_committed_counter(self) -> None:
+        """If the peers have a quorum, etcd has a more recent counter than their announcements."""
+        name = self._member.name
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_COUNTER_READ_TIMEOUT_SECONDS):
+                counters = await self._read_counters()
+            if counters.get(name, 0) > self._state_file.state.counters.get(name, 0):
+                await self._mark_stale([counters])
+
     async def _wait_for_admission(self) -> tuple[Admission, list[Announcement]]:
         loop = asyncio.get_running_loop()
         peer_names = {peer.name for peer in self._peers}
@@ -150,8 +161,10 @@ class EtcdMember:
             while True:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
                 peers = get_announcements()
+                if len(peers) < len(self._peers) and loop.time() < deadline:
+                    continue
                 admission = decide_admission(self._build_announcement(), peers, len(self._peers))
-                if admission is not Admission.WAIT and (len(peers) == len(self._peers) or loop.time() >= deadline):
+                if admission is not Admission.WAIT:
                     return admission, peers
                 phases = {peer.state.name: peer.state.phase.value for peer in peers}
                 self._log_problem(f"waiting for its peers: {dict.fromkeys(sorted(peer_names), 'unreachable') | phases}")
@@ -249,12 +262,13 @@ class EtcdMember:
         await asyncio.to_thread(shutil.rmtree, self._discarded_directory, ignore_errors=True)
 
     async def _increment_counter(self) -> None:
+        """A higher counter in etcd is adopted: a member that answers has caught up, and a quorum may now need it."""
         name = self._member.name
+        counters = self._merge_counters([await self._read_counters()])
+        counters[name] = counters.get(name, 0) + 1
+        await self._state_file.update_state(counters=counters)
+        await self._store.transact({}, {_COUNTER_PREFIX + name: b"%d" % counters[name]})
+
+    async def _read_counters(self) -> dict[str, int]:
         entries = await self._store.get_prefix(_COUNTER_PREFIX)
-        counters = {key.removeprefix(_COUNTER_PREFIX): int(value) for key, value in entries.items()}
-        local_counter = self._state_file.state.counters.get(name, 0)
-        if counters.get(name, 0) > local_counter:
-            await self._mark_stale([counters])
-        else:
-            await self._state_file.update_state(counters=self._merge_counters([counters, {name: local_counter + 1}]))
-            await self._store.transact({}, {_COUNTER_PREFIX + name: b"%d" % (local_counter + 1)})
+        return {key.removeprefix(_COUNTER_PREFIX): int(value) for key, value in entries.items()}
