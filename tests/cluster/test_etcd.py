@@ -15,6 +15,7 @@ from livehist.errors import NotLeaderError, UnavailableError
 from livehist.storage import etcd_admin, etcd_state_file
 from livehist.storage.election import Election
 from livehist.storage.etcd import EtcdGateway
+from livehist.storage.etcd_announcements import receive_announcements
 from livehist.storage.etcd_member import FORCE_FILE_NAME
 from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
 from tests.metadata_checks import check_metadata_store
@@ -283,3 +284,16 @@ async def test_etcd_exits_when_its_master_is_killed(tmp_path):
 
         await wait_until(has_new_process)
         assert await cluster.wait_for_voters("abc") == member_ids
+
+
+@run_in_event_loop
+async def test_no_connection_outlives_the_announcement_listener(tmp_path):
+    """A connection whose TLS handshake ends after the shutdown would otherwise hide etcd from its client."""
+    cluster = EtcdCluster(tmp_path)
+    async with receive_announcements(cluster.peers["a"], set(), cluster.tls.create_context(is_server=True)):
+        reader, writer = await asyncio.open_connection(HOST, cluster.peers["a"].client_port)
+        await asyncio.sleep(0.1)
+    await writer.start_tls(cluster.ssl_context, server_hostname=HOST)
+    writer.write(b"POST /v3/kv/range HTTP/1.1\r\nHost: a\r\n\r\n")
+    assert b" 404 " in await asyncio.wait_for(reader.read(), 10)
+    writer.close()

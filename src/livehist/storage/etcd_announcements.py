@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Callable
+from http import HTTPStatus
 
 import msgspec
 from aiohttp import web
@@ -39,18 +40,23 @@ async def receive_announcements(
     loop = asyncio.get_running_loop()
     received: dict[str, tuple[float, Announcement]] = {}
 
-    async def handle_announcement(request: web.Request) -> web.Response:
+    def record_announcement(body: bytes) -> HTTPStatus:
         try:
-            announcement = msgspec.json.decode(await request.read(), type=Announcement)
-        except msgspec.DecodeError as error:
-            raise web.HTTPBadRequest(text=str(error)) from error
+            announcement = msgspec.json.decode(body, type=Announcement)
+        except msgspec.DecodeError:
+            return HTTPStatus.BAD_REQUEST
         if announcement.state.name in peer_names:
             received[announcement.state.name] = loop.time(), announcement
-        return web.json_response({})
+        return HTTPStatus.OK
 
-    application = web.Application()
-    application.router.add_post(f"/v3/{_METHOD}", handle_announcement)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    async def handle_request(request: web.BaseRequest) -> web.Response:
+        status = record_announcement(await request.read()) if request.path == f"/v3/{_METHOD}" else HTTPStatus.NOT_FOUND
+        response = web.json_response({}, status=status)
+        # The shutdown misses a connection that is in its TLS handshake. Kept alive, it would never reach etcd.
+        response.force_close()
+        return response
+
+    runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
     await runner.setup()
     try:
         await web.TCPSite(runner, member.listen_host, member.client_port, ssl_context=ssl_context).start()
