@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from livehist.events.compression import decompress_into
 from livehist.events.index import Block
-from livehist.events.kernels import accumulate_counts, strip_headers
+from livehist.events.kernels import COPY_SIZE, accumulate_counts, extract_lists
 from livehist.model.codec import Buffer
 
 _KEY_START = struct.Struct(">i2xi4xh")  # fNbytes, fObjlen, fKeylen
@@ -78,32 +78,33 @@ def decode_values(baskets: Sequence[Basket], dtype: str, item_shape: tuple[int, 
     return content.view(dtype).reshape(-1, *item_shape)
 
 
-def _compute_entry_sizes(basket: Basket, content: NDArray[np.uint8]) -> NDArray[np.int64]:
+def _read_entry_positions(basket: Basket, content: memoryview) -> NDArray[np.int64]:
+    """Return the boundaries of the entries in `content`."""
     positions = np.empty(basket.entry_count + 1, np.int64)
-    positions[:-1] = np.frombuffer(content.data, _POSITION, basket.entry_count, basket.data_size + _POSITION.itemsize)
+    positions[:-1] = np.frombuffer(content, _POSITION, basket.entry_count, basket.data_size + _POSITION.itemsize)
     positions[-1] = basket.key_size + basket.data_size
     if positions[0] != basket.key_size:
         raise ValueError(f"a basket's first entry is at position {positions[0]}, expected {basket.key_size}")
-    return positions[1:] - positions[:-1]
+    return positions - basket.key_size
 
 
 def decode_lists(
     baskets: Sequence[Basket], dtype: str, item_shape: tuple[int, ...], header_size: int
 ) -> tuple[NDArray[np.int64], NDArray[Any]]:
     """Return (offsets, values), taking the list sizes from the baskets' trailers."""
-    data = np.empty(sum(basket.data_size for basket in baskets), np.uint8)
+    data = np.empty(sum(basket.data_size for basket in baskets) + COPY_SIZE, np.uint8)
     counts = np.empty(sum(basket.entry_count for basket in baskets), np.uint32)
     position = entry = 0
     for basket in baskets:
         if basket.entry_count == 0:
             continue
-        content = np.empty(basket.uncompressed_size, np.uint8)
-        decompress_into(basket.payload, basket.uncompressed_size, content.data)
-        sizes = _compute_entry_sizes(basket, content) - header_size
-        if sizes.min() < 0:
+        padded_content = np.empty(basket.uncompressed_size + COPY_SIZE, np.uint8)
+        content = padded_content.data[:-COPY_SIZE]
+        decompress_into(basket.payload, basket.uncompressed_size, content)
+        positions, sizes = _read_entry_positions(basket, content), counts[entry : entry + basket.entry_count]
+        if (size := extract_lists(padded_content, positions, header_size, data[position:], sizes)) < 0:
             raise ValueError("a basket's entry positions do not ascend")
-        counts[entry : entry + basket.entry_count] = sizes
-        position += strip_headers(content, sizes, header_size, data[position:])
+        position += size
         entry += basket.entry_count
     counts //= compute_item_size(dtype, item_shape)
     values = data[:position].view(dtype)

@@ -1,6 +1,9 @@
-"""A bounded cache."""
+"""Building blocks of the memory and disk caches."""
 
+import contextlib
+import os
 import threading
+import uuid
 from collections import OrderedDict
 from collections.abc import Hashable
 from typing import Generic, TypeVar
@@ -34,3 +37,16 @@ class LruCache(Generic[T]):
             self.size += size
             while self.size > self.capacity:
                 self.size -= self._items.popitem(last=False)[1][1]
+
+
+def write_cache_file(path: str, content: bytes) -> None:
+    """Replace `path` atomically. There is no fsync: readers' checksums reject a file that a power loss has damaged."""
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    temporary_path = f"{path}.{uuid.uuid4().hex}.tmp"
+    try:
+        with open(temporary_path, "wb") as file:
+            file.write(content)
+        os.replace(temporary_path, path)
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(temporary_path)

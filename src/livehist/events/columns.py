@@ -14,7 +14,7 @@ from livehist.events import lazy_events
 from livehist.events.compression import DECOMPRESSION_ERRORS
 from livehist.events.decoder import ColumnBuffers, RangeDecoder
 from livehist.events.fetcher import BlockFetcher
-from livehist.events.file_cache import FileCache, get_file_key
+from livehist.events.file_cache import FileCache
 from livehist.events.formats.parser import translate_errors
 from livehist.events.index import FileIndex
 from livehist.events.schema import Branch, BranchNotFoundError, Layout, parse_form
@@ -89,18 +89,11 @@ class ChunkColumns:
         """Return (offsets or None, values) for columns of numbers or lists of numbers, with one vectored read."""
         branches = [self.get_branch(name) for name in names]
         for branch in branches:
-            if branch.name in self._buffers:
-                continue
-            if branch.layout is Layout.UNINDEXED:
+            if branch.layout is Layout.UNINDEXED and branch.name not in self._buffers:
                 self._buffers[branch.name] = self._extract_buffers(branch)
-            elif (cached := self._cache.get_column(self._get_cache_key(branch))) is not None:
-                self._buffers[branch.name] = cached
         if pending := {branch.name: branch for branch in branches if branch.name not in self._buffers}:
             self._decode_branches(list(pending.values()))
         return [self._buffers[branch.name] for branch in branches]
-
-    def _get_cache_key(self, branch: Branch) -> Hashable:
-        return get_file_key(self.file), branch.name, self.start, self.stop
 
     @contextlib.contextmanager
     def _guard_read(self) -> Iterator[None]:
@@ -119,8 +112,7 @@ class ChunkColumns:
                 self._decoder.fetch_branches(branches)
                 for branch in branches:
                     suspects = [branch]
-                    buffers = self._buffers[branch.name] = self._decoder.decode_branch(branch)
-                    self._cache.put_column(self._get_cache_key(branch), buffers)
+                    self._buffers[branch.name] = self._decoder.decode_branch(branch)
                     self._used_names.add(branch.name)
             except (*DECOMPRESSION_ERRORS, struct.error) as error:
                 names = " or ".join(repr(branch.name) for branch in suspects)
@@ -150,8 +142,8 @@ class ChunkColumns:
         layout, offsets = _drop_unused_mask(self.read_layout(branch.name)), None
         if isinstance(layout, ak.contents.ListOffsetArray) and layout.parameter("__array__") is None:
             layout, offsets = _drop_unused_mask(layout.content), np.require(layout.offsets.data, np.int64, ("C", "W"))
-        if layout.is_regular:
-            layout = layout.maybe_to_NumpyArray() or layout
+        if layout.is_regular and (rectangular := layout.maybe_to_NumpyArray()) is not None:
+            layout = rectangular
         if not layout.is_numpy:
             raise InvalidRequestError(
                 f"branch {branch.name!r} of {self.file.name} has the type {self.get_form(branch.name).type}; "

@@ -9,6 +9,9 @@ import lz4.block
 import xxhash
 import zstandard
 
+from livehist.events.frame_cache import get_active_cache
+from livehist.model.codec import Buffer
+
 # What decoding raises for corrupt input.
 DECOMPRESSION_ERRORS = (ValueError, deflate.DeflateError, lz4.block.LZ4BlockError, lzma.LZMAError, zstandard.ZstdError)
 
@@ -32,19 +35,30 @@ def _decompress_zstd(frame: memoryview, size: int, destination: memoryview) -> N
         raise ValueError(f"a zstd frame has fewer than the {size} bytes in its header")
 
 
-def _copy_prefix(content: bytes | bytearray | memoryview, size: int, destination: memoryview) -> None:
+def _copy_prefix(content: Buffer, size: int, destination: memoryview) -> None:
     if len(content) != size:
         raise ValueError(f"a compressed frame has {len(content)} bytes, expected {size}")
     destination[:] = memoryview(content)[: len(destination)]
 
 
+def _load_or_decompress(frame: memoryview, decompress: Callable[[], Buffer]) -> Buffer:
+    if (cache := get_active_cache()) is None:
+        return decompress()
+    content: Buffer | None = cache.load_content(frame)
+    if content is None:
+        content = decompress()
+        cache.save_content(frame, content)
+    return content
+
+
 def _decompress_zlib(frame: memoryview, size: int, destination: memoryview) -> None:
-    _copy_prefix(deflate.zlib_decompress(frame, size), size, destination)
+    _copy_prefix(_load_or_decompress(frame, lambda: deflate.zlib_decompress(frame, size)), size, destination)
 
 
 def _decompress_lzma(frame: memoryview, size: int, destination: memoryview) -> None:
     # The whole frame is decoded so that its checksum is verified.
-    _copy_prefix(lzma.LZMADecompressor().decompress(frame, size + 1), size, destination)
+    content = _load_or_decompress(frame, lambda: lzma.LZMADecompressor().decompress(frame, size + 1))
+    _copy_prefix(content, size, destination)
 
 
 def _decompress_lz4(frame: memoryview, size: int, destination: memoryview) -> None:

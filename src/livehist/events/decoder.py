@@ -21,6 +21,7 @@ ColumnBuffers = tuple[Offsets | None, NDArray[Any]]
 def plan_blocks(index: FileIndex, schema: Schema, branches: Iterable[Branch], start: int, stop: int) -> list[Block]:
     """Return the blocks of entries [start, stop) that can be located without decoding anything."""
     blocks: list[Block] = []
+    counter_ranges: set[tuple[str, int, int]] = set()
     for branch in branches:
         if branch.offsets is not None:
             blocks += index.find_blocks(branch.offsets.id, max(start - 1, 0), stop)
@@ -29,7 +30,9 @@ def plan_blocks(index: FileIndex, schema: Schema, branches: Iterable[Branch], st
         elif branch.values is not None and (found := index.find_blocks(branch.values.id, start, stop)):
             blocks += found
             if branch.counter is not None:
-                blocks += plan_blocks(index, schema, [schema[branch.counter]], found[0].start, found[-1].stop)
+                counter_ranges.add((branch.counter, found[0].start, found[-1].stop))
+    for counter, counter_start, counter_stop in counter_ranges:
+        blocks += plan_blocks(index, schema, [schema[counter]], counter_start, counter_stop)
     return blocks
 
 

@@ -1,4 +1,4 @@
-"""What an executor keeps between chunks: indexes, schemas, parsed metadata and, optionally, decoded columns."""
+"""What an executor keeps between chunks: indexes, schemas and parsed metadata."""
 
 import contextlib
 import threading
@@ -8,7 +8,6 @@ from typing import NoReturn
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.cache import LruCache
-from livehist.events.decoder import ColumnBuffers
 from livehist.events.formats.interface import ParsedTree, ReadRanges, SourceFile
 from livehist.events.formats.parser import build_index, parse_tree
 from livehist.events.index import FileIndex
@@ -25,22 +24,15 @@ def get_file_key(file: FileRecord) -> Hashable:
     return file.fingerprint, file.revisions, file.tree
 
 
-def _copy_buffers(buffers: ColumnBuffers) -> ColumnBuffers:
-    """User code may modify a column in place, so the cache shares no memory with a chunk."""
-    offsets, values = buffers
-    return None if offsets is None else offsets.copy(), values.copy()
-
-
 def _refuse_read(ranges: Sequence[ByteRange]) -> NoReturn:
     raise ReadError("a cached tree was read outside open_tree()")
 
 
 class FileCache:
-    def __init__(self, index_cache_bytes: int, column_cache_bytes: int) -> None:
+    def __init__(self, index_cache_bytes: int) -> None:
         self._indexes: LruCache[FileIndex] = LruCache(index_cache_bytes)
         self._schemas: LruCache[Schema] = LruCache(MAX_SCHEMA_COUNT)
         self._trees: LruCache[tuple[SourceFile, ParsedTree]] = LruCache(MAX_PARSED_TREE_COUNT)
-        self._columns: LruCache[ColumnBuffers] = LruCache(column_cache_bytes)
         self._tree_lock = threading.Lock()
 
     def find_index(self, source: Source, file: FileRecord) -> FileIndex | None:
@@ -84,12 +76,3 @@ class FileCache:
                 yield tree
             finally:
                 source_file.read_ranges = _refuse_read
-
-    def get_column(self, key: Hashable) -> ColumnBuffers | None:
-        buffers = self._columns.get(key)
-        return None if buffers is None else _copy_buffers(buffers)
-
-    def put_column(self, key: Hashable, buffers: ColumnBuffers) -> None:
-        if self._columns.capacity:
-            byte_count = sum(array.nbytes for array in buffers if array is not None)
-            self._columns.put(key, _copy_buffers(buffers), byte_count + 1024)

@@ -4,13 +4,12 @@ import contextlib
 import logging
 import os
 import struct
-import uuid
 from typing import TypeVar
 
 import msgspec
 import xxhash
 
-from livehist.events.cache import LruCache
+from livehist.events.cache import LruCache, write_cache_file
 from livehist.model.codec import Buffer
 
 INDEX_FORMAT_VERSION = 1
@@ -74,21 +73,8 @@ class IndexStore:
     def save(self, stored: StoredIndex) -> None:
         if self._path is not None and _unstored_indexes.get(self._key) is None:
             try:
-                _write_atomically(self._path, encode_record(stored))
+                write_cache_file(self._path, encode_record(stored))
                 return
             except OSError as error:
                 logger.warning("cannot store the basket index %s: %s", self._path, error.strerror)
         _unstored_indexes.put(self._key, stored, len(stored.index) + 1024)
-
-
-def _write_atomically(path: str, content: bytes) -> None:
-    """There is no fsync: the checksum rejects a file that a power loss has damaged."""
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    temporary_path = f"{path}.{uuid.uuid4().hex}.tmp"
-    try:
-        with open(temporary_path, "wb") as file:
-            file.write(content)
-        os.replace(temporary_path, path)
-    finally:
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(temporary_path)

@@ -7,6 +7,8 @@ from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import awkward as ak
+import numpy as np
+from awkward.contents import Content, NumpyArray, RecordArray
 
 from livehist.events.lazy_record import LazyFields, LazyRecord
 
@@ -17,7 +19,8 @@ RECORD_NAME = "LivehistEvents"
 
 _METADATA_KEY = "livehist.metadata"
 _REPR_FIELD_COUNT = 6
-_WITH_FIELD_SIGNATURE = inspect.signature(ak.with_field)
+_ENTRY_FIELD = "livehist.entry"
+_SIGNATURES = {function: inspect.signature(function) for function in (ak.drop_none, ak.with_field)}
 
 
 class _ChunkRecord(LazyRecord):
@@ -32,7 +35,7 @@ class _ChunkRecord(LazyRecord):
 class Events(ak.Array):
     """An array with one lazily read field per branch. Selections of its entries are `Events` too."""
 
-    _layout: ak.contents.Content
+    _layout: Content
 
     @property
     def metadata(self) -> Any:
@@ -55,8 +58,8 @@ class Events(ak.Array):
         # The base class converts every error, including `ReadError`, to an `AttributeError` without close matches.
         if hasattr(type(self), name) or name.startswith("__") or name == "_layout":
             return object.__getattribute__(self, name)
-        if isinstance(self._layout, LazyRecord):
-            self._layout.lazy_fields.check_name(name)
+        if isinstance(record := _get_record(self._layout), LazyRecord):
+            record.lazy_fields.check_name(name)
         elif name not in self._layout.fields:
             return super().__getattr__(name)
         return self[name]
@@ -72,12 +75,26 @@ class Events(ak.Array):
         else:
             super().__setitem__(where, what)
 
+    def __delitem__(self, where: Any) -> None:
+        if isinstance(where, str) and isinstance(_get_record(self._layout), LazyRecord):
+            self.layout = self._remove_field(where)
+        else:
+            super().__delitem__(where)
+
+    def _remove_field(self, name: str) -> Content:
+        record = _get_record(self._layout)
+        return _replace_record(self._layout, LazyRecord(record.lazy_fields.remove_field(name), record.parameters))
+
     def __awkward_function__(self, function: Any, arrays: object, args: Any, kwargs: Any) -> Any:
         """awkward calls this instead of each `ak.*` function that has `self` as an argument."""
-        if function is ak.with_field:
-            result = _add_field(**_WITH_FIELD_SIGNATURE.bind(*args, **kwargs).arguments)
-            if result is not None:
-                return result
+        arguments = _SIGNATURES[function].bind(*args, **kwargs).arguments if function in _SIGNATURES else {}
+        if arguments.pop("array", None) is self and isinstance(_get_record(self._layout), LazyRecord):
+            if function is ak.with_field and (path := _parse_field_path(arguments.get("where"))):
+                return _apply_to_proxy(function, self, path[:-1][:1], **arguments)
+            if function is ak.drop_none and arguments.get("axis") in (None, 0):
+                return _apply_to_proxy(function, self, _list_optional_fields(self), **arguments)
+            if function is ak.without_field and len(arguments) == 1 and isinstance(arguments["where"], str):
+                return ak.Array(self._remove_field(arguments["where"]), behavior=self._behavior, attrs=self._attrs)
         return _call_default_implementation(function.__wrapped__, args, kwargs)
 
     def _repr(self, limit_cols: int) -> str:
@@ -108,22 +125,44 @@ def _parse_field_path(where: object) -> list[str]:
     return names if all(isinstance(name, str) for name in names) else []
 
 
-def _add_field(
-    array: Any, what: Any, where: Any = None, highlevel: bool = True, behavior: Any = None, attrs: Any = None
+def _get_record(layout: Content) -> Any:
+    """Return the layout below the mask or index, if `layout` has one."""
+    return layout.content if layout.is_option or layout.is_indexed else layout
+
+
+def _replace_record(layout: Content, record: Content) -> Content:
+    return record if layout.is_record else layout.copy(content=record)
+
+
+def _list_optional_fields(events: Events) -> list[str]:
+    forms = _get_record(events.layout).lazy_fields.forms
+    return [name for name, form in forms.items() if _contains_option(form)]
+
+
+def _contains_option(form: ak.forms.Form) -> bool:
+    if form.is_record or form.is_union:
+        return any(map(_contains_option, form.contents))
+    return bool(form.is_option or (not form.is_leaf and _contains_option(form.content)))
+
+
+def _apply_to_proxy(
+    function: Callable[..., ak.Array], events: Events, names: list[str], highlevel: bool = True, **arguments: Any
 ) -> Any:
-    """Apply `ak.with_field` to the one affected field. Return None if the call affects the other fields too."""
-    path = _parse_field_path(where)
-    if not (path and isinstance(array, Events) and isinstance(array.layout, LazyRecord)):
-        return None
-    record, name = array.layout, path[0]
-    nested_names = path[:1] if len(path) > 1 else []
-    affected = ak.contents.RecordArray([record.content(name) for name in nested_names], nested_names, record.length)
-    result = ak.with_field(
-        ak.Array(affected, behavior=array.behavior, attrs=array.attrs), what, where, behavior=behavior, attrs=attrs
-    )
-    if not result.layout.is_record or len(result) != record.length:
-        return None
-    layout = LazyRecord(record.lazy_fields.add_field(name, result.layout.content(name)), record.parameters)
+    """Call `function` on the fields `names` and the entry indexes, and take the other fields at the resulting indexes.
+
+    awkward's own implementation would visit every field, and would read every field of masked events.
+    """
+    record = _get_record(events.layout)
+    all_entries = np.arange(record.length)
+    contents = [NumpyArray(all_entries), *map(record.content, names)]
+    proxy = _replace_record(events.layout, RecordArray(contents, [_ENTRY_FIELD, *names]))
+    result = function(ak.Array(proxy, behavior=events.behavior, attrs=events.attrs), **arguments)
+    proxy_record = _get_record(result.layout)
+    entries = proxy_record.content(_ENTRY_FIELD).to_backend_array()
+    if not np.array_equal(entries, all_entries):
+        record = record._carry(ak.index.Index64(entries), False)
+    fields = record.lazy_fields.add_fields({name: proxy_record.content(name) for name in proxy_record.fields[1:]})
+    layout = _replace_record(result.layout, LazyRecord(fields, record.parameters))
     return ak.Array(layout, behavior=result.behavior, attrs=result.attrs) if highlevel else layout
 
 

@@ -94,9 +94,14 @@ class LazyFields(Sequence[Content]):
             self.check_name(name)
         return _SelectedFields(self.file_name, self.length, {name: self.forms[name] for name in names}, self.get_field)
 
-    def add_field(self, name: str, content: Content) -> LazyFields:
-        forms = {**self.forms, name: content.form}
-        return type(self)(self.file_name, self.length, forms, self._load_field, self._loaded | {name: content})
+    def add_fields(self, contents: dict[str, Content]) -> LazyFields:
+        forms = {**self.forms, **{name: content.form for name, content in contents.items()}}
+        return type(self)(self.file_name, self.length, forms, self._load_field, self._loaded | contents)
+
+    def remove_field(self, name: str) -> LazyFields:
+        forms = {key: form for key, form in self.forms.items() if key != name}
+        loaded = {key: content for key, content in self._loaded.items() if key != name}
+        return type(self)(self.file_name, self.length, forms, self._load_field, loaded)
 
 
 class _SelectedFields(LazyFields):

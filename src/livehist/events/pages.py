@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from livehist.events.compression import decompress_into
 from livehist.events.index import Block
+from livehist.events.kernels import join_byte_planes
 from livehist.events.schema import Stream
 from livehist.model.codec import Buffer
 
@@ -19,18 +20,16 @@ def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
 
 
 def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> None:
-    value_bytes = values.view(np.uint8)
+    value_bytes, unsigned = values.view(np.uint8), values.view(f"u{values.itemsize}")
     if values.dtype == np.bool_:
         bits = _decompress_page(payload, (len(values) + 7) // 8)
         value_bytes[:] = np.unpackbits(bits, count=len(values), bitorder="little")
     elif stream.is_split:
         planes = _decompress_page(payload, values.nbytes).reshape(values.itemsize, len(values))
-        for byte_index, plane in enumerate(planes):
-            value_bytes[byte_index :: values.itemsize] = plane
+        join_byte_planes(planes, unsigned)
     else:
         decompress_into(payload, values.nbytes, value_bytes.data)
     if stream.is_zigzag:
-        unsigned = values.view(f"u{values.itemsize}")
         unsigned[:] = (unsigned >> 1) ^ -(unsigned & 1)
     if stream.is_delta:
         np.cumsum(values, out=values)

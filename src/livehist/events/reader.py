@@ -44,8 +44,8 @@ def _get_local_file(source: Source) -> LocalFile | None:
 class EventReader:
     """Reads the chunks of one executor. It predicts that a chunk needs the branches that the last few chunks used."""
 
-    def __init__(self, *, index_cache_bytes: int = DEFAULT_INDEX_CACHE_BYTES, column_cache_bytes: int = 0) -> None:
-        self._cache = FileCache(index_cache_bytes, column_cache_bytes)
+    def __init__(self, *, index_cache_bytes: int = DEFAULT_INDEX_CACHE_BYTES) -> None:
+        self._cache = FileCache(index_cache_bytes)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
         self._prefetches: dict[Hashable, tuple[Source, Future[Payloads]]] = {}
 

@@ -1,6 +1,8 @@
 """Byte sources: files whose identity has been checked. This module imports neither uproot nor awkward."""
 
+import math
 import os
+import time
 import urllib.parse
 from collections.abc import Sequence
 from typing import Protocol
@@ -8,11 +10,14 @@ from typing import Protocol
 import msgspec
 
 from livehist.errors import InvalidRequestError, ReadError
-from livehist.events.backends.interface import ByteRange, StaleHandleError, get_backend
+from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
 from livehist.events.identity import compute_fingerprint, compute_revision, have_conflict
 from livehist.events.index_store import IndexStore, StoredIndex
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
+
+_KERNEL_TICK_SECONDS = 0.02
+_MAX_STAMP_DELAY_SECONDS = 2.0
 
 
 class Source(Protocol):
@@ -25,6 +30,13 @@ class Source(Protocol):
         """Return the encoded basket index, if one is stored."""
 
     def close(self) -> None: ...
+
+
+def _wait_until_stamp_is_valid(handle: FileHandle) -> None:
+    """Delay the hashing of a file that has just been written. A time further ahead is due to clock skew."""
+    delay = handle.stamp_valid_from + _KERNEL_TICK_SECONDS - time.time()
+    if 0 < delay <= _MAX_STAMP_DELAY_SECONDS:
+        time.sleep(delay)
 
 
 class FileSource:
@@ -61,8 +73,9 @@ class FileSource:
 
     def _identify_file(self, stored: StoredIndex | None) -> StoredIndex:
         """Return `stored` if its stamp is current. Otherwise hash the file, and keep the index if it still applies."""
-        if stored is not None and stored.stamp == self.handle.stamp:
+        if stored is not None and stored.stamp == self.handle.stamp and self.handle.stamp_valid_from < math.inf:
             return stored
+        _wait_until_stamp_is_valid(self.handle)
         hashes = compute_fingerprint(self.handle), compute_revision(self.location, self.handle)
         index = memoryview(b"")
         if stored is not None and (stored.fingerprint, stored.revision) == hashes:
@@ -75,6 +88,7 @@ class FileSource:
         """Replace a stale handle, unless the content has changed. `touch` and `chmod` change only the stamp."""
         handle = get_backend(self.location).open_file(self.location)
         try:
+            _wait_until_stamp_is_valid(handle)
             if compute_revision(self.location, handle) != self.identity.revision:
                 raise self._build_change_error("it was modified while open")
             self.handle, handle = handle, self.handle

@@ -1,7 +1,9 @@
 """Files at http:// and https:// URLs, read with range requests."""
 
 import bisect
+import email.utils
 import functools
+import math
 import os
 import re
 import time
@@ -34,6 +36,7 @@ class _RangeResponse(NamedTuple):
     content: bytearray
     file_size: int
     stamp: bytes
+    stamp_valid_from: float
 
 
 @functools.lru_cache(maxsize=1)
@@ -51,6 +54,13 @@ def _check_status(url: str, status: int) -> None:
         raise ReadError(f"cannot read {url}: the server does not support range requests")
     if status != HTTPStatus.PARTIAL_CONTENT:
         raise ReadError(f"cannot read {url}: HTTP status {status}")
+
+
+def _compute_stamp_valid_from(headers: urllib3.HTTPHeaderDict) -> float:
+    # Servers commonly derive the ETag from the modification time, in whole seconds.
+    if (modified := email.utils.parsedate_tz(headers.get("Last-Modified"))) is not None:
+        return email.utils.mktime_tz(modified) + 1.0
+    return 0.0 if "ETag" in headers else math.inf
 
 
 def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
@@ -79,7 +89,7 @@ def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
     if len(content) != size:
         raise TransientError(f"received {len(content)} bytes, expected {size}")
     stamp = f"{match[3]} {headers.get('ETag')} {headers.get('Last-Modified')}".encode()
-    return _RangeResponse(content, int(match[3]), stamp)
+    return _RangeResponse(content, int(match[3]), stamp, _compute_stamp_valid_from(headers))
 
 
 def _fetch_range(url: str, byte_range: ByteRange) -> _RangeResponse:
@@ -105,7 +115,7 @@ class HttpFile:
 
     def __init__(self, url: str) -> None:
         self._url = url
-        _, self.size, self.stamp = _fetch_range(url, (0, 1))
+        _, self.size, self.stamp, self.stamp_valid_from = _fetch_range(url, (0, 1))
 
     def _read_range(self, byte_range: ByteRange) -> memoryview:
         response = _fetch_range(self._url, byte_range)

@@ -23,10 +23,15 @@ class DirectoryEntry(NamedTuple):
 
 
 class FileHandle(Protocol):
-    """An open file. `stamp` encodes its size and modification times, and changes with every write."""
+    """An open file. `stamp` encodes its size and modification times.
+
+    Timestamps have a finite resolution, so only a write after the Unix time `stamp_valid_from` is certain to change
+    the stamp. It is infinite if the storage reports no modification time.
+    """
 
     size: int
     stamp: bytes
+    stamp_valid_from: float
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Return the ranges as of `stamp`, or raise `ReadError`. Every range lies within the file."""

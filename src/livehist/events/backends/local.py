@@ -31,6 +31,8 @@ class LocalFile:
             raise ReadError(f"{path} is not a regular file")
         self.size = status.st_size
         self.stamp = _encode_stamp(status)
+        has_whole_seconds = status.st_ctime_ns % 1_000_000_000 == 0
+        self.stamp_valid_from = status.st_ctime + (1.0 if has_whole_seconds else 0.0)
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         try:

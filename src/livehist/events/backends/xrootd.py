@@ -48,11 +48,18 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_
     raise TransientError(message)
 
 
+def _encode_stamp(status: Any) -> bytes:
+    return b"%d %d" % (status.size, status.modtime)
+
+
 class XrootdFile:
     def __init__(self, url: str) -> None:
         self._url = url
         self._idle_files: list[Any] = []
-        self.size, self.stamp = call_with_retries(lambda: self._use_file(self._read_status), url)
+        status = call_with_retries(lambda: self._use_file(self._read_status), url)
+        self.size: int = status.size
+        self.stamp = _encode_stamp(status)
+        self.stamp_valid_from: float = status.modtime + 1.0
 
     def _use_file(self, operation: Callable[[Any], Any]) -> Any:
         """Call `operation` with an open file. A file is reused only after a success, so a retry opens the URL again."""
@@ -65,13 +72,12 @@ class XrootdFile:
         self._idle_files.append(file)
         return result
 
-    def _read_status(self, file: Any) -> tuple[int, bytes]:
-        status = _call_server(self._url, functools.partial(file.stat, force=True))
-        return status.size, b"%d %d" % (status.size, status.modtime)
+    def _read_status(self, file: Any) -> Any:
+        return _call_server(self._url, functools.partial(file.stat, force=True))
 
     def _read_segments(self, segments: list[ByteRange], byte_count: int, file: Any) -> list[bytes]:
         response = _call_server(self._url, file.vector_read, segments, byte_count=byte_count)
-        if self._read_status(file)[1] != self.stamp:
+        if _encode_stamp(self._read_status(file)) != self.stamp:
             raise StaleHandleError(f"{self._url} changed while it was being read")
         if [(chunk.offset, len(chunk.buffer)) for chunk in response.chunks] != segments:
             raise TransientError("the server returned other ranges than those requested")

@@ -1,0 +1,105 @@
+"""An HTTPS server and an XRootD server that export a directory to loopback clients only."""
+
+import contextlib
+import http.server
+import os
+import re
+import socket
+import ssl
+import subprocess
+import threading
+import time
+import urllib.parse
+
+
+class _RangeHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_GET(self):
+        fault = self.server.faults.pop(0) if self.server.faults else None
+        path = self.server.directory / urllib.parse.unquote(self.path[1:])
+        if fault == "hang":
+            self.server.stopped.wait()
+            self.close_connection = True
+        elif fault == "redirect":
+            self.send_content(307, {"Location": self.path}, b"")
+        elif isinstance(fault, int) or not path.is_file():
+            self.send_content(fault or 404, {}, b"")
+        else:
+            self.send_range(path, is_truncated=fault == "truncate")
+
+    def send_range(self, path, is_truncated):
+        first, last = map(int, re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"]).groups())
+        content = path.read_bytes()
+        headers = {"Content-Range": f"bytes {first}-{last}/{len(content)}"}
+        if self.server.sends_modification_time:
+            headers["Last-Modified"] = self.date_time_string(path.stat().st_mtime)
+        self.server.response_sizes.append(last + 1 - first)
+        self.send_content(206, headers, content[first : last + 1], is_truncated)
+
+    def send_content(self, status, headers, content, is_truncated=False):
+        self.send_response_only(status)
+        for name, value in {**headers, "Content-Length": len(content)}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(content[:-1] if is_truncated else content)
+        self.close_connection = is_truncated
+
+
+class HttpsServer(http.server.ThreadingHTTPServer):
+    """Each item of `faults` affects one request: a status code, "hang", "redirect" or "truncate"."""
+
+    request_queue_size = 64
+
+    def __init__(self, directory, certificate_path, key_path):
+        super().__init__(("127.0.0.1", 0), _RangeHandler)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(certificate_path, key_path)
+        self.socket = context.wrap_socket(self.socket, server_side=True)
+        self.url = f"https://127.0.0.1:{self.server_port}"
+        self.directory = directory
+        self.faults = []
+        self.response_sizes = []
+        self.sends_modification_time = True
+        self.stopped = threading.Event()
+        threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+
+    def close(self):
+        self.stopped.set()
+        self.shutdown()
+        self.server_close()
+
+
+class XrootdServer:
+    """Exports `base_directory`/data. xrootd refuses to run as root, so the user "nobody" must be able to reach it."""
+
+    def __init__(self, program, base_directory):
+        self.directory = base_directory / "data"
+        self.directory.mkdir()
+        base_directory.chmod(0o777)
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self._port = listener.getsockname()[1]
+        self.url = f"root://127.0.0.1:{self._port}//"
+        config_path = base_directory / "xrootd.cfg"
+        config_path.write_text(
+            f"all.export / r/o\noss.localroot {self.directory}\nall.adminpath {base_directory}\n"
+            f"all.pidpath {base_directory}\nxrd.allow host localhost\nxrd.allow host 127.0.0.1\n"
+        )
+        self._command = [program, "-I", "v4", "-p", str(self._port), "-c", config_path, "-l", base_directory / "log"]
+        self.start()
+
+    def start(self):
+        user_options = ["-R", "nobody"] if os.geteuid() == 0 else []
+        self.process = subprocess.Popen([*self._command, *user_options], cwd=self.directory.parent)
+        deadline = time.monotonic() + 30
+        while self.process.poll() is None and time.monotonic() < deadline:
+            with contextlib.suppress(ConnectionError), socket.create_connection(("127.0.0.1", self._port)):
+                return
+            time.sleep(0.05)
+        self.close()
+        raise RuntimeError(f"xrootd did not start:\n{(self.directory.parent / 'log').read_text()}")
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()

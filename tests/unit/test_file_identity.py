@@ -1,0 +1,126 @@
+import os
+import shutil
+import subprocess
+import sys
+
+import awkward as ak
+import numpy as np
+import pytest
+import uproot
+
+from livehist.errors import ReadError
+from livehist.events.identity import END_BYTES, SAMPLE_BYTES, have_conflict
+from tests.event_files import build_columns, invert_byte, open_chunk, read_column, register_file, write_ttree
+
+VALUES = np.arange(400_000)
+UNSAMPLED_OFFSET = END_BYTES + SAMPLE_BYTES + 100
+
+
+@pytest.fixture
+def path(tmp_path):
+    with uproot.recreate(tmp_path / "a.root", compression=None) as file:
+        file.mktree("Events", {"x": VALUES.dtype}).extend({"x": VALUES})
+    return tmp_path / "a.root"
+
+
+@pytest.fixture
+def index_directory(tmp_path):
+    return tmp_path / "index"
+
+
+def edit_in_place(path):
+    """Change one byte that the fingerprint does not sample, keeping the size and the modification time."""
+    status = path.stat()
+    invert_byte(path, UNSAMPLED_OFFSET)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def test_copy_has_the_same_record_until_one_byte_differs(path, tmp_path, index_directory):
+    record, copy_path = register_file(path, index_directory), shutil.copy(path, tmp_path / "copy.root")
+    assert register_file(copy_path, index_directory) == record
+    edit_in_place(copy_path)
+    assert have_conflict(register_file(copy_path, index_directory).revisions, record.revisions)
+    invert_byte(copy_path, END_BYTES)
+    assert register_file(copy_path, index_directory).fingerprint != record.fingerprint
+
+
+@pytest.mark.parametrize("index_state", ["kept", "deleted", "rebuilt"])
+def test_edit_in_place_is_detected_and_a_restored_file_is_accepted(path, index_directory, index_state):
+    record = register_file(path, index_directory)
+    edit_in_place(path)
+    if index_state == "deleted":
+        shutil.rmtree(index_directory)
+    elif index_state == "rebuilt":
+        register_file(path, index_directory)
+    for _ in range(2):
+        with pytest.raises(ReadError, match=r"a\.root changed after registration"):
+            read_column(path, record, "x", index_directory=index_directory)
+    edit_in_place(path)
+    assert ak.array_equal(read_column(path, record, "x", index_directory=index_directory), VALUES)
+
+
+def test_edit_of_an_open_file_is_detected(path):
+    with open_chunk(path, register_file(path)) as chunk:
+        edit_in_place(path)
+        with pytest.raises(ReadError, match="changed after registration"):
+            chunk.read_column("x")
+
+
+def test_touching_an_open_file_is_harmless(path):
+    with open_chunk(path, register_file(path)) as chunk:
+        path.touch()
+        assert ak.array_equal(chunk.read_column("x"), VALUES)
+
+
+def test_replaced_file_is_refused_until_it_is_registered_again(path, index_directory):
+    record, columns = register_file(path, index_directory), build_columns()
+    write_ttree(path, columns)
+    with pytest.raises(ReadError, match="its size is"):
+        read_column(path, record, "x", index_directory=index_directory)
+    record = register_file(path, index_directory)
+    assert ak.array_equal(read_column(path, record, "MET_pt", index_directory=index_directory), columns.MET_pt)
+
+
+@pytest.mark.parametrize(
+    "damage_index",
+    [
+        os.unlink,
+        lambda path: os.truncate(path, 7),
+        lambda path: invert_byte(path, 4),
+        lambda path: invert_byte(path, 300),
+    ],
+    ids=["absent", "truncated", "other version", "corrupt"],
+)
+def test_damaged_index_is_rebuilt_and_stored(path, index_directory, damage_index):
+    record = register_file(path, index_directory)
+    [index_path] = index_directory.glob("*/*")
+    content = index_path.read_bytes()
+    damage_index(index_path)
+    assert ak.array_equal(read_column(path, record, "x", index_directory=index_directory), VALUES)
+    assert index_path.read_bytes() == content
+
+
+def test_unwritable_index_directory_only_costs_time(path, index_directory):
+    index_directory.write_text("a file instead of a directory")
+    record = register_file(path, index_directory)
+    assert ak.array_equal(read_column(path, record, "x", index_directory=index_directory), VALUES)
+
+
+def test_unchanged_content_is_not_parsed_again(path, index_directory, monkeypatch):
+    record = register_file(path, index_directory)
+    monkeypatch.delattr(uproot, "ReadOnlyFile")
+    path.touch()
+    assert register_file(path, index_directory) == record
+    assert ak.array_equal(read_column(path, record, "x", index_directory=index_directory), VALUES)
+
+
+@pytest.mark.parametrize("create_path", [os.mkfifo, os.mkdir, lambda path: os.symlink("absent", path)])
+def test_path_that_is_not_a_regular_file_is_named(tmp_path, create_path):
+    create_path(tmp_path / "special.root")
+    with pytest.raises(ReadError, match=r"special\.root"):
+        register_file(tmp_path / "special.root")
+
+
+def test_sources_import_neither_uproot_nor_awkward():
+    script = "import sys, livehist.events.sources; print(sorted({'awkward', 'uproot'} & set(sys.modules)))"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "[]"

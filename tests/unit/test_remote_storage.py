@@ -1,0 +1,180 @@
+import contextlib
+import os
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import awkward as ak
+import numpy as np
+import pytest
+import uproot
+
+from livehist.errors import InvalidRequestError, ReadError
+from livehist.events.backends import retries
+from livehist.events.backends.interface import get_backend
+from livehist.events.files import list_files
+from livehist.events.sources import join_location
+from tests.event_files import (
+    build_columns,
+    invert_byte,
+    open_chunk,
+    read_column,
+    register_file,
+    write_parquet,
+    write_rntuple,
+    write_ttree,
+)
+from tests.storage_servers import HttpsServer, XrootdServer
+
+COLUMNS = build_columns()
+
+
+@pytest.fixture
+def https_server(tmp_path, monkeypatch, require_program):
+    certificate_path, key_path = tmp_path / "server.crt", tmp_path / "server.key"
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    command = [require_program("openssl"), *options.split(), "-out", certificate_path, "-keyout", key_path]
+    subprocess.run(command, check=True, capture_output=True)
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate_path))
+    (tmp_path / "data").mkdir()
+    with contextlib.closing(HttpsServer(tmp_path / "data", certificate_path, key_path)) as server:
+        yield server
+
+
+@pytest.fixture
+def xrootd_server(require_program):
+    pytest.importorskip("XRootD")
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        contextlib.closing(XrootdServer(require_program("xrootd"), Path(directory))) as server,
+    ):
+        yield server
+
+
+@pytest.fixture(params=["https_server", "xrootd_server"])
+def server(request):
+    return request.getfixturevalue(request.param)
+
+
+def shorten_timeouts(monkeypatch):
+    monkeypatch.setattr(retries, "POLICY", retries.RetryPolicy(base_timeout_seconds=1, backoff_seconds=0.01))
+
+
+def publish_file(server, write_file=write_ttree):
+    path = write_file(server.directory / "a b.root", COLUMNS)
+    os.utime(path, (1e9, 1e9))  # Registration would wait for the second of the last modification to end.
+    return path, join_location(server.url, path.name)
+
+
+@pytest.mark.parametrize("write_file", [write_ttree, write_rntuple, write_parquet])
+def test_url_is_a_replica_of_the_local_file(server, write_file):
+    path, url = publish_file(server, write_file)
+    record = register_file(path)
+    with open_chunk(url, record, 900, 1100) as chunk:
+        assert chunk.build_events({}).tolist() == COLUMNS[900:1100].tolist()
+    assert register_file(url).fingerprint == record.fingerprint
+
+
+def test_vectored_read_beyond_the_limits_of_one_request(server):
+    generator = np.random.default_rng(1)
+    content = generator.bytes(12 << 20)
+    (server.directory / "large").write_bytes(content)
+    ranges = [(5, 3 << 20), (7, 0), (len(content) - 1, 1)]
+    ranges += [(offset, 100) for offset in generator.integers(0, 11 << 20, 1500).tolist()]
+    with contextlib.closing(get_backend(server.url).open_file(join_location(server.url, "large"))) as handle:
+        assert handle.read_ranges(ranges) == [content[offset : offset + size] for offset, size in ranges]
+
+
+def test_missing_file_is_named(server):
+    publish_file(server)
+    assert list_files(server.url, "a b.root") == ["a b.root"]
+    assert list_files(server.url, "absent.root") == []
+    with pytest.raises(ReadError, match=r"cannot open .*absent\.root"):
+        register_file(join_location(server.url, "absent.root"))
+
+
+def test_edit_right_after_registration_is_detected(server):
+    path, url = publish_file(server)
+    path.touch()
+    record = register_file(url)
+    with open_chunk(url, record) as chunk:
+        invert_byte(path, record.size // 2)
+        with pytest.raises(ReadError, match="changed after registration"):
+            chunk.read_column("event")
+    with pytest.raises(ReadError, match="changed after registration"):
+        read_column(url, record, "event")
+
+
+def test_https_edit_is_detected_without_a_modification_time(https_server):
+    https_server.sends_modification_time = False
+    path, url = publish_file(https_server)
+    record = register_file(url)
+    invert_byte(path, record.size // 2)
+    with pytest.raises(ReadError, match="changed after registration"):
+        read_column(url, record, "event")
+
+
+def test_https_does_not_download_unused_branches(https_server):
+    branches = {"used": np.arange(1000), "unused": np.zeros((1000, 1000))}
+    with uproot.recreate(https_server.directory / "a.root", compression=None) as file:
+        file.mktree("Events", branches)
+    url = f"{https_server.url}/a.root"
+    record = register_file(url)
+    assert read_column(url, record, "used").tolist() == list(range(1000))
+    assert sum(https_server.response_sizes) < record.size / 4
+
+
+@pytest.mark.parametrize("faults", [[503, 429], ["truncate"], ["hang"], ["redirect"]], ids=str)
+def test_https_recovers_from_transient_faults(https_server, monkeypatch, faults):
+    _, url = publish_file(https_server)
+    with open_chunk(url, register_file(url)) as chunk:
+        shorten_timeouts(monkeypatch)
+        https_server.faults += faults
+        assert ak.array_equal(chunk.read_column("Muon_pt"), COLUMNS.Muon_pt)
+    assert not https_server.faults
+
+
+@pytest.mark.parametrize(
+    ("fault", "message"),
+    [(500, "3 attempts: HTTP status 500"), ("hang", "timed out"), (403, "status 403"), (200, "range requests")],
+)
+def test_https_persistent_fault_is_a_read_error(https_server, monkeypatch, fault, message):
+    _, url = publish_file(https_server)
+    shorten_timeouts(monkeypatch)
+    https_server.faults += [fault] * 3
+    with pytest.raises(ReadError, match=message):
+        register_file(url)
+
+
+def test_https_certificate_is_verified(https_server, monkeypatch):
+    monkeypatch.delenv("SSL_CERT_FILE")
+    with pytest.raises(ReadError, match="certificate verify failed"):
+        register_file(publish_file(https_server)[1])
+
+
+def test_https_glob_is_refused(https_server):
+    with pytest.raises(InvalidRequestError, match="no directory listing"):
+        list_files(https_server.url, "*.root")
+
+
+def test_xrootd_glob(xrootd_server):
+    (xrootd_server.directory / "dy/2018").mkdir(parents=True)
+    for name in ["dy/a.root", "dy/2018/b.root", "dy/notes.txt"]:
+        (xrootd_server.directory / name).touch()
+    assert list_files(xrootd_server.url, "**/*.root") == ["dy/2018/b.root", "dy/a.root"]
+    assert list_files(xrootd_server.url, "absent/*.root") == []
+
+
+def test_xrootd_read_times_out_on_a_paused_server_and_succeeds_after_a_restart(xrootd_server, monkeypatch):
+    _, url = publish_file(xrootd_server)
+    with open_chunk(url, register_file(url)) as chunk:
+        xrootd_server.process.send_signal(signal.SIGSTOP)
+        os.waitpid(xrootd_server.process.pid, os.WUNTRACED)
+        shorten_timeouts(monkeypatch)
+        with pytest.raises(ReadError, match="in 3 attempts"):
+            chunk.read_column("Muon_pt")
+        monkeypatch.undo()
+        xrootd_server.close()
+        xrootd_server.start()
+        assert ak.array_equal(chunk.read_column("Muon_pt"), COLUMNS.Muon_pt)
