@@ -167,6 +167,8 @@ class MasterMachine(Parent[ClusterJob]):
             for index in part:
                 self._add_chunk(grant, job, index)
             self._assign(site, job, part, grant)
+        # A restarted sub-master reports the batches of a job without knowing the job, so every grant carries it.
+        self._get_orders(site.name, job.spec.id).job = job.spec
 
     def _add_chunk(self, grant: Assignment, job: ClusterJob, index: int) -> None:
         chunk = job.plan.chunks[index]
