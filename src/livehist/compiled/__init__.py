@@ -1,0 +1,1 @@
+"""Per-event Python loops that numba compiles."""

@@ -1,0 +1,72 @@
+"""Compiled functions over the lazy events of a real file."""
+
+from contextlib import closing
+
+import awkward as ak
+import numpy as np
+import pytest
+import uproot
+
+import livehist
+from livehist.events.files import describe_file
+from livehist.events.generator import write_file
+from livehist.events.reader import ChunkColumns, EventReader
+from livehist.events.sources import open_source
+
+
+@livehist.jit
+def sum_values(events):
+    """The code also mentions the names in Muon_eta and Jet_pt, but does not use these columns."""
+    totals = np.zeros(3)
+    for event in events:
+        totals[0] += event.MET_pt
+        for muon in event.Muon:
+            totals[1] += muon.pt
+        for jet in event.Jet:
+            totals[2] += jet.eta
+    return totals
+
+
+def open_events(path):
+    file = describe_file(str(path), path.name, "Events", None)
+    with closing(open_source(str(path), file, None)) as source:
+        yield EventReader().open_chunk(source, file, 10, file.entry_count).build_events({})
+
+
+@pytest.fixture
+def events(tmp_path):
+    write_file(tmp_path / "events.root", seed=1, file_index=0, event_count=500, filler_count=20, cluster_size=200)
+    yield from open_events(tmp_path / "events.root")
+
+
+@pytest.fixture
+def real_events(public_files):
+    yield from open_events(public_files / "nano_dy.root")
+
+
+@pytest.mark.parametrize(
+    "transform",
+    [
+        lambda events: events,
+        lambda events: events[events.MET_pt > 20],
+        lambda events: ak.with_field(events[5:], events.Muon_pt[5:] * 2, "Muon_pt"),
+    ],
+    ids=["unmodified", "masked", "replaced_field"],
+)
+def test_only_the_used_columns_are_read(tmp_path, events, monkeypatch, transform):
+    read_names, read_buffers = set(), ChunkColumns.read_buffers
+
+    def record_names(columns, names):
+        read_names.update(names)
+        return read_buffers(columns, names)
+
+    monkeypatch.setattr(ChunkColumns, "read_buffers", record_names)
+    with uproot.open(tmp_path / "events.root") as file:
+        expected = transform(file["Events"].arrays(entry_start=10))
+    assert sum_values(transform(events)).tolist() == sum_values(expected).tolist()
+    assert read_names == {"MET_pt", "Muon_pt", "Jet_eta"}
+
+
+def test_real_nanoaod_equals_awkward_code(real_events):
+    columns = (ak.values_astype(real_events[name], np.float64) for name in ("MET_pt", "Muon_pt", "Jet_eta"))
+    assert sum_values(real_events) == pytest.approx([ak.sum(column) for column in columns], rel=1e-12)
