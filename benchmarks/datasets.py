@@ -1,13 +1,13 @@
 """Generated data sets that are kept between benchmark runs."""
 
 import hashlib
-import inspect
+import os
 import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
 from livehist import EventRange
-from livehist.events import generator, generator_sampling
+from livehist.events import generator
 
 DEFAULT_DATA_DIRECTORY = Path(tempfile.gettempdir(), "bench-data")
 SITES = ("cern", "desy", "fnal", "in2p3", "infn", "ral")
@@ -26,13 +26,38 @@ class Dataset(NamedTuple):
     def event_count(self):
         return sum(item.stop for item in self.ranges)
 
+    def list_paths(self):
+        candidates = (root / item.file for item in self.ranges for root in self.roots.values())
+        return [path for path in candidates if path.exists()]
+
+
+def load_page_cache(dataset):
+    buffer = bytearray(1 << 20)
+    for path in dataset.list_paths():
+        with path.open("rb") as file:
+            while file.readinto(buffer):
+                pass
+
+
+def evict_page_cache(path):
+    """Drop a file from this machine's page cache. A hypervisor or disk controller may still cache it."""
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def _compute_key(plans, filler_count, seed):
+    """Hash the options, and a sample file that changes with the generator's output."""
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "sample.root")
+        generator.write_file(path, seed=seed, file_index=0, event_count=100, filler_count=min(filler_count, 40))
+        return hashlib.sha256(path.read_bytes() + repr((plans, filler_count)).encode()).hexdigest()[:8]
+
 
 def prepare_dataset(data_directory, name, sites, *, filler_count=0, **plan_options):
-    """Generate a data set, unless a run with the same options and generator source has completed it."""
-    key = repr(
-        (sites, filler_count, sorted(plan_options.items()), *map(inspect.getsource, (generator, generator_sampling)))
-    )
-    directory = Path(data_directory, f"{name}-{hashlib.sha256(key.encode()).hexdigest()[:8]}").resolve()
+    """Generate a data set, unless an earlier run has completed the same one."""
+    plans = generator.plan_files(sites, name, **plan_options)
+    directory = Path(data_directory, f"{name}-{_compute_key(plans, filler_count, plan_options['seed'])}").resolve()
     roots = {site: directory / site for site in sites}
     if not (marker := directory / "complete").exists():
         print(f"generating {plan_options['file_count']} files in {directory}", flush=True)
@@ -40,5 +65,4 @@ def prepare_dataset(data_directory, name, sites, *, filler_count=0, **plan_optio
             root.mkdir(parents=True, exist_ok=True)
         generator.generate_dataset(roots, name, filler_count=filler_count, **plan_options)
         marker.touch()
-    plans = generator.plan_files(sites, name, **plan_options)
     return Dataset(name, roots, [EventRange(name, plan.name, 0, plan.event_count) for plan in plans])
