@@ -7,9 +7,13 @@ import re
 import socket
 import ssl
 import subprocess
+import tempfile
 import threading
 import time
 import urllib.parse
+from pathlib import Path
+
+import pytest
 
 
 class _RangeHandler(http.server.BaseHTTPRequestHandler):
@@ -103,3 +107,24 @@ class XrootdServer:
     def close(self):
         self.process.kill()
         self.process.wait()
+
+
+def start_https_server(base_directory, monkeypatch, require_program):
+    """Return a context manager for a server whose certificate this process and its children trust."""
+    certificate_path, key_path = base_directory / "server.crt", base_directory / "server.key"
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    command = [require_program("openssl"), *options.split(), "-out", certificate_path, "-keyout", key_path]
+    subprocess.run(command, check=True, capture_output=True)
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate_path))
+    (base_directory / "data").mkdir()
+    return contextlib.closing(HttpsServer(base_directory / "data", certificate_path, key_path))
+
+
+@contextlib.contextmanager
+def start_xrootd_server(require_program):
+    pytest.importorskip("XRootD")
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        contextlib.closing(XrootdServer(require_program("xrootd"), Path(directory))) as server,
+    ):
+        yield server

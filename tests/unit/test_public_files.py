@@ -2,7 +2,6 @@
 
 import contextlib
 
-import awkward as ak
 import numpy as np
 import pytest
 import uproot
@@ -12,38 +11,7 @@ from livehist.events.files import describe_file
 from livehist.events.reader import EventReader
 from livehist.events.schema import Layout
 from livehist.events.sources import open_source
-
-RNTUPLE_NAME = "Run2012BC_DoubleMuParked_Muons_1000evts_rntuple_v1-0-0-0.root"
-TREE_BY_FILE = {
-    "nano_dy.root": "Events",
-    "nano_dimuon.root": "Events",
-    "nanoAOD_2015_CMS_Open_Data_ttbar.root": "Events",
-    "nano_dy_empty.root": "Events",
-    "nano_dy.parquet": "Events",
-    RNTUPLE_NAME: "Events",
-    "PHYSLITE_example.root": "CollectionTree",
-    "uproot-issue513.root": "Delphes",
-    "pduneana.root": "pduneana/beamana",
-    "uproot-HZZ-lz4.root": "events",
-    "uproot-Zmumu-zstd.root": "events",
-    "uproot-Zmumu-lzma.root": "events",
-    "uproot-sample-5.26.00-uncompressed.root": "sample",
-    "uproot-issue31.root": "T",
-}
-
-
-def read_reference(path, tree_name):
-    """Return each branch's array, or None where uproot fails."""
-    if path.suffix == ".parquet":
-        table = ak.from_parquet(path)
-        return {name: table[name] for name in table.fields}
-    with uproot.open(path) as file:
-        tree = file[tree_name]
-        arrays = dict.fromkeys(tree.keys(recursive=isinstance(tree, uproot.TTree)))
-        for name in arrays:
-            with contextlib.suppress(Exception):
-                arrays[name] = tree[name].array()
-        return arrays
+from tests.public_samples import RNTUPLE_NAME, TREE_BY_FILE, read_reference
 
 
 @contextlib.contextmanager

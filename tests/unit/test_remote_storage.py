@@ -1,9 +1,6 @@
 import contextlib
 import os
 import signal
-import subprocess
-import tempfile
-from pathlib import Path
 
 import awkward as ak
 import numpy as np
@@ -25,30 +22,20 @@ from tests.event_files import (
     write_rntuple,
     write_ttree,
 )
-from tests.storage_servers import HttpsServer, XrootdServer
+from tests.storage_servers import start_https_server, start_xrootd_server
 
 COLUMNS = build_columns()
 
 
 @pytest.fixture
 def https_server(tmp_path, monkeypatch, require_program):
-    certificate_path, key_path = tmp_path / "server.crt", tmp_path / "server.key"
-    options = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
-    command = [require_program("openssl"), *options.split(), "-out", certificate_path, "-keyout", key_path]
-    subprocess.run(command, check=True, capture_output=True)
-    monkeypatch.setenv("SSL_CERT_FILE", str(certificate_path))
-    (tmp_path / "data").mkdir()
-    with contextlib.closing(HttpsServer(tmp_path / "data", certificate_path, key_path)) as server:
+    with start_https_server(tmp_path, monkeypatch, require_program) as server:
         yield server
 
 
 @pytest.fixture
 def xrootd_server(require_program):
-    pytest.importorskip("XRootD")
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        contextlib.closing(XrootdServer(require_program("xrootd"), Path(directory))) as server,
-    ):
+    with start_xrootd_server(require_program) as server:
         yield server
 
 

@@ -131,6 +131,8 @@ class ChunkColumns:
         return ak.contents.ListOffsetArray(self._index_by_offsets_id[id(offsets)], layout)
 
     def _read_unindexed(self, branch: Branch) -> ak.contents.Content:
+        if self.start == self.stop:  # uproot gives some branches another type for an empty range.
+            return self.get_form(branch.name).length_zero_array()
         with self._guard_read(), translate_errors(f"branch {branch.name!r} of {self.file.name}"):
             with self._cache.open_tree(self.file, self._fetcher.read_ranges) as tree:
                 array = tree.read_branch(branch.path, self.start, self.stop)

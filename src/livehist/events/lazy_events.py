@@ -20,7 +20,7 @@ RECORD_NAME = "LivehistEvents"
 _METADATA_KEY = "livehist.metadata"
 _REPR_FIELD_COUNT = 6
 _ENTRY_FIELD = "livehist.entry"
-_SIGNATURES = {function: inspect.signature(function) for function in (ak.drop_none, ak.with_field)}
+_SIGNATURES = {function: inspect.signature(function) for function in (ak.drop_none, ak.with_field, ak.without_field)}
 
 
 class _ChunkRecord(LazyRecord):
