@@ -13,7 +13,7 @@ from livehist.model.files import FileRecord, StorageRoot
 
 IDLE_TIMEOUT = 15.0
 LIST_TIMEOUT = 1800.0
-DESCRIBE_TIMEOUT = 300.0
+DESCRIBE_TIMEOUT = 900.0
 MAX_RESULT_BYTES = 512 << 20
 
 

@@ -14,19 +14,19 @@ from livehist.cli.terminal import format_duration, is_interactive, print_line, p
 from livehist.client.client import Client
 from livehist.client.query import Query, check_result
 from livehist.errors import IncompleteResultError, InvalidRequestError, LivehistError
+from livehist.export.files import SUFFIXES, export_view
 from livehist.model.queries import Status
 from livehist.model.view import View
 
 EXIT_STATUS_INTERRUPTED = 130
-OUTPUT_SUFFIXES = (".root", ".json", ".zip", ".png")
 MAX_SUMMARY_ROWS = 20
 
 
 def check_output_paths(paths: Sequence[Path]) -> None:
     """Refuse a path that cannot be written before the query starts, rather than after it ends."""
     for path in paths:
-        if path.suffix not in OUTPUT_SUFFIXES:
-            raise InvalidRequestError(f"--output {path} must end in one of {', '.join(OUTPUT_SUFFIXES)}")
+        if path.suffix not in SUFFIXES:
+            raise InvalidRequestError(f"--output {path} must end in one of {', '.join(SUFFIXES)}")
         if not path.parent.is_dir() or not os.access(path.parent, os.W_OK):
             raise InvalidRequestError(f"--output {path}: {path.parent} is not a writable directory")
 
@@ -90,8 +90,6 @@ def print_summary(view: View) -> None:
 
 
 def _write_result(view: View, path: Path) -> None:
-    from livehist.export.files import export_view
-
     try:
         export_view(view, path)
     except (LivehistError, OSError) as error:

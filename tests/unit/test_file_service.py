@@ -1,0 +1,116 @@
+import asyncio
+import contextlib
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from livehist.catalog import remote, scanner_pool
+from livehist.catalog.file_service import FileService
+from livehist.catalog.patterns import make_relative
+from livehist.errors import AuthenticationError, InvalidRequestError, ReadError
+from livehist.events.files import describe_file
+from livehist.events.generator import write_file
+from livehist.model.catalog_messages import ReadRanges
+from livehist.model.codec import encode
+from livehist.model.files import StorageRoot
+from livehist.transport.interface import Request, Response
+
+
+class DirectNetwork:
+    """Passes every call to one file service."""
+
+    def __init__(self, service):
+        self.service = service
+        self.user = None
+
+    async def call(self, address, message, payload=(), *, timeout):
+        reply = await self.service.handle_request(Request(message, b"".join(payload), self.user))
+        return Response(reply.message, b"".join(reply.payload))
+
+
+@pytest.fixture
+def network(tmp_path):
+    root = StorageRoot("disk", str(tmp_path / "disk"), str(tmp_path / "index"))
+    with contextlib.closing(FileService([root], process_count=1)) as service:
+        yield DirectNetwork(service)
+
+
+@pytest.fixture
+def file(tmp_path):
+    write_file(tmp_path / "disk/a.root", seed=1, file_index=0, event_count=100)
+    return describe_file(str(tmp_path / "disk/a.root"), "a.root", "Events", str(tmp_path / "index"))
+
+
+def read_ranges(network, file, ranges, root="disk"):
+    return asyncio.run(remote.read_remote_ranges(network, "server:1", root, file, ranges))
+
+
+def test_read_beyond_one_request_is_split_and_concatenated(network, file, tmp_path, monkeypatch):
+    monkeypatch.setattr(remote, "MAX_READ_BYTES", 100)
+    monkeypatch.setattr(remote, "MAX_RANGE_COUNT", 2)
+    content, ranges = (tmp_path / "disk/a.root").read_bytes(), [(500, 250), (0, 4), (9, 0), (7, 1), (file.size - 5, 5)]
+    assert read_ranges(network, file, ranges) == b"".join(content[offset : offset + size] for offset, size in ranges)
+    assert asyncio.run(remote.read_remote_index(network, "server:1", "disk", file))
+
+
+def test_changed_file_is_not_served(network, file, tmp_path):
+    write_file(tmp_path / "disk/a.root", seed=2, file_index=0, event_count=100)
+    with pytest.raises(ReadError, match="changed"):
+        read_ranges(network, file, [(0, 4)])
+
+
+def test_only_ranges_of_files_under_the_roots_are_served(network, file, tmp_path):
+    (tmp_path / "outside.root").hardlink_to(tmp_path / "disk/a.root")
+    for name in ("../outside.root", str(tmp_path / "outside.root")):
+        with pytest.raises(ReadError, match="storage root"):
+            read_ranges(network, replace(file, name=name), [(0, 4)])
+    with pytest.raises(ReadError, match="does not serve"):
+        read_ranges(network, file, [(0, 4)], root="")
+    with pytest.raises(ReadError, match="outside"):
+        read_ranges(network, file, [(file.size, 1)])
+
+
+def test_oversized_read_and_read_by_a_user_are_refused(network, file):
+    payload = [encode([(0, file.size)] * (remote.MAX_READ_BYTES // file.size + 1))]
+    with pytest.raises(InvalidRequestError, match="limited to"):
+        asyncio.run(network.call("server:1", ReadRanges("disk", file), payload, timeout=1))
+    network.user = "analyst"
+    with pytest.raises(AuthenticationError):
+        asyncio.run(network.call("server:1", ReadRanges("disk", file), [encode([(0, 4)])], timeout=1))
+
+
+def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, monkeypatch):
+    monkeypatch.setattr(scanner_pool, "IDLE_TIMEOUT", 0.01)
+    task = scanner_pool.ListTask(StorageRoot("disk", str(tmp_path / "disk")), ["*.root"])
+    other_children = set(psutil.Process().children())
+
+    async def wait_for_scanners(count):
+        while len(scanners := set(psutil.Process().children()) - other_children) != count:
+            await asyncio.sleep(0)
+        return scanners
+
+    async def run_tasks():
+        pool = scanner_pool.ScannerPool(1)
+        first_result = asyncio.create_task(pool.run_task(task))
+        (await wait_for_scanners(1)).pop().kill()
+        assert "ended with status" in (await first_result).error
+        assert (await pool.run_task(task)).matches == [(0, "a.root")]
+        await wait_for_scanners(0)
+
+    asyncio.run(asyncio.wait_for(run_tasks(), 120))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "location", "expected"),
+    [
+        ("/data/cern/dy/*.root", "/data/cern/", ["dy/*.root"]),
+        ("/data/cern2/a.root", "/data/cern", []),
+        ("/data/*/a.root", "/data/cern", ["a.root"]),
+        ("/**/cern/a.root", "/data/cern", ["**/cern/a.root", "a.root"]),
+        ("root://host:1//store/a.root", "root://host:1//store", ["a.root"]),
+        ("root://other:1//store/a.root", "root://host:1//store", []),
+    ],
+)
+def test_absolute_pattern_is_made_relative(pattern, location, expected):
+    assert make_relative(pattern, location) == expected
