@@ -41,7 +41,7 @@ def _iter_outputs(analysis, roots, ranges):
                 yield analysis(events)
 
 
-def _compute_sum(analysis, roots, ranges):
+def compute_sum(analysis, roots, ranges):
     return functools.reduce(add_outputs, _iter_outputs(analysis, roots, ranges))
 
 
@@ -57,7 +57,7 @@ def compute_reference(analysis, roots, ranges, process_count=None):
     process_count = min(process_count or loky.cpu_count(), len(ranges))
     pool = loky.get_reusable_executor(process_count, env=build_profile_environment())
     parts = [ranges[index::process_count] for index in range(process_count)]
-    return functools.reduce(add_outputs, pool.map(functools.partial(_compute_sum, analysis, list(roots)), parts))
+    return functools.reduce(add_outputs, pool.map(functools.partial(compute_sum, analysis, list(roots)), parts))
 
 
 def _compare_arrays(actual, expected, key):

@@ -1,0 +1,52 @@
+"""Prometheus metrics of the cluster's nodes over the duration of a benchmark."""
+
+import contextlib
+import threading
+import time
+import urllib.request
+
+from prometheus_client.parser import text_string_to_metric_families
+
+SCRAPE_INTERVAL_SECONDS = 1.0
+
+
+def scrape_metrics(address):
+    with urllib.request.urlopen(f"http://{address}/metrics", timeout=5) as response:
+        families = text_string_to_metric_families(response.read().decode())
+        return {sample.name: sample.value for family in families for sample in family.samples if not sample.labels}
+
+
+@contextlib.contextmanager
+def report_node_load(addresses):
+    """Print the peak memory, CPU use and intake of each node while the block ran."""
+    samples = {address: [] for address in addresses}
+    is_done = threading.Event()
+
+    def record_samples(address):
+        while True:
+            was_done = is_done.is_set()
+            with contextlib.suppress(OSError):  # The benchmark may have stopped the node.
+                samples[address].append({"time": time.monotonic(), **scrape_metrics(address)})
+            if was_done:
+                return
+            is_done.wait(SCRAPE_INTERVAL_SECONDS)
+
+    threads = [threading.Thread(target=record_samples, args=(address,)) for address in addresses]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        for thread in threads:
+            thread.join()
+    for address, rows in samples.items():
+        if len(rows) > 1:
+            rate = {name: (rows[-1][name] - rows[0][name]) / (rows[-1]["time"] - rows[0]["time"]) for name in rows[0]}
+            print(
+                f"  {address}{' (leader)' * int(rows[-1]['livehist_is_leader'])}: "
+                f"peak {max(row['process_resident_memory_bytes'] for row in rows) / 1e6:.0f} MB, "
+                f"{rate['process_cpu_seconds_total']:.2f} cores, "
+                f"intake {rate['livehist_received_bytes_total'] / 1e6:.1f} MB/s, "
+                f"{rows[-1]['livehist_rejected_partials_total']:.0f} partials rejected since start"
+            )
