@@ -1,0 +1,21 @@
+"""livehist through a master, a sub-master and a worker, with every batch logged and committed."""
+
+import livehist
+from benchmarks.engines.queries import get_analysis, list_chunk_sizes
+from benchmarks.timing import run_query, time_call
+
+
+class Engine:
+    def __init__(self, task, stack):
+        self.settings, self._form = list_chunk_sizes(task), task.form
+        cluster = livehist.LocalCluster(
+            {"site": task.root},
+            workers_per_site=1,
+            slots_per_worker=len(task.cores),
+            state_directory=task.directory / "state",
+        )
+        self._client = stack.enter_context(cluster).connect()
+        self.registration_seconds, _ = time_call(self._client.register_dataset, "data", task.file_names, tree="Events")
+
+    def run_query(self, query, chunk_size):
+        return run_query(self._client, get_analysis(query, self._form), "data", chunk_size=chunk_size)[1]

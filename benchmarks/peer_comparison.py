@@ -1,0 +1,142 @@
+"""The sections of `benchmarks.peers` that run several engines."""
+
+import functools
+import statistics
+
+import numpy as np
+
+from benchmarks.datasets import load_page_cache
+from benchmarks.engines.launcher import run_engine
+from benchmarks.engines.queries import get_analysis
+from benchmarks.reference import check_outputs, compute_reference
+from benchmarks.timing import format_times
+
+PEERS = ("coffea", "uproot", "rdataframe")
+HEADLINE_QUERIES = ("q1", "q4", "q5", "q6", "q7")
+# These have no floating-point arithmetic, and their bin edges are exact, so every engine gives the same counts.
+EXACT_QUERIES = ("q1", "q2", "q3", "q4")
+# In the others, float32 rounding differs between libraries and instruction sets, which moves a few entries.
+MAX_MOVED_FRACTION = 1e-4
+# (engine, the engines whose fastest time is divided by its time)
+RATIOS = (
+    ("livehist-awkward", ("coffea",)),
+    ("livehist-compiled", PEERS),
+    ("livehist-awkward", ("loop-awkward",)),
+    ("livehist-compiled", ("loop-compiled",)),
+)
+
+
+def _run_queries(queries, events):
+    return {query: get_analysis(query)(events) for query in queries}
+
+
+def _check_histograms(engine, query, outputs, expected):
+    """Return the summed absolute difference of the bin counts. Raise if rounding cannot explain it."""
+    if engine in ("livehist-awkward", "loop-awkward"):  # These have the reference's code and numeric profile.
+        check_outputs(outputs, expected)
+        return 0
+    if query == "typical":
+        check_outputs(outputs["variations"], expected["variations"])
+        expected = {"mass": expected["mass"]}
+    counts = outputs if engine == "rdataframe" else [outputs[key].values(flow=True) for key in expected]
+    expected_counts = np.array([histogram.values(flow=True) for histogram in expected.values()])
+    difference = float(np.abs(np.array(counts) - expected_counts).sum())
+    if difference > (0 if query in EXACT_QUERIES else 4 + MAX_MOVED_FRACTION * expected_counts.sum()):
+        raise AssertionError(f"{query} on {engine}: the counts differ by {difference} of {expected_counts.sum()}")
+    return difference
+
+
+def _measure_engines(engines, queries, dataset, options):
+    """Return, by engine and query, a list with the measurements of each round."""
+    load_page_cache(dataset)
+    expected = compute_reference(
+        functools.partial(_run_queries, queries), dataset.roots.values(), dataset.ranges, options.core_count
+    )
+    rounds = {engine: {query: [] for query in queries} for engine in engines}
+    for engine in engines * options.rounds:
+        results = run_engine(
+            engine, dataset, queries, cores=options.cores, repeat_count=options.repeats, root_python=options.root_python
+        )
+        for query, result in results.items():
+            differences = [_check_histograms(engine, query, item, expected[query]) for item in result.pop("outputs")]
+            rounds[engine][query].append(result | {"count_difference": max(differences)})
+    return rounds
+
+
+def _list_times(results):
+    return [seconds for result in results for seconds in result["times"]]
+
+
+def _compute_median(results, key):
+    return statistics.median(result[key] for result in results)
+
+
+def _print_table(title, columns, cells_by_row):
+    rows = [[title, *columns], ["---"] * (1 + len(columns)), *([name, *cells] for name, cells in cells_by_row.items())]
+    print(*(f"| {' | '.join(row)} |" for row in rows), "", sep="\n", flush=True)
+
+
+def _print_measurements(rounds, queries):
+    formats = {
+        "Median time (range)": lambda results: format_times(_list_times(results)),
+        "First run, with compilation": lambda results: f"{_compute_median(results, 'first_seconds'):.2f} s",
+        "Chosen settings": lambda results: ", ".join(sorted({str(result["setting"]) for result in results})),
+        "Difference in counts": lambda results: f"{max(result['count_difference'] for result in results):.0f}",
+    }
+    for title, format_cell in formats.items():
+        _print_table(title, queries, {engine: map(format_cell, rounds[engine].values()) for engine in rounds})
+
+
+def _print_ratios(rounds, queries):
+    medians = {
+        (name, query): statistics.median(_list_times(rounds[name][query])) for name in rounds for query in queries
+    }
+    averaged = [query for query in queries if query in HEADLINE_QUERIES] or queries
+    rows = {}
+    for engine, candidates in RATIOS:
+        if engine in rounds and (others := [name for name in candidates if name in rounds]):
+            ratios = {query: min(medians[name, query] for name in others) / medians[engine, query] for query in queries}
+            mean = statistics.geometric_mean(ratios[query] for query in averaged)
+            rows[f"{engine} against {', '.join(others)}"] = [f"{ratio:.2f}" for ratio in (*ratios.values(), mean)]
+    _print_table("Speed ratio", [*queries, f"geometric mean of {' '.join(averaged)}"], rows)
+
+
+def compare_adl_queries(dataset, options):
+    rounds = _measure_engines(options.engines, options.queries, dataset, options)
+    _print_measurements(rounds, options.queries)
+    rows = {}
+    for engine, results_by_query in rounds.items():
+        results = results_by_query[options.queries[0]]
+        registration, first = (_compute_median(results, key) for key in ("registration_seconds", "first_seconds"))
+        per_file = registration * options.core_count / len(dataset.ranges)
+        rows[engine] = [f"{seconds:.3f} s" for seconds in (registration, per_file, registration + first)]
+    _print_table("New files", ["registration", "per file and core", f"with a first {options.queries[0]}"], rows)
+    _print_ratios(rounds, options.queries)
+    return rounds
+
+
+def _measure_memory(engine, setting, dataset, options):
+    results = run_engine(
+        engine, dataset, ["typical"], cores=options.cores, repeat_count=1, setting=setting, measures_memory=True
+    )
+    return results["typical"]["peak_bytes"]
+
+
+def compare_typical_query(dataset, options):
+    engines = [engine for engine in ("livehist-awkward", "loop-awkward", "coffea") if engine in options.engines]
+    rounds = _measure_engines(engines, ["typical"], dataset, options)
+    _print_measurements(rounds, ["typical"])
+    _print_ratios(rounds, ["typical"])
+    subsets = [dataset._replace(ranges=dataset.ranges[::10]), dataset]
+    peak_bytes = {
+        engine: [
+            _measure_memory(engine, rounds[engine]["typical"][0]["setting"], subset, options) for subset in subsets
+        ]
+        for engine in engines
+    }
+    _print_table(
+        "Peak memory of all processes",
+        [f"{len(subset.ranges)} files" for subset in subsets],
+        {engine: [f"{value / 1e9:.2f} GB" for value in values] for engine, values in peak_bytes.items()},
+    )
+    return {"rounds": rounds, "peak_bytes": peak_bytes}
