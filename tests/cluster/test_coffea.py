@@ -86,7 +86,7 @@ def process_physlite(events):
 
 def process_delphes(events):
     return {"fields": list_fields(events)} | collect_columns(
-        jet_pt=events.Jet.pt, tau=events.Jet.Tau_5, area=events.Jet.Area.t, met=events.MissingET.MET
+        jet_pt=events.Jet.pt, tau=events.Jet.Tau_5, area=events.Jet.Area.t, px=events.Particle.px
     )
 
 

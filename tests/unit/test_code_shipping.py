@@ -9,6 +9,8 @@ import pytest
 from livehist.errors import InvalidRequestError, QueryFailedError
 from livehist.execution import bundle
 from livehist.execution.bundle import build_bundle
+from livehist.execution.protocol import AnalysisHeader
+from livehist.model.codec import decode
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 
@@ -38,6 +40,13 @@ def test_imports_are_followed_through_modules_and_packages(project):
         "tools/tables.py",
     ]
     assert project.compute_outputs(analysis) == 3 * 105
+
+
+def test_unused_member_of_a_package_causes_no_library_to_be_preloaded(project):
+    project.write_file("tools/__init__.py", "import hist")
+    project.write_file("tools/unused.py", "import uproot")
+    code, artifacts = build_bundle(project.load_module("import tools\ndef process(events): return 1"))
+    assert decode(artifacts[code.function_digest], AnalysisHeader).libraries == ["hist"]
 
 
 def test_edited_module_and_data_file_are_never_stale(project):

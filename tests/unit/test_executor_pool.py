@@ -182,6 +182,13 @@ def test_killed_idle_executor_and_template_are_replaced(node):
         assert node.run_job(job).partial.outputs.to_user()[0] != pid
 
 
+def test_executor_that_dies_before_its_first_chunk_fails_no_chunk(node):
+    (pid,) = node.compute_outputs(collect_pids)
+    os.kill(pid, signal.SIGSTOP)
+    node.runner.get_loop().call_later(0.1, os.kill, pid, signal.SIGKILL)
+    assert node.compute_outputs(collect_pids) != {pid}
+
+
 def test_user_failure_has_only_user_frames_and_ends_the_packet(node):
     def analysis(events):
         return 1 / (events.metadata["entrystart"] - 10)

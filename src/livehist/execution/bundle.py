@@ -47,7 +47,7 @@ def build_bundle(
         raise InvalidRequestError(f"cannot ship {error.filename}: {error.strerror}") from error
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
-        sorted(collector.libraries),
+        collector.list_libraries(),
         pickled_analysis,
         _collect_source_lines(pickler),
         collector.find_assigned_constants(),

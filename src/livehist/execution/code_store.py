@@ -1,6 +1,7 @@
 """The directories in which executors find shipped code, one per (user, code version)."""
 
 import asyncio
+import errno
 import hashlib
 import shutil
 import tempfile
@@ -85,8 +86,10 @@ class CodeStore:
                 path = directory / protocol.FILES_DIRECTORY / relative_path
                 path.parent.mkdir(parents=True, exist_ok=True)
                 byte_count += path.write_bytes(artifacts[digest])
-        except OSError:
+        except OSError as error:
             shutil.rmtree(directory, ignore_errors=True)
+            if error.errno in (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR):
+                raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
             raise
         return CodeDirectory(directory, header.libraries, byte_count)
 

@@ -18,7 +18,7 @@ import msgspec
 import psutil
 from pyroaring import BitMap
 
-from livehist.errors import IncompleteResultError, InvalidRequestError, OutputError, QueryFailedError
+from livehist.errors import IncompleteResultError, InvalidRequestError, OutputError, QueryFailedError, UnavailableError
 from livehist.execution.bundle import PathArgument, build_bundle
 from livehist.execution.interface import PacketResult
 from livehist.execution.local_files import Patterns, describe_datasets, locate_file
@@ -106,6 +106,8 @@ class _LocalRun:
         return FileLocation(locate_file(chunk.file.name, self._root), self._pool.index_directory)
 
     def _add_result(self, result: PacketResult) -> None:
+        if result.partial is None and not result.failures:
+            raise UnavailableError(result.printed_text.strip())
         sys.stdout.write(result.printed_text)
         self.usage.add(result.usage)
         if result.partial is not None:

@@ -76,11 +76,15 @@ def _find_constants(source: bytes) -> dict[str, str]:
 
 
 def _get_process_start_time() -> float:
-    """Return the Unix time, rounded up to a clock tick. psutil's alone has the error of a boot time in whole seconds."""
+    """Return the Unix time, rounded up to a clock tick. psutil alone truncates the boot time to seconds."""
     start_time = psutil.Process().create_time()
     if sys.platform == "linux":
         start_time += time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) - psutil.boot_time() + 0.01
     return float(start_time)
+
+
+def _get_module_name(relative_path: str) -> str:
+    return relative_path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
 
 
 def _locate_top_level(name: str) -> tuple[str | None, list[str]]:
@@ -107,16 +111,19 @@ def list_directory_files(directory: Path) -> Iterator[Path]:
 class ModuleCollector:
     """Follows imports from the given modules. A regular package is taken whole, with its small data files.
 
-    `paths` maps each file's path on the executor's `sys.path` to its local path. `libraries` has the other imports.
+    `paths` maps each file's path on the executor's `sys.path` to its local path.
     """
 
     def __init__(self) -> None:
         self.paths: dict[str, Path] = {}
-        self.libraries: set[str] = set()
+        self._root_names: list[str] = []
+        self._installed_names: set[str] = set()
+        self._imports_by_module: dict[str, list[str]] = {}
         self._visited_names = {"__main__"}
         self._pending_names: list[str] = []
 
     def add_module(self, name: str) -> None:
+        self._root_names.append(name)
         self._pending_names.append(name)
         while self._pending_names:
             if (name := self._pending_names.pop()) not in self._visited_names:
@@ -130,11 +137,20 @@ class ModuleCollector:
         prefix = name.replace(".", "/")
         return any(path == f"{prefix}.py" or path.startswith(f"{prefix}/") for path in self.paths)
 
+    def list_libraries(self) -> list[str]:
+        """Return the installed packages that the added modules import, ignoring unused members of local packages."""
+        names, pending_names = {""}, list(self._root_names)
+        while pending_names:
+            if (name := pending_names.pop()) not in names:
+                names.add(name)
+                pending_names += [name.rpartition(".")[0], *self._imports_by_module.get(name, [])]
+        return sorted(names & self._installed_names)
+
     def find_assigned_constants(self) -> dict[str, dict[str, str]]:
         """Return the constants of shipped modules that this process has reassigned, as in `config.YEAR = 2018`."""
         assigned: dict[str, dict[str, str]] = {}
         for relative_path, path in sorted(self.paths.items()):
-            module_name = relative_path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
+            module_name = _get_module_name(relative_path)
             if path.suffix != ".py" or module_name not in sys.modules:
                 continue
             namespace = vars(sys.modules[module_name])
@@ -158,7 +174,7 @@ class ModuleCollector:
             for directory in directories:
                 self._visit_namespace_package(Path(directory), top_level, parts, is_forced=is_forced)
         elif not (is_forced or is_local_path(name, path)):
-            self.libraries.add(top_level)
+            self._installed_names.add(top_level)
         elif directories:
             self._add_package(Path(path).parent, top_level)
         elif path.endswith(".py"):
@@ -184,5 +200,7 @@ class ModuleCollector:
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
             package = relative_path.rpartition("/")[0].replace("/", ".")
-            self._pending_names += _list_source_imports(path.read_bytes(), package)
+            imports = _list_source_imports(path.read_bytes(), package)
+            self._imports_by_module[_get_module_name(relative_path)] = imports
+            self._pending_names += imports
         self.paths[relative_path] = path.absolute()

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from livehist.catalog.remote import read_remote_index, read_remote_ranges
-from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
+from livehist.errors import InvalidRequestError, LivehistError, ReadError
 from livehist.events.sources import join_location
 from livehist.execution import failures
 from livehist.execution.code_store import CodeKey, CodeStore, FetchArtifact
@@ -34,7 +34,7 @@ T = TypeVar("T")
 
 MAX_IDLE_SECONDS = 600.0
 _COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template do not raise its resident size.
-_RETRY_DELAY_SECONDS = 0.2
+_RETRY_DELAY_SECONDS = 0.5
 
 
 class ExecutorPool:
@@ -142,6 +142,8 @@ class ExecutorPool:
             result = await self._supervise_packet(executor, key, packet)
         finally:
             self._running_keys -= Counter([key])
+        if executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0:
+            return await self.run_located_packet(packet, read_handler)  # It died while idle: no chunk is at fault.
         result.usage.startup_seconds += startup_seconds
         result.usage.slot_seconds = time.monotonic() - started_at
         return result
@@ -149,6 +151,7 @@ class ExecutorPool:
     async def _supervise_packet(self, executor: ExecutorProcess, key: CodeKey, packet: RunPacket) -> PacketResult:
         memory_limit_bytes = self._settings.memory_limit_bytes
         executor.status.lease_deadline = self._lease_deadline
+        executor.packet_count += 1
         self._busy.add(executor)
         is_reusable = False
         try:
@@ -257,9 +260,7 @@ def _make_absolute(root: StorageRoot) -> StorageRoot:
 async def _report_startup_error(chunk: Chunk, error: Exception) -> PacketResult:
     if isinstance(error, InvalidRequestError):
         return PacketResult(failures=[ChunkFailure(chunk.index, FailureKind.USER, str(error))])
-    reason = f"it could not be started: {error}"
+    # The node is at fault, with a full disk or a lost link. The chunks are issued again and lose no attempt.
     logger.warning("cannot start an executor: %s", error)
     await asyncio.sleep(_RETRY_DELAY_SECONDS)
-    if isinstance(error, UnavailableError):  # The chunks are issued again, and the outage costs none of their attempts.
-        return PacketResult()
-    return PacketResult(failures=[failures.build_crash_failure(chunk, reason)])
+    return PacketResult(printed_text=f"cannot start an executor: {error}\n")

@@ -22,7 +22,7 @@ from livehist.model.codec import Buffer
 MAX_PRINTED_BYTES = 16 << 10
 _READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
 # Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor_memory.md.
-_ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
+ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 
 ReadHandler = Callable[[protocol.ReadRemote], Awaitable[Buffer | None]]
 
@@ -33,7 +33,7 @@ class TemplateProcess:
     def __init__(self) -> None:
         self._channel = AsyncChannel()
         self._lock = asyncio.Lock()
-        tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in _ALLOCATOR_TUNABLES.items())
+        tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
         with self._channel.peer_socket as peer:
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", "livehist.execution", str(peer.fileno()), str(os.getpid())],
@@ -110,7 +110,7 @@ class ExecutorProcess:
         self.output = _OutputCapture()
         self.read_handler: ReadHandler | None = None
         self.last_used_at = time.monotonic()
-        self.grown_bytes = 0
+        self.grown_bytes = self.packet_count = 0
         self._template = template
         self._pid: int | None = None
         self._initial_resident_bytes = 0

@@ -109,7 +109,7 @@ class SharedStatus(ctypes.Structure):
     """Memory that an executor shares with its daemon, so it survives a crash.
 
     The daemon writes `lease_deadline`, on the monotonic clock. The executor writes the running chunk's position in
-    the packet, and the position of the chunk whose file it is waiting for, or -1.
+    the packet, and the position of the chunk whose file it is waiting for. Both start at -1.
     """
 
     _fields_ = (

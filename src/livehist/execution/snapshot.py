@@ -8,6 +8,7 @@ import enum
 import functools
 import gc
 import io
+import itertools
 import logging
 import os
 import pickle
@@ -80,11 +81,13 @@ class LibraryObjects:
     """The globals of installed modules. They are not an analysis's state, even if it imports them by name."""
 
     def __init__(self) -> None:
-        self._module_names = {"__main__"}
+        self._module_names: set[str] = set()
         self._objects: dict[int, object] = {}
 
     def add_modules(self, excluded_names: Iterable[str] = ()) -> None:
-        for name in sys.modules.keys() - self._module_names - set(excluded_names):
+        # New modules are at the end. Visiting the others would copy pages that are shared with the template.
+        new_names = set(itertools.takewhile(lambda name: name not in self._module_names, reversed(sys.modules)))
+        for name in new_names.difference(excluded_names):
             self._module_names.add(name)
             namespace = getattr(sys.modules[name], "__dict__", {})
             self._objects.update((id(value), value) for value in (namespace, *namespace.values()))
@@ -194,7 +197,7 @@ class _StatePickler(pickle.Pickler):
         if issubclass(value, enum.Enum):
             return False
         module = sys.modules.get(value.__module__)
-        return module is None or vars(module) not in self._library_objects
+        return module is None or value.__module__ == "__main__" or vars(module) not in self._library_objects
 
     def _add_function(self, function: types.FunctionType) -> None:
         state = (function.__defaults__, function.__kwdefaults__, dict(vars(function)))

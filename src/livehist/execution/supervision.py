@@ -44,7 +44,7 @@ class PacketSupervisor:
 
     async def run_packet(self) -> PacketResult:
         """Return the validated result. An executor that crashed, hung or broke the protocol is reaped."""
-        self._executor.status.chunk_position, self._executor.status.reading_position = 0, -1
+        self._executor.status.chunk_position = self._executor.status.reading_position = -1
         try:
             result = await self._validate_result(*await self._call_executor())
         except (ConnectionError, ProtocolError) as error:
