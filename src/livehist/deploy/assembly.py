@@ -4,7 +4,7 @@ import os
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import psutil
 
@@ -16,11 +16,13 @@ from livehist.execution.pool import ExecutorPool
 from livehist.execution.profile import get_profile
 from livehist.master.server import MasterServer
 from livehist.storage.blobs import DirectoryBlobStore
-from livehist.storage.etcd_member import EtcdMember, EtcdPeer, EtcdTlsFiles
 from livehist.storage.sqlite import SqliteStore
 from livehist.submaster.server import SubmasterServer
 from livehist.transport.interface import Handler, Network
 from livehist.worker.server import WorkerServer
+
+if TYPE_CHECKING:
+    from livehist.storage.etcd_member import EtcdMember
 
 
 class Assembly(NamedTuple):
@@ -64,7 +66,9 @@ def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExi
     return Assembly(server, [server.run] if member is None else [member.run, server.run])
 
 
-def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> EtcdMember:
+def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> "EtcdMember":
+    from livehist.storage.etcd_member import EtcdMember, EtcdPeer, EtcdTlsFiles  # Other nodes start without aiohttp.
+
     peers = [EtcdPeer(member.name, member.host, member.client_port, member.peer_port) for member in config.members]
     tls = EtcdTlsFiles(config.tls.certificate_file, config.tls.key_file, config.tls.ca_file)
     return EtcdMember(name, peers, data_directory, tls, listen_peer_port=config.listen_peer_port)

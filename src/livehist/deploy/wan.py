@@ -5,19 +5,15 @@ import contextlib
 import functools
 import itertools
 import math
-import os
-import socket
-import sys
 import threading
 import time
-from collections.abc import Mapping, Sequence
-from pathlib import Path
+from collections.abc import Sequence
 
-import psutil
 import uvloop
 
 from livehist.deploy.files import raise_file_limit
 from livehist.deploy.service_process import serve_parent
+from livehist.deploy.socket_owners import SocketOwners
 from livehist.deploy.wan_link import Link
 from livehist.transport.addresses import join_address, split_address
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS
@@ -31,7 +27,7 @@ class WanEmulator:
 
     def __init__(self) -> None:
         self._links: dict[tuple[str, str], Link] = {}
-        self._site_by_pid: dict[int, str] = {}
+        self._socket_owners = SocketOwners()
         self._servers: list[asyncio.Server] = []
 
     async def create_links(self, sites: Sequence[str], rtt_ms: float, mbit_s: float) -> None:
@@ -56,7 +52,7 @@ class WanEmulator:
             link.end_partition()
 
     async def set_process_sites(self, site_by_pid: dict[int, str]) -> None:
-        self._site_by_pid = site_by_pid
+        self._socket_owners.site_by_session_id = site_by_pid
 
     async def add_route(
         self, source_site: str | None, target_site: str, target_address: str, listen_address: str = "127.0.0.1:0"
@@ -90,7 +86,7 @@ class WanEmulator:
             target_reader, target_writer = await asyncio.open_connection(host, port, limit=_STREAM_BUFFER_BYTES)
             resources.callback(target_writer.close)
             if source_site is None and all(endpoints):
-                source_site = await asyncio.to_thread(_find_source_site, endpoints, self._site_by_pid)
+                source_site = await self._socket_owners.find_site(*endpoints)
             if source_site is None:
                 return
             link = self._links[source_site, target_site]
@@ -108,29 +104,6 @@ async def _wait_for_dead_peer_timeout(link: Link) -> None:
     start_time = time.monotonic()
     while time.monotonic() < max(start_time, link.partition_time) + DEAD_PEER_TIMEOUT_SECONDS:
         await asyncio.sleep(_PARTITION_POLL_SECONDS)
-
-
-def _find_source_site(endpoints: Sequence[tuple[str, int]], site_by_pid: Mapping[int, str]) -> str | None:
-    """Return the site of the node that, itself or through a child, owns the socket with these two endpoints."""
-    key = " ".join(
-        f"{int.from_bytes(socket.inet_aton(host), sys.byteorder):08X}:{port:04X}" for host, port in endpoints
-    )
-    with Path("/proc/net/tcp").open() as sockets:
-        inode = next((line.split()[9] for line in sockets if key in line), None)
-    for process in psutil.process_iter(["ppid"]):
-        site = site_by_pid.get(process.pid) or site_by_pid.get(process.info["ppid"])
-        if site is not None and _has_socket(process.pid, inode):
-            return site
-    return None
-
-
-def _has_socket(pid: int, inode: str | None) -> bool:
-    with contextlib.suppress(OSError):
-        for descriptor in os.listdir(f"/proc/{pid}/fd"):
-            with contextlib.suppress(FileNotFoundError):
-                if os.readlink(f"/proc/{pid}/fd/{descriptor}") == f"socket:[{inode}]":
-                    return True
-    return False
 
 
 def main() -> None:
