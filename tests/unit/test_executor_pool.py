@@ -158,6 +158,11 @@ def test_executor_is_reused_across_jobs_but_not_users_or_code_versions(node):
     assert psutil.Process(pids.pop()).nice() == min(19, psutil.Process().nice() + 10)
 
 
+def test_template_forks_with_a_single_thread(node):
+    (pid,) = node.compute_outputs(collect_pids)
+    assert psutil.Process(pid).parent().num_threads() == 1
+
+
 def test_least_recently_used_executor_is_evicted(node):
     pids = [node.compute_outputs(collect_pids, user=f"user{index}") for index in range(MAX_IDLE_COUNT + 1)]
     wait_until_exited(pids[0].pop())

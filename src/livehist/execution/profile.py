@@ -88,6 +88,8 @@ def build_profile_environment() -> dict[str, str]:
     environment = {name: value for name, value in os.environ.items() if not name.startswith(_DROPPED_VARIABLE_PREFIXES)}
     environment |= dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
     environment |= {"PYTHONHASHSEED": "0", "NUMBA_CPU_FEATURES": ""}
+    # awkward imports pyarrow, whose allocator would start a thread in the template before it forks.
+    environment["JE_ARROW_MALLOC_CONF"] = "background_thread:false"
     if _get_instruction_set() == _X86_64_V3:
         targets = {"NPY_ENABLE_CPU_FEATURES": "X86_V3", "NUMBA_CPU_NAME": _X86_64_V3, "OPENBLAS_CORETYPE": "Haswell"}
     elif _get_instruction_set() == "x86_64":
