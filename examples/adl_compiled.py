@@ -94,11 +94,14 @@ def fill_q5(events, met):
 
 @livehist.jit
 def fill_q6(events, trijet_pt, max_btag):
+    momenta = []  # Reused, which saves an allocation per event.
     for event in events:
         jets = event.Jet
         if len(jets) < 3:
             continue
-        momenta = [compute_momentum(jet) for jet in jets]
+        momenta.clear()
+        for jet in jets:
+            momenta.append(compute_momentum(jet))
         best_distance, best_indexes = math.inf, (0, 1, 2)
         for i in range(len(jets) - 2):
             for j in range(i + 1, len(jets) - 1):

@@ -75,6 +75,14 @@ def test_lists_and_records_behave_like_python_objects():
     assert inspect_event(EVENTS) == ((40, 40, True, 9), (15, 7, 2, 5), (2, 0, 0, 5), (True,) * 4)
 
 
+def test_array_comprehension_with_a_list_argument():
+    @livehist.jit
+    def scale_muons(events, factors):
+        return np.array([muon.pt * factors[muon.charge] for muon in events[3].Muon])
+
+    assert scale_muons(EVENTS, [0, 2, 0.5]).tolist() == [8, 10, 3]
+
+
 def test_zipped_optional_and_regular_arrays_are_supported():
     @livehist.jit
     def combine_values(events, others):
@@ -117,6 +125,7 @@ def test_columns_of_different_lengths_are_not_a_collection():
         (lambda events: len(events[0].Muons), AttributeError, r"events has no field 'Muons'; close matches: \['Muon'"),
         (lambda events: events[0].Muon[0].ptt, AttributeError, r"events.Muon has no field 'ptt'; .*\['pt'"),
         (lambda events: events[0].Muon[0].pt * len(events[0].Muon[0].name), TypeError, "field 'name' of events.Muon"),
+        (lambda events: max(events[1].Muon_pt), ValueError, "on an empty sequence"),
         (lambda events: EVENTS[0], TypeError, "pass it as an argument"),
     ],
 )

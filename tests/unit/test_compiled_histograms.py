@@ -101,3 +101,14 @@ def test_error_in_the_histogram_reaches_the_caller(monkeypatch, size):
 def test_label_limit_is_an_error():
     with pytest.raises(ValueError, match="labels filled into one histogram exceed"):
         fill_values(("a" * 5000, "b" * 5000), hist.Hist.new.StrCat([], growth=True).Double())
+
+
+def test_histograms_may_be_returned():
+    @livehist.jit
+    def fill_once(histogram):
+        histogram.fill(0.5)
+        return {"filled": histogram}
+
+    outputs = fill_once(hist.Hist.new.Reg(1, 0, 1).Double())
+    assert type(outputs) is dict
+    assert outputs["filled"].sum() == 1

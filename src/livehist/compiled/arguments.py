@@ -120,6 +120,9 @@ def convert_argument(value: Any, names: frozenset[str], label: str) -> Argument:
         return _ArrayArgument(value, names, label)
     if isinstance(value, bh.Histogram):
         return _HistogramArgument(value)
+    if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
+        value = np.array(value)
+        value.flags.writeable = False  # A write to this copy would be lost.
     if isinstance(value, tuple | list):
         items = [convert_argument(item, names, f"{label}[{index}]") for index, item in enumerate(value)]
         return _TupleArgument(items, type(value) if isinstance(value, tuple) else tuple)

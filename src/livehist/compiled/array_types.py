@@ -13,6 +13,7 @@ import numpy as np
 from llvmlite import ir
 from numba.core import cgutils, types
 from numba.core.imputils import RefType, iternext_impl
+from numba.core.inline_closurecall import length_of_iterator
 from numba.core.types.common import SimpleIteratorType
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, infer_global
 from numba.cpython import slicing
@@ -223,6 +224,18 @@ def _overload_sum(items, start=0):  # type: ignore[no-untyped-def]
 def _lower_iterator(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     table, start, stop = cgutils.unpack_tuple(builder, arguments[0])
     return cgutils.pack_struct(builder, [table, cgutils.alloca_once_value(builder, start), stop])
+
+
+@type_callable(length_of_iterator)
+def _type_iterator_length(_: Any) -> Any:
+    """numba calls `length_of_iterator` to allocate the result of `np.array([... for item in items])`."""
+    return lambda iterator: types.int64 if isinstance(iterator, ListIteratorType) else None
+
+
+@lower_builtin(length_of_iterator, ListIteratorType)
+def _lower_iterator_length(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    _, index_pointer, stop = cgutils.unpack_tuple(builder, arguments[0])
+    return builder.sub(stop, builder.load(index_pointer))
 
 
 @lower_builtin("iternext", ListIteratorType)

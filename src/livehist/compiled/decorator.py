@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 import cachetools
 from cachetools.keys import hashkey
+from numba import typed
 from numba.core.errors import TypingError
 
 from livehist.compiled.arguments import Argument, UsedNodes, convert_argument
@@ -67,7 +68,22 @@ def _call_kernel(function: FunctionType, values: tuple[Any, ...], keywords: dict
     arguments = [convert_argument(value, program.names, labels[index]) for index, value in enumerate(values)]
     kernel = _compile_kernel(function, program, arguments)
     with ExitStack() as stack:
-        return kernel.entry_point(*[argument.bind_value(kernel.used_nodes, stack) for argument in arguments])
+        try:
+            result = kernel.entry_point(*[argument.bind_value(kernel.used_nodes, stack) for argument in arguments])
+        except StopIteration:  # It would silently end an iteration in the caller.
+            raise ValueError(f"{function.__name__} called min, max or next on an empty sequence") from None
+        return _convert_result(result)
+
+
+def _convert_result(value: Any) -> Any:
+    """Replace numba's containers, whose items may refer to the call's buffers, by Python's."""
+    if isinstance(value, typed.Dict):
+        return {key: _convert_result(item) for key, item in value.items()}
+    if isinstance(value, list | typed.List):
+        return list(map(_convert_result, value))
+    if isinstance(value, tuple):
+        return getattr(value, "_make", tuple)(map(_convert_result, value))
+    return value
 
 
 @cachetools.cached(

@@ -8,13 +8,14 @@ from llvmlite import ir
 from numba.core import cgutils, errors, types
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, bound_function, infer_global
 from numba.cpython.unicode import _get_code_point
-from numba.extending import NativeValue, infer_getattr, lower_builtin, models, register_model, unbox
+from numba.extending import NativeValue, box, infer_getattr, lower_builtin, models, register_model, unbox
 
 from livehist.compiled.array_types import TABLE_TYPE, raise_if, unbox_table
 from livehist.compiled.fill_buffer import (
     FIRST_COLUMN_WORD,
     FIRST_LABEL_WORD,
     FLUSH_CALLBACK_WORD,
+    HISTOGRAM_WORD,
     IS_WEIGHTED_WORD,
     LABELS_END_WORD,
     ROW_CAPACITY,
@@ -59,6 +60,14 @@ class _AddressModel(models.PrimitiveModel):
 @unbox(HistogramDictType)
 def _unbox_address(_: Any, address: Any, unboxer: Any) -> Any:
     return NativeValue(unbox_table(unboxer, address))
+
+
+@box(HistogramType)
+def _box_histogram(_: HistogramType, words: Any, boxer: Any) -> Any:
+    address = boxer.builder.load(cgutils.gep(boxer.builder, words, HISTOGRAM_WORD))
+    histogram = boxer.builder.inttoptr(address, boxer.pyapi.pyobj)
+    boxer.pyapi.incref(histogram)
+    return histogram
 
 
 @infer_getattr

@@ -1,0 +1,65 @@
+# Compiled analyses
+
+Times are the best of 5 to 8 runs on one core of a shared 32-core AMD EPYC VM at a load average of 30 to 50, for one
+file of 500,000 events whose columns are in memory. Separate runs differed by up to 1.5x; compare within a table only.
+
+## Problem
+
+Array code spends most of a combinatorial query on temporaries, and pays 9 to 16 ms of dispatch per chunk.
+
+| ms | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reading the columns | 2.2 | 10 | 19 | 13 | 21 | 44 | 49 | 34 |
+| awkward | 1.3 | 5.2 | 4.5 | 8.2 | 45 | 271 | 137 | 106 |
+| `livehist.jit` | 1.9 | 10 | 16 | 6.7 | 20 | 114 | 20 | 35 |
+| Cost of a call with 10 events | 0.05 | 0.05 | 0.06 | 0.06 | 0.09 | 0.12 | 0.09 | 0.12 |
+
+Loops lose on Q1 to Q3. They branch on each list's length and on each cut, where numpy runs over a flat array.
+
+## Representation
+
+Events, lists and records are numba types that hold a table address and one or two indexes, and own no memory.
+
+| ms | Q4 | Q5 | Q6 | Q7 |
+| --- | --- | --- | --- | --- |
+| C++ (`g++ -O3 -march=x86-64-v3`, the kernels of benchmarks/engines/rdataframe.cxx on the same buffers) | 9.0 | 28 | 121 | 28 |
+| `livehist.jit` | 8.5 | 31 | 156 | 28 |
+| awkward's own numba support, on collections zipped by hand | | | | 29 |
+
+We expected awkward's numba support to be slower in the loop, and on Q7 it is not. It was rejected because it
+materializes every field of a record, needs the collections zipped by hand, and compiles again for each set of branches.
+
+Q6 lost to C++ because it built a list per event. Reusing one list took it from 130 to 113 ms, and the example now does
+that. A preallocated numpy array gave 97 ms but is much harder to read. Keeping the arithmetic in float32 gave 120 ms.
+
+## Which columns to read
+
+| Option | Result |
+| --- | --- |
+| The names that occur in the bytecode | Reads too much: `jet.eta` and `muon.pt` also select `Jet_pt` and `Muon_eta`. Kept as the argument's type, which makes that independent of unrelated branches. |
+| Record the fields in a Python set during lowering | Not built: the set is lost when machine code comes from a disk cache. |
+| Raise on an unread column, read it and call again | Not built: it would repeat side effects. |
+| Each buffer load defines a weak symbol; the symbols of the linked module are the list | Chosen. It is exact, and survives inlining, `numba.njit` helpers and the disk cache. |
+
+## Filling histograms
+
+| Option | Q1 | Coverage |
+| --- | --- | --- |
+| Compute the bin in the loop (prototype: one regular axis) | 1.5 ms | Needs a copy of each axis's rounding and flow rules; no growth or user transforms |
+| Buffer 16,384 rows, then call the histogram's `fill` | 3.3 ms | Every axis and storage, equal to hist by construction |
+
+The buffer was chosen. It costs 2 to 4 ns more per fill, which is about a quarter of Q1 including its read, and under
+5% of Q4 to Q8. Direct binning for regular axes is the next step for loops that fill many histograms per event.
+
+## Compiling once
+
+numba freezes globals at the first call. Keeping one dispatcher per function would give stale constants in a notebook,
+and results that depend on the schedule if an analysis sets a global per data set. So each call describes the code, its
+helpers and their constants, and looks the machine code up by that description. The decorator then has no state, and a
+function that is defined inside the analysis is compiled once too. Sharing between slots is that of every numba function
+in an executor.
+
+Compilation takes 0.1 s (Q1 to Q4) to 0.95 s (Q8). The first version of the call path cost 0.5 ms on in-memory arrays.
+In its profile, `ak.to_numpy` had 11%, interning the numba types 10%, and describing the program 10%; the first is gone,
+the second is cached, and the third skips library modules. These three were not timed separately. Unmodified events
+also bypass awkward altogether, which gives the figures in the first table.
