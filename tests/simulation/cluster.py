@@ -1,0 +1,99 @@
+"""Starts the production servers on simulated hosts."""
+
+import functools
+
+from livehist.master.server import MasterServer
+from livehist.submaster.server import SubmasterServer
+from livehist.worker.server import WorkerServer
+from tests.simulation.executors import SimulatedExecutors, SimulatedFileService
+from tests.simulation.kernel import Process, Violation
+from tests.simulation.network import SimulatedNetwork
+from tests.simulation.storage import Disk, MetadataClient
+
+ADMIN_TOKEN = "token of the administrator"
+PROFILE = {"numpy": "simulated"}
+RETENTION_SECONDS = 1e7
+
+
+class Cluster:
+    def __init__(self, world, checker):
+        self._world = world
+        self._checker = checker
+        self._metadata_entries = {}
+        self._master_addresses = [host.name for host in world.list_hosts("master")]
+        for host in world.list_hosts("master") + world.list_hosts("submaster"):
+            host.disk = Disk(world, host, checker)
+
+    def start_host(self, host):
+        """Start a new incarnation of the host's process."""
+        host.process = Process(self._world.kernel, host.name, host.clock)
+        builders = {"master": self._build_master, "submaster": self._build_submaster, "worker": self._build_worker}
+        if host.role in builders:
+            self._world.trace(f"START {host}")
+            host.server = builders[host.role](host, SimulatedNetwork(self._world, host))
+            host.process.create_task(host.server.run()).add_done_callback(functools.partial(_report_exit, host))
+
+    def list_leaders(self):
+        """Return the hosts of the running masters that believe that they lead."""
+        return [host for host in self._world.list_hosts("master") if host.process.is_alive and get_leader(host)]
+
+    def _build_master(self, host, network):
+        return MasterServer(
+            name=host.name,
+            address=host.name,
+            master_addresses=self._master_addresses,
+            site_names=self._world.scenario.sites,
+            admin_token=ADMIN_TOKEN,
+            profile=PROFILE,
+            network=network,
+            metadata=MetadataClient(self._world, host, self._metadata_entries, self._checker),
+            blobs=host.disk,
+            memory_limit_bytes=self._world.scenario.memory_limit_bytes,
+            retention_seconds=RETENTION_SECONDS,
+        )
+
+    def _build_submaster(self, host, network):
+        return SubmasterServer(
+            site=host.site,
+            address=host.name,
+            master_addresses=self._master_addresses,
+            profile=PROFILE,
+            network=network,
+            batch_log=host.disk,
+            file_service=SimulatedFileService(host),
+        )
+
+    def _build_worker(self, host, network):
+        sites = self._world.scenario.sites
+        site_index = sites.index(host.site)
+        return WorkerServer(
+            name=host.name,
+            site=host.site,
+            address=host.name,
+            submaster_addresses=sites[site_index:] + sites[:site_index],
+            slot_count=host.slot_count,
+            profile=PROFILE,
+            network=network,
+            file_service=SimulatedFileService(host),
+            create_executors=functools.partial(SimulatedExecutors, self._world, host, network, self._checker),
+        )
+
+
+def get_leader(host):
+    """Like `MasterServer.leader`, which can be read only on the master's own event loop."""
+    leader = host.server._leader
+    return leader if leader is not None and leader.is_loaded else None
+
+
+def get_parent(host):
+    """Return the `Parent` of a sub-master or a leader, or else None."""
+    if host.role == "submaster":
+        return host.server._machine.packetizer
+    if host.role == "master" and (leader := get_leader(host)):
+        return leader._machine
+    return None
+
+
+def _report_exit(host, task):
+    error = None if task.cancelled() else task.exception()
+    raise Violation("invariant", f"the {host.role} {host} exited with {error!r}") from error

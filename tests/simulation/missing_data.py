@@ -1,0 +1,76 @@
+"""The checks of P4 on missing ranges: they complete the coverage, and only unavailable data is missing."""
+
+from livehist.master.availability import MAX_CRASH_COUNT
+from livehist.model.files import is_url
+from livehist.model.queries import Status
+from tests.simulation.kernel import Violation
+
+# A worker may spend 1.5 s on each of two other sub-masters before it reaches its own, which then tells the master.
+REATTACH_SECONDS = 5.0
+# The time that a failure takes to reach the master while no fault delays it.
+NOTICE_SECONDS = 0.5
+
+
+def check_partition(scenario, query, view):
+    """Check, without the chunk plan, that coverage and missing ranges list every selected entry exactly once."""
+    expected_stops = {}
+    for dataset in query.datasets:
+        files, options = scenario.datasets[dataset], query.options
+        remaining = sum(file.entry_count for file in files)
+        remaining = min(max(1, round(remaining * (options.fraction or 1))), options.max_events or remaining)
+        for file in files:
+            if entry_count := min(file.entry_count, remaining):
+                expected_stops[dataset, file.name] = entry_count
+                remaining -= entry_count
+    stops = {}
+    for dataset, name, start, stop in sorted(item[:4] for item in [*view.coverage, *view.missing]):
+        if start != stops.get((dataset, name), 0):
+            raise Violation("P4", f"{view} has a gap or an overlap before entry {start} of {name}")
+        stops[dataset, name] = stop
+    if stops != expected_stops or bool(view.missing) != (view.status is Status.INCOMPLETE):
+        raise Violation("P4", f"the coverage and the missing ranges {view.missing} of {view} omit entries")
+
+
+def check_missing_chunks(world, history, state):
+    """Check the verdict "incomplete" at the instant of its commit."""
+    query, job_id, now = history.query, f"{state.info.id}.{state.attempt}", world.kernel.now
+    timeout = query.options.unavailable_timeout / (1 + world.scenario.max_clock_drift)
+    for index in query.plan.all_chunks - state.coverage:
+        if history.crash_counts[job_id, index] >= MAX_CRASH_COUNT:
+            world.counts["chunk missing after repeated crashes"] += 1
+            continue
+        file = query.plan.chunks[index].file
+        for replica in file.replicas:
+            failure_times = history.read_failure_times[job_id, index, replica]
+            if _was_unreachable(world, replica, history.started_at):
+                timeout_at = history.started_at + timeout
+            else:
+                timeout_at = min(failure_times, default=now) + timeout
+            if now < timeout_at:
+                raise Violation("P4", f"chunk {index} of {job_id} was reported missing before unavailable_timeout")
+            if not (
+                (file.name, replica) in world.scenario.corrupt_replicas
+                or (failure_times and _is_current_failure(world, failure_times[-1], timeout_at))
+                or _was_unreachable(world, replica, now)
+            ):
+                raise Violation("P4", f"chunk {index} of {job_id} was reported missing, but {replica} is available")
+
+
+def _is_current_failure(world, failed_at, timeout_at):
+    """Return whether the master can have learned of the failure after the timeout. An older one needs a retry."""
+    is_delayed = any(host.disturbed_until + REATTACH_SECONDS >= timeout_at for host in world.hosts.values())
+    return is_delayed or failed_at + NOTICE_SECONDS >= timeout_at
+
+
+def _was_unreachable(world, replica, since):
+    """Return whether every server of `replica`, or every worker, may have been detached at some time after `since`."""
+    servers = [host for host in world.hosts.values() if replica in host.root_names]
+    groups = [world.list_hosts("worker")] if is_url(replica) else [world.list_hosts("worker"), servers]
+    return any(all(_was_detached(world, host, since) for host in hosts) for hosts in groups)
+
+
+def _was_detached(world, host, since):
+    path = [host, world.hosts[host.site], *world.list_hosts("master")]
+    if host.role == "worker" and max(item.disturbed_until for item in path[:2]) > 0:
+        path += world.list_hosts("submaster")  # It may have moved to another site.
+    return host.is_destroyed or any(since < item.disturbed_until + REATTACH_SECONDS for item in path)

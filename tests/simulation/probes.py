@@ -1,0 +1,62 @@
+"""Counters on rare paths of the production code, which show that the seeds reach them."""
+
+import functools
+from unittest.mock import patch
+
+from livehist.master import grant_policy
+from livehist.master.machine import MasterMachine
+from livehist.scheduling.ledger import Ledger
+from livehist.scheduling.merge_buffer import MergeBuffer
+from livehist.storage import replica_reads
+from livehist.storage.blob_maintenance import BlobMaintenance
+from livehist.storage.election import Election
+from livehist.submaster.locality import Locality
+from livehist.submaster.machine import SubmasterMachine
+from livehist.submaster.packetizer import Packetizer
+from livehist.worker.machine import WorkerMachine
+
+
+def _accept_any(result):
+    return True
+
+
+def _is_false(result):
+    return not result
+
+
+# The owner and name of a function, and a predicate on its result.
+PROBES = {
+    "batch rejected by the master": (MasterMachine, "accept_delivery", _is_false),
+    "partial rejected by a sub-master": (SubmasterMachine, "receive_partial", _is_false),
+    "batch recovered from the log": (SubmasterMachine, "recover_batch", _accept_any),
+    "batch kept in memory on a full disk": (SubmasterMachine, "fail_logging", _accept_any),
+    "schema mismatch at a sub-master": (SubmasterMachine, "fail_merge", _accept_any),
+    "schema mismatch at a worker": (WorkerMachine, "fail_merge", _accept_any),
+    "merged partial discarded": (MergeBuffer, "discard_overlapping", bool),
+    "claims yielded": (Ledger, "yield_claims", bool),
+    "partial handed over in the merge tree": (WorkerMachine, "hand_over_partial", bool),
+    "worker returned from another site": (WorkerMachine, "receive_probe_reply", _accept_any),
+    "packet duplicated within a site": (Packetizer, "_duplicate_packet", bool),
+    "chunks duplicated across sites": (grant_policy, "select_duplicates", bool),
+    "chunks recalled for another site": (grant_policy, "reserve_chunks", bool),
+    "chunks read from another worker": (Locality, "select_stolen_chunks", bool),
+    "new leader term": (Election, "_begin_term", lambda store: store.term > 1),
+    "blob read from another master": (replica_reads, "_fetch_blob", _accept_any),
+    "blob copied again": (BlobMaintenance, "_copy_blob", _accept_any),
+}
+
+
+def build_probe_patches(counts):
+    def wrap_function(label, function, predicate):
+        @functools.wraps(function)
+        def count_call(*arguments, **options):
+            result = function(*arguments, **options)
+            counts[label] += predicate(result)
+            return result
+
+        return count_call
+
+    return [
+        patch.object(owner, name, wrap_function(label, getattr(owner, name), predicate))
+        for label, (owner, name, predicate) in PROBES.items()
+    ]

@@ -1,0 +1,184 @@
+"""What a seed decides before the run: topology, data, queries, limits and fault rates."""
+
+import hashlib
+from dataclasses import dataclass, field
+from random import Random
+
+from livehist.model.chunks import ChunkPlan
+from livehist.model.files import FileRecord
+from livehist.model.queries import QueryOptions
+from tests.simulation.kernel import Clock
+from tests.simulation.world import Host
+
+MAX_FAULT_RATES = {
+    "message loss": 0.4,
+    "message duplication": 0.3,
+    "message delay": 0.4,
+    "request loss": 0.2,
+    "request duplication": 0.2,
+    "response loss": 0.2,
+    "transaction applied without a response": 0.3,
+    "transaction applied late": 0.2,
+    "metadata request loss": 0.2,
+    "metadata delay": 0.2,
+    "disk read error": 0.3,
+    "event read error": 0.4,
+    "hung read": 0.05,
+    "executor crash": 0.2,
+}
+EPISODES = (
+    *("crash_host", "crash_host", "crash_site", "crash_cluster", "pause_host", "pause_host", "replace_disk"),
+    *("isolate_host", "isolate_site", "cut_link", "delay_link", "slow_down_link", "slow_down_worker"),
+    *("slow_down_disk", "fill_disk", "disconnect_metadata", "fail_root", "step_wall_clock", "destroy_hosts"),
+)
+DURABILITY_STEPS = (
+    *("partial received", "partial handed over", "batch written", "batch synced", "batch received", "batch deleted"),
+    *("blob written", "blob synced", "blob deleted", "commit sent", "commit applied", "view sent"),
+)
+# A cluster of ten nodes reaches these limits only if they are lower than in production.
+REDUCED_LIMITS = {
+    "livehist.submaster.packetizer.FLUSH_BUDGET_BYTES": 10_000_000,
+    "livehist.master.machine.BATCH_BUDGET_BYTES": 30_000_000,
+    "livehist.master.grant_policy.MAX_QUEUED_CHUNKS": 12,
+    "livehist.master.stored_query.MAX_BLOB_COUNT": 3,
+    "livehist.submaster.locality.MAX_READERS_PER_SERVER": 1,
+    "livehist.storage.quorum_writer.SMALL_BLOB_BYTES": 100,
+    "livehist.storage.replica_reads.SMALL_BLOB_BYTES": 100,
+    "livehist.tasks.MAX_INLINE_BYTES": 0,
+}
+
+
+@dataclass
+class QuerySpec:
+    """`defects` maps a chunk index to "crash", "exception" or "schema". `actions` has (delay, control action)."""
+
+    id: str
+    user: str
+    datasets: list[str]
+    options: QueryOptions
+    plan: ChunkPlan = field(repr=False)
+    artifact: bytes
+    submit_delay: float
+    chunk_seconds: list[float] = field(repr=False)
+    fixed_bytes: int
+    bytes_per_chunk: int
+    defects: dict[int, str]
+    actions: list[tuple[float, str]]
+    resumes_incomplete: bool
+
+    @property
+    def digest(self):
+        return hashlib.sha256(self.artifact).hexdigest()
+
+
+class Scenario:
+    """Each seed enables only some kinds of fault, so that frequent ones do not always mask the others."""
+
+    def __init__(self, seed):
+        self.seed = seed
+        self._random = random = Random(f"scenario {seed}")
+        self.fault_seconds = random.choice([2, 4, 6, 8, 10, 15])
+        self.max_clock_drift = random.choice([0, 0.001, 0.05, 0.2])
+        self.wan_latency = random.choice([0.001, 0.02, 0.02, 0.05])
+        self.sites = [f"s{index}" for index in range(random.choice([1, 2, 2, 2, 3]))]
+        self.hosts = self._build_hosts()
+        self.root_names = list(dict.fromkeys(root for host in self.hosts for root in host.root_names))
+        self.datasets = {name: self._build_files(name) for name in ["a", "b"][: random.randint(1, 2)]}
+        replicas = [(file.name, root) for files in self.datasets.values() for file in files for root in file.replicas]
+        loss_rate = random.choice([0, 0, 0, 0, 0.15])
+        self.corrupt_replicas = [replica for replica in replicas if random.random() < loss_rate]
+        query_count = random.choice([1, 1, 2, 2, 3, 4])
+        self.queries = {f"{index:016x}": self._build_query(index, query_count) for index in range(query_count)}
+        self.memory_limit_bytes = random.choice([1, 200_000_000, 10**10, 10**10])
+        self.expires_queries = random.random() < 0.1
+        self.limits = {name: value for name, value in REDUCED_LIMITS.items() if random.random() < 0.5}
+        enabled_fraction = random.choice([0, 0.15, 0.3, 0.6])
+        self.fault_rates = {
+            name: rate * random.choice([0.1, 0.3, 1]) * (random.random() < enabled_fraction)
+            for name, rate in MAX_FAULT_RATES.items()
+        }
+        kinds = random.sample(EPISODES, random.randint(1, 8))
+        episode_count = round(self.fault_seconds * random.choice([0, 0.2, 0.4, 0.7, 1.2]))
+        self.episodes = [(random.uniform(0, self.fault_seconds), random.choice(kinds)) for _ in range(episode_count)]
+        self.step_rates = {
+            step: random.choice([0.1, 0.4]) for step in random.sample(DURABILITY_STEPS, random.choice([0, 1, 1, 3]))
+        }
+
+    def _build_hosts(self):
+        random = self._random
+        hosts = [
+            Host(f"m{index}", "master", f"s{index}", self._build_clock()) for index in range(random.choice([1, 3]))
+        ]
+        worker_counts = [random.choice([0, 1, 1, 2, 2, 3]) for _ in self.sites]
+        worker_counts[random.randrange(len(self.sites))] = random.choice([1, 2, 3, 4, 5])
+        for site, worker_count in zip(self.sites, worker_counts, strict=True):
+            layout = random.choice(["shared", "local", "both"]) if worker_count else "shared"
+            shared_roots = [] if layout == "local" else [f"{site}-root"]
+            hosts.append(Host(site, "submaster", site, self._build_clock(), shared_roots))
+            for name in (f"{site}w{index}" for index in range(worker_count)):
+                roots = shared_roots if layout == "shared" else [f"{name}-root", *shared_roots]
+                hosts.append(Host(name, "worker", site, self._build_clock(), roots, random.choice([1, 1, 2, 3])))
+        return [*hosts, Host("client", "client", "outside", Clock())]
+
+    def _build_clock(self):
+        random = self._random
+        rate = 1 + self.max_clock_drift * random.choice([-1, 1, random.uniform(-1, 1)])
+        return Clock(random.choice([0, random.uniform(0, 1e6)]), rate, 1.8e9 + random.uniform(-3600, 3600))
+
+    def _build_files(self, dataset):
+        random = self._random
+        replica_counts = random.choice([[1], [1, 2], [2], [1, 2, 3]])
+        roots = random.sample(self.root_names, random.choice([len(self.root_names)] * 2 + [1]))
+        files = []
+        for index in range(random.choice([1, 3, 5, 8, 12])):
+            name = f"{dataset}/{index:02}.root"
+            entry_count = 0 if random.random() < 0.05 else random.randint(1, 500)
+            boundaries = (*range(0, entry_count, random.choice([30, 100, 250])), entry_count)
+            extra_roots = random.choices(self.root_names, k=random.choice(replica_counts) - 1)
+            replicas = tuple(dict.fromkeys([random.choice(roots), *extra_roots]))
+            if random.random() < 0.04:
+                replicas = (f"root://storage.invalid//{name}",)
+            files.append(FileRecord(name, "Events", 1000, entry_count, name.encode(), boundaries, replicas))
+        return files
+
+    def _build_options(self):
+        random = self._random
+        return QueryOptions(
+            chunk_size=random.choice([15, 60, 100, 100, 200, 1000]),
+            max_events=random.choice([None] * 9 + [700]),
+            fraction=random.choice([None] * 9 + [0.5]),
+            unavailable_timeout=random.choice([0, 2, 2, 5, 5, 10]),
+            chunk_timeout=random.choice([6, 600]),
+            view_interval=random.choice([0.1, 0.5, 1, 1, 2]),
+            speculation=random.random() < 0.85,
+            merge_tree=random.random() < 0.85,
+            flush_interval=random.choice([None] * 5 + [0.5]),
+        )
+
+    def _build_query(self, index, query_count):
+        random = self._random
+        datasets = random.sample(list(self.datasets), random.randint(1, len(self.datasets)))
+        options = self._build_options()
+        files = {name: self.datasets[name] for name in datasets}
+        plan = ChunkPlan(files, options.chunk_size, options.max_events, options.fraction)
+        slot_seconds = sum(host.slot_count for host in self.hosts) * self.fault_seconds / query_count
+        mean_seconds = min(1.5, random.choice([0.02, 0.3, 0.6, 0.6]) * slot_seconds / max(1, len(plan.chunks)))
+        factors = random.choice([[1], [0.5, 1, 1.5], [0.3] * 9 + [7]])
+        fixed_bytes, bytes_per_chunk = random.choice([(0, 0), (0, 0), (20e6, 0), (60e6, 0), (0, 500e3)])
+        defect = random.choice([None] * 20 + ["crash", "exception", "schema"]) if len(plan.chunks) > 1 else None
+        actions = random.choice([[]] * 9 + [["stop"], ["cancel"], ["cancel", "resume"], ["stop", "resume"] * 2])
+        return QuerySpec(
+            id=f"{index:016x}",
+            user=f"user{random.randrange(3)}",
+            datasets=datasets,
+            options=options,
+            plan=plan,
+            artifact=f"analysis {random.randrange(2)}".encode(),
+            submit_delay=random.uniform(0, self.fault_seconds / 2) * (index > 0) * random.randrange(2),
+            chunk_seconds=[min(3.0, mean_seconds * random.choice(factors)) for _ in plan.chunks],
+            fixed_bytes=int(fixed_bytes),
+            bytes_per_chunk=int(bytes_per_chunk),
+            defects={random.randrange(len(plan.chunks)): defect} if defect else {},
+            actions=[(random.random() ** 2 * self.fault_seconds / 2, action) for action in actions],
+            resumes_incomplete=random.random() < 0.5,
+        )
