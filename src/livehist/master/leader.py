@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from livehist import metrics
 from livehist.catalog import catalog
-from livehist.errors import InvalidRequestError, NotLeaderError
+from livehist.errors import InvalidRequestError
 from livehist.execution.profile import check_client_profile
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.query_runner import QueryRunner
@@ -25,7 +25,6 @@ from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
-ISOLATION_TIMEOUT_SECONDS = 6.0  # A leader that hears from no sub-master for this long resigns.
 MAX_EXPIRY_INTERVAL_SECONDS = 60.0
 
 
@@ -33,7 +32,6 @@ MAX_EXPIRY_INTERVAL_SECONDS = 60.0
 class LeaderSettings:
     name: str
     address: str
-    is_sole_master: bool
     site_names: list[str]
     admin_token: str
     profile: dict[str, str]
@@ -65,13 +63,12 @@ class Leader:
         )
         self._views = ViewPublisher()
         self._topology_version = 0
-        self._heard_at = 0.0
 
     async def start(self) -> None:
         """Load every committed record, and only then serve: a job that this leader does not know counts as ended."""
         await asyncio.gather(self.tokens.load(), self.catalog.load(), self._table.load())
         await asyncio.gather(*map(self._runner.add_query, self._table.queries.values()))
-        self.is_loaded, self._heard_at = True, get_time()
+        self.is_loaded = True
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._expire_queries())
@@ -80,8 +77,7 @@ class Leader:
         )
 
     def receive_report(self, report: Report) -> None:
-        self._heard_at = get_time()
-        for notice in self._machine.receive_report(report, self._heard_at):
+        for notice in self._machine.receive_report(report, get_time()):
             self._table.queries[self._machine.jobs[notice.job_id].spec.query_id].logs.extend(notice.logs)
         self._execute_commands()
 
@@ -151,8 +147,6 @@ class Leader:
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()
-        if not self._settings.is_sole_master and now - self._heard_at > ISOLATION_TIMEOUT_SECONDS:
-            raise NotLeaderError(f"no sub-master has reported for {ISOLATION_TIMEOUT_SECONDS:g} s")
         machine.backlog_bytes = sum(committer.backlog_bytes for committer in self._runner.committers.values())
         machine.tick(now)
         self._execute_commands()

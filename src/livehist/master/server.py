@@ -14,8 +14,10 @@ from livehist.storage import replication
 from livehist.storage.election import Election
 from livehist.storage.fenced import FencedStore
 from livehist.storage.interface import BlobStore, MetadataStore
+from livehist.tasks import get_time
 from livehist.transport.interface import Network, Reply, Request
 
+ISOLATION_TIMEOUT_SECONDS = 6.0  # A leader that hears from no sub-master for this long resigns.
 RESIGNATION_PAUSE_SECONDS = 0.5
 UNVERIFIED_USER = ""  # Only the leader knows the tokens. Another master tells a client only where the leader is.
 
@@ -38,15 +40,17 @@ class MasterServer:
         memory_limit_bytes: int,
         retention_seconds: float,
     ) -> None:
-        is_sole_master = len(master_addresses) == 1
+        self._is_sole_master = len(master_addresses) == 1
         self._settings = LeaderSettings(
-            name, address, is_sole_master, site_names, admin_token, profile, memory_limit_bytes, retention_seconds
+            name, address, site_names, admin_token, profile, memory_limit_bytes, retention_seconds
         )
         self._master_addresses = master_addresses
         self._network = network
         self._blobs = blobs
-        self._election = Election(metadata, name, address, is_sole_master)
+        self._election = Election(metadata, name, address, self._is_sole_master)
         self._leader: Leader | None = None
+        self._heard_at = 0.0
+        self._isolation_timeout = ISOLATION_TIMEOUT_SECONDS
 
     @property
     def leader(self) -> Leader | None:
@@ -66,8 +70,10 @@ class MasterServer:
             await asyncio.sleep(RESIGNATION_PAUSE_SECONDS)
 
     def handle_message(self, message: Message) -> None:
-        if isinstance(message, Report) and (leader := self.leader):
-            leader.receive_report(message)
+        if isinstance(message, Report):
+            self._heard_at, self._isolation_timeout = get_time(), ISOLATION_TIMEOUT_SECONDS
+            if leader := self.leader:
+                leader.receive_report(message)
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, client_messages.GetLeader):
@@ -91,6 +97,8 @@ class MasterServer:
         self._leader = Leader(self._settings, store, blobs, self._network)
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(self._leader.start())
+        if not self._is_sole_master:
+            self._leader.tasks.spawn(self._detect_isolation())
         metrics.IS_LEADER.set(1)
         try:
             await self._leader.tasks.supervise()
@@ -102,3 +110,11 @@ class MasterServer:
     async def _hold_lease(self, store: FencedStore) -> None:
         await self._election.hold(store)
         raise NotLeaderError(store.end_reason)
+
+    async def _detect_isolation(self) -> None:
+        """The timeout doubles, so that with every sub-master down a term lasts until queries end as incomplete."""
+        self._heard_at = get_time()
+        while (silent_seconds := get_time() - self._heard_at) < self._isolation_timeout:
+            await asyncio.sleep(min(ISOLATION_TIMEOUT_SECONDS, self._isolation_timeout - silent_seconds))
+        self._isolation_timeout *= 2
+        raise NotLeaderError(f"no sub-master has reported for {silent_seconds:.0f} s")

@@ -9,6 +9,7 @@ from livehist.catalog.file_service import FileService
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
 from livehist.model.catalog_messages import ScanSite
+from livehist.model.codec import Buffer
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifact, Receipt
@@ -90,7 +91,7 @@ class SubmasterServer:
     async def _recover_batches(self) -> None:
         for name in sorted(await self._batch_log.list_names()):
             try:
-                partial = await asyncio.to_thread(Partial.decode, await self._batch_log.read(name))
+                partial = await asyncio.to_thread(Partial.decode, await self._read_batch(name))
             except (NotFoundError, ProtocolError) as error:
                 logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", name, error)
                 await self._delete_batches([name])
@@ -141,7 +142,7 @@ class SubmasterServer:
         try:
             async with asyncio.timeout(None) as deadline:
                 self._deliveries[deadline] = address
-                content = batch.content or [await self._batch_log.read(batch.name)]
+                content = batch.content or [await self._read_batch(batch.name)]
                 message = DeliverPartial(batch.job_id, self._machine.uplink.name)
                 response = await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
             receipt = response.get_message(Receipt)
@@ -160,6 +161,13 @@ class SubmasterServer:
             if address != self._machine.uplink.parent_address:
                 del self._deliveries[deadline]
                 deadline.reschedule(get_time())
+
+    async def _read_batch(self, name: str) -> Buffer:
+        """A disk error counts as a lost batch, whose chunks can be redone."""
+        try:
+            return await self._batch_log.read(name)
+        except OSError as error:
+            raise NotFoundError(str(error)) from error
 
     async def _delete_batches(self, names: list[str]) -> None:
         try:
