@@ -1,5 +1,6 @@
 """The `livehist` command, run as a subprocess against a real cluster."""
 
+import contextlib
 import json
 import os
 import pty
@@ -7,7 +8,8 @@ import re
 import signal
 import subprocess
 import sys
-import urllib.request
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import awkward as ak
 import hist
@@ -165,6 +167,25 @@ def test_draw_equals_uproot(client, storage, range_arguments):
 )
 def test_error_is_a_message_that_names_the_cause(client, arguments, message):
     assert message in run_command(*arguments, status=1)
+
+
+def test_token_commands(client):
+    token = run_command("token", "create", "analyst").strip()
+    assert "dy" in run_command("dataset", "list", "--token", token)
+    run_command("token", "revoke", "analyst")
+    assert "token" in run_command("dataset", "list", "--token", token, status=1)
+
+
+def test_web_serves_its_url_until_interrupted(client):
+    with subprocess.Popen([*COMMAND, "web"], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            url = urlsplit(process.stdout.readline().split()[-1])
+            with contextlib.closing(HTTPConnection(url.netloc)) as connection:
+                connection.request("GET", url.path)
+                assert connection.getresponse().status == 200
+        finally:
+            process.send_signal(signal.SIGINT)
+    assert process.returncode == 0
 
 
 def test_demo_exits_without_a_terminal_and_removes_its_files():

@@ -44,15 +44,21 @@ def load_analysis(target: str) -> Any:
 def run_analysis(
     client: "Client",
     analysis: Annotated[str, Argument(help="A Python file that defines process(events), or FILE:FUNCTION.")],
-    datasets: Annotated[list[str], Option("--dataset", "-d", help="A registered data set. Repeatable.")],
+    datasets: Annotated[
+        list[str], Option("--dataset", "-d", metavar="NAME", help="A registered data set. Repeatable.")
+    ],
     output_paths: options.OutputPaths = None,
     max_events: options.MaxEvents = None,
     fraction: options.Fraction = None,
     chunk_size: Annotated[int | None, Option(help="The largest number of events in one call.")] = None,
     unavailable_timeout: options.UnavailableTimeout = None,
     chunk_timeout: Annotated[float | None, Option(help="Seconds that one call may take.")] = None,
-    files: Annotated[list[Path] | None, Option("--file", help="A data file to ship. Repeatable.")] = None,
-    modules: Annotated[list[str] | None, Option("--module", help="A module or package to ship. Repeatable.")] = None,
+    files: Annotated[
+        list[Path] | None, Option("--file", metavar="FILE", help="A data file to ship. Repeatable.")
+    ] = None,
+    modules: Annotated[
+        list[str] | None, Option("--module", metavar="NAME", help="A module or package to ship. Repeatable.")
+    ] = None,
     name: Annotated[str | None, Option(help="The query's name in lists. Default: the file's name.")] = None,
     detach: Annotated[bool, Option("--detach", help="Print the query's ID and exit at once.")] = False,
     plot_key: options.PlotKey = None,

@@ -16,7 +16,7 @@ def fill_dimuon_spectrum(events: ak.Array, delay_seconds: float) -> dict[str, An
     mass = np.sqrt(2 * first.pt * second.pt * (np.cosh(first.eta - second.eta) - np.cos(first.phi - second.phi)))
     mass = mass[first.charge != second.charge]
     return {
-        "dimuon_mass": hist.Hist.new.Reg(50, 40, 140, label="Dimuon mass [GeV]").Double().fill(ak.flatten(mass)),
+        "dimuon_mass": hist.Hist.new.Reg(60, 60, 120, label="Dimuon mass [GeV]").Double().fill(ak.flatten(mass)),
         "muon_pt": hist.Hist.new.Reg(50, 0, 100, label="Muon pT [GeV]").Double().fill(ak.flatten(muons.pt)),
         "cutflow": {
             "all": len(events),

@@ -6,7 +6,8 @@ from typing import Annotated
 
 import typer
 
-from livehist.cli import admin, analysis, cluster, datasets, demo, queries
+from livehist.cli import admin, analysis, datasets, demo, queries
+from livehist.cli.cluster import cluster_app, run_master, run_submaster, run_worker
 from livehist.cli.terminal import print_error, print_line
 from livehist.errors import IncompleteResultError, LivehistError, QueryCancelledError
 
@@ -26,12 +27,12 @@ app.command("draw", rich_help_panel="Analysis")(analysis.draw_expression)
 app.command("web", rich_help_panel="Analysis")(queries.serve_web)
 app.add_typer(datasets.dataset_app, name="dataset", rich_help_panel="Analysis")
 app.add_typer(queries.query_app, name="query", rich_help_panel="Analysis")
-app.add_typer(cluster.cluster_app, name="cluster", rich_help_panel="Administration")
+app.add_typer(cluster_app, name="cluster", rich_help_panel="Administration")
 app.add_typer(admin.token_app, name="token", rich_help_panel="Administration")
 app.command("forget-root", rich_help_panel="Administration")(admin.forget_storage_root)
-app.command("master", rich_help_panel="Administration")(cluster.run_master)
-app.command("submaster", rich_help_panel="Administration")(cluster.run_submaster)
-app.command("worker", rich_help_panel="Administration")(cluster.run_worker)
+app.command("master", rich_help_panel="Administration")(run_master)
+app.command("submaster", rich_help_panel="Administration")(run_submaster)
+app.command("worker", rich_help_panel="Administration")(run_worker)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -16,7 +16,13 @@ _CONNECTION_OPTIONS = {
 
 OutputPaths = Annotated[
     list[Path] | None,
-    Option("--output", "-o", dir_okay=False, help="Write the result to a .root, .json, .zip or .png file. Repeatable."),
+    Option(
+        "--output",
+        "-o",
+        metavar="FILE",
+        dir_okay=False,
+        help="Write the result to a .root, .json, .zip or .png file. Repeatable.",
+    ),
 ]
 MaxEvents = Annotated[int | None, Option(help="Process only the first N events of each data set.")]
 Fraction = Annotated[float | None, Option(help="Process only this leading fraction of each data set.")]

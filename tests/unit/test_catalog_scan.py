@@ -1,0 +1,187 @@
+"""The catalog and the sites' part of a scan in virtual time, against simulated file services."""
+
+import asyncio
+from collections import Counter, defaultdict
+
+import pytest
+
+from livehist.catalog import catalog as catalog_module
+from livehist.catalog.catalog import Catalog, SiteLocation
+from livehist.catalog.site_scan import handle_site_request
+from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
+from livehist.model.catalog_messages import AwaitScan, DescribeFiles, Descriptions, ListFiles, Listing, ScanProgress
+from livehist.model.client_messages import ForgetStorageRoot, GetManifest, RegisterDataset, VerifyDataset
+from livehist.model.codec import decode, encode
+from livehist.model.files import FilePattern, FileRecord
+from livehist.model.message import Done
+from livehist.storage.election import Election
+from livehist.storage.replication import ReplicatedBlobStore
+from livehist.transport.interface import Request, Response
+from tests.unit.storage_fakes import MemoryBlobStore, MemoryMetadataStore, run_with_virtual_clock
+
+
+def build_record(name):
+    return FileRecord(name, "Events", 1000, 10, name.encode(), (0, 10))
+
+
+class SimulatedCluster:
+    """The network of a leader. A site's name is its sub-master's address. A server describes one file at a time."""
+
+    def __init__(self, seconds_per_file=1.0):
+        self.seconds_per_file = seconds_per_file
+        self.servers_by_site = defaultdict(dict)
+        self.names_by_root = {}
+        self.silent_addresses = set()
+        self.described_counts = Counter()
+        self.server_locks = defaultdict(asyncio.Lock)
+        self.metadata, self.blob_store = MemoryMetadataStore({}), MemoryBlobStore()
+
+    def add_root(self, site, root, file_count, server_count=1):
+        self.servers_by_site[site][root] = [f"{root}:{index}" for index in range(server_count)]
+        self.names_by_root[root] = [f"dy/{root}_{index}.root" for index in range(file_count)]
+
+    def get_sites(self):
+        return {site: servers and SiteLocation(site, list(servers)) for site, servers in self.servers_by_site.items()}
+
+    async def start_leader(self):
+        store = await Election(self.metadata, "master", "master", is_sole_master=True).acquire()
+        self.blobs = ReplicatedBlobStore(self.blob_store, self, "master", ["master"], store.term)
+        self.catalog = Catalog(store, self.blobs, self, self.get_sites)
+        await self.catalog.load()
+
+    async def send_request(self, message):
+        payload = encode([FilePattern("dy/*.root", "Events")])
+        while True:
+            answer = (await self.catalog.handle_request(Request(message, payload, "admin"))).message
+            if not isinstance(answer, ScanProgress):
+                return answer
+            message = AwaitScan(answer.scan_id)
+
+    async def register_dataset(self):
+        return (await self.send_request(RegisterDataset("dy"))).datasets[0]
+
+    async def call(self, address, message, payload=(), *, timeout):
+        try:
+            content = await asyncio.wait_for(self.answer_call(address, message, b"".join(payload)), timeout)
+        except TimeoutError:
+            raise UnavailableError(f"{address} did not answer") from None
+        return Response(Done(), content)
+
+    async def answer_call(self, address, message, payload):
+        content = b""
+        if address in self.servers_by_site:
+            reply = await handle_site_request(Request(message, payload, None), self, self.servers_by_site[address])
+            content = b"".join(reply.payload)
+        elif isinstance(message, ListFiles):
+            names = self.names_by_root[message.root] if decode(payload, list[str]) else []
+            content = encode(Listing([(0, name) for name in names], 1))
+        elif isinstance(message, DescribeFiles):
+            files = [build_record(name) for name, _ in decode(payload, list[tuple[str, str]])]
+            async with self.server_locks[address]:
+                await asyncio.sleep(len(files) * self.seconds_per_file)
+            self.described_counts[address] += len(files)
+            content = encode(Descriptions(files))
+        if address in self.silent_addresses:
+            await asyncio.Event().wait()
+        return content
+
+
+@run_with_virtual_clock
+async def test_node_local_roots_are_scanned_in_parallel():
+    cluster = SimulatedCluster(seconds_per_file=0.01)
+    for index in range(600):
+        cluster.add_root(f"site{index % 6}", f"disk{index}", file_count=34)
+    await cluster.start_leader()
+    registration = asyncio.create_task(cluster.register_dataset())
+    await asyncio.sleep(0.1)
+    assert sum(lock.locked() for lock in cluster.server_locks.values()) == 600
+    assert (await registration).file_count == cluster.described_counts.total() == 20_400
+
+
+@run_with_virtual_clock
+async def test_long_registration_is_spread_over_servers_and_joined_by_a_repeated_request():
+    cluster = SimulatedCluster(seconds_per_file=20)
+    cluster.add_root("cern", "eos", file_count=200, server_count=4)
+    await cluster.start_leader()
+    first = asyncio.create_task(cluster.register_dataset())
+    await asyncio.sleep(600)
+    assert await cluster.register_dataset() == await first
+    assert list(cluster.described_counts.values()) == [50] * 4
+
+
+@run_with_virtual_clock
+async def test_files_of_a_silent_server_move_to_another():
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=100, server_count=2)
+    await cluster.start_leader()
+    asyncio.get_running_loop().call_later(5, cluster.silent_addresses.add, "eos:0")
+    assert (await cluster.register_dataset()).file_count == 100
+
+
+@pytest.mark.parametrize(("address", "message"), [("fnal", "site fnal"), ("dcache:0", "root dcache is unreachable")])
+@run_with_virtual_clock
+async def test_node_that_goes_silent_during_a_scan_fails_it_by_name(address, message):
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=10)
+    cluster.add_root("fnal", "dcache", file_count=100)
+    await cluster.start_leader()
+    asyncio.get_running_loop().call_later(5, cluster.silent_addresses.add, address)
+    with pytest.raises(RegistrationError, match=message):
+        await cluster.register_dataset()
+    with pytest.raises(NotFoundError):
+        cluster.catalog.get_dataset("dy")
+
+
+@run_with_virtual_clock
+async def test_new_leader_requires_every_site_and_remembered_root():
+    cluster = SimulatedCluster()
+    for root in ("eos", "disk"):
+        cluster.add_root("cern", root, file_count=1)
+    await cluster.start_leader()
+    await cluster.catalog.remember_roots(["eos", "disk"])
+    await cluster.register_dataset()
+    del cluster.servers_by_site["cern"]["disk"]
+    await cluster.start_leader()
+    assert (await cluster.send_request(VerifyDataset("dy"))).problems == ["storage root disk is unreachable"]
+    with pytest.raises(RegistrationError, match="storage root disk is unreachable"):
+        await cluster.register_dataset()
+    await cluster.send_request(ForgetStorageRoot("disk"))
+    assert (await cluster.register_dataset()).file_count == 1
+    cluster.servers_by_site["fnal"] = None
+    with pytest.raises(RegistrationError, match="site fnal is unreachable"):
+        await cluster.register_dataset()
+
+
+@run_with_virtual_clock
+async def test_manifests_load_on_demand_through_a_cache_smaller_than_they_are(monkeypatch):
+    monkeypatch.setattr(catalog_module, "MANIFEST_CACHE_BYTES", 1000)
+    cluster = SimulatedCluster()
+    await cluster.start_leader()
+    expected = {f"size{size}": [build_record(f"{index:03}.root") for index in range(size)] for size in (15, 20, 500)}
+    for name, files in expected.items():
+        await cluster.catalog.add_dataset(name, "analyst", files[::-1])
+    stored_blobs, cluster.blob_store.blobs = cluster.blob_store.blobs, {}
+    await cluster.start_leader()
+    cluster.blob_store.blobs = stored_blobs
+    for name in [*expected, *expected]:
+        manifest = await cluster.catalog.get_manifest(cluster.catalog.get_dataset(name).manifest_blob)
+        assert manifest.files == expected[name]
+
+
+@run_with_virtual_clock
+async def test_replaced_manifest_stays_referenced_for_submissions_in_progress():
+    cluster = SimulatedCluster()
+    await cluster.start_leader()
+    replaced = await cluster.catalog.add_dataset("dy", "analyst", [build_record("a.root")])
+    await cluster.catalog.add_dataset("dy", "analyst", [build_record("b.root")])
+    assert replaced.manifest_blob in cluster.catalog.list_blobs()
+    await asyncio.sleep(catalog_module.SUPERSEDED_RETENTION_SECONDS + 1)
+    assert replaced.manifest_blob not in cluster.catalog.list_blobs()
+
+
+@run_with_virtual_clock
+async def test_blob_that_is_no_manifest_is_not_served():
+    cluster = SimulatedCluster()
+    await cluster.start_leader()
+    with pytest.raises(ProtocolError):
+        await cluster.send_request(GetManifest(await cluster.blobs.put("query", [encode({"digest": b"code"})])))
