@@ -4,6 +4,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from livehist.deploy.config import (
     EtcdConfig,
     EtcdMemberConfig,
@@ -19,7 +21,7 @@ from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
 from livehist.deploy.topology import CONTROL_SITE, order_submaster_addresses
 from livehist.model.files import StorageRoot
-from livehist.transport.addresses import split_address
+from livehist.transport.addresses import join_address, split_address
 
 
 class LocalPlanner:
@@ -110,19 +112,33 @@ class LocalPlanner:
         }
 
     def _join_masters(self, masters: Sequence[MasterConfig]) -> None:
-        """Give each master an etcd member whose advertised peer address belongs to the WAN emulator."""
-        members: list[EtcdMemberConfig] = []
-        for master in masters:
-            client_address, peer_address, listen_address = (
-                self._ports.reserve_permanent_address(f"{master.name}-etcd-{purpose}")
-                for purpose in ("client", "peer", "listen")
-            )
-            self._wan.call_method("add_route", None, master.site, listen_address, peer_address)
-            (host, client_port), (_, peer_port) = split_address(client_address), split_address(peer_address)
-            members.append(EtcdMemberConfig(name=master.name, host=host, client_port=client_port, peer_port=peer_port))
-            listen_port = split_address(listen_address)[1]
-            master.etcd = EtcdConfig(members=members, tls=ETCD_TLS_FILES, listen_peer_port=listen_port)
+        members, listen_ports = zip(*map(self._allocate_etcd_member, masters), strict=True)
+        for master, listen_port in zip(masters, listen_ports, strict=True):
+            routed_members = [
+                self._route_client_port(member, master.site, owner.site)
+                for member, owner in zip(members, masters, strict=True)
+            ]
+            master.etcd = EtcdConfig(members=routed_members, tls=ETCD_TLS_FILES, listen_peer_port=listen_port)
             master.master_addresses = self._master_addresses
+
+    def _allocate_etcd_member(self, master: MasterConfig) -> tuple[EtcdMemberConfig, int]:
+        """Return a member whose advertised peer port belongs to the WAN emulator, and the port that it listens on."""
+        client_address, peer_address, listen_address = (
+            self._ports.reserve_permanent_address(f"{master.name}-etcd-{purpose}")
+            for purpose in ("client", "peer", "listen")
+        )
+        self._wan.call_method("add_route", None, master.site, listen_address, peer_address)
+        (host, client_port), (_, peer_port) = split_address(client_address), split_address(peer_address)
+        member = EtcdMemberConfig(name=master.name, host=host, client_port=client_port, peer_port=peer_port)
+        return member, split_address(listen_address)[1]
+
+    def _route_client_port(self, member: EtcdMemberConfig, source_site: str, member_site: str) -> EtcdMemberConfig:
+        """A master also calls the other masters' members, and those calls must cross the emulated WAN too."""
+        if source_site == member_site:
+            return member
+        addresses = (join_address(member.host, port) for port in (member.client_port, 0))
+        route = self._wan.call_method("add_route", source_site, member_site, *addresses)
+        return replace(member, client_port=split_address(route)[1])
 
     def _build_roots(self, location_by_name: Mapping[str, str | None]) -> list[StorageRoot]:
         return [
