@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import threading
 from collections.abc import Callable
 
 from livehist.client.query import Query
@@ -32,6 +33,12 @@ class QueryFeed(Feed):
         self._catalog = PlotCatalog()
         self._rate_estimator = RateEstimator()
         self._view: View | None = None
+
+    def publish_latest_view(self, timeout: float) -> None:
+        """Fetch and publish the latest view, waiting for at most `timeout` seconds."""
+        thread = threading.Thread(target=self._run_action, args=("update", self._refresh_view), daemon=True)
+        thread.start()
+        thread.join(timeout)
 
     def _can_change(self) -> bool:
         return self._view is None or self._view.status not in (Status.COMPLETE, Status.CANCELLED, Status.FAILED)

@@ -20,6 +20,7 @@ from livehist.web.protocol import Topic
 from livehist.web.query_feed import QueryFeed
 
 MAX_COMMAND_BYTES = 1 << 20
+SHUTDOWN_TIMEOUT_SECONDS = 2.0
 SECURITY_HEADERS = {
     "Content-Security-Policy": (
         "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; "
@@ -72,7 +73,7 @@ class WebServer:
             runner.run(self._serve_until_stopped(application, listener))
 
     async def _serve_until_stopped(self, application: web.Application, listener: socket.socket) -> None:
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS)
         await runner.setup()
         await web.SockSite(runner, listener).start()
         await self._stop_requested.wait()
@@ -104,17 +105,28 @@ class WebServer:
             feed: Feed = QueryFeed(lambda: self._client.get_query(request.query["query"]), sender.publish_message)
         else:
             feed = ClusterFeed(self._client, sender.publish_message)
-        sending_task = asyncio.create_task(sender.send_messages())
+        receiving_task = asyncio.create_task(_receive_commands(websocket, feed))
+        stop_task = asyncio.create_task(self._stop_requested.wait())
+        tasks = [receiving_task, stop_task, asyncio.create_task(sender.send_messages())]
         feed.start()
         try:
-            async for message in websocket:
-                if message.type in (WSMsgType.TEXT, WSMsgType.BINARY):
-                    feed.handle_command(message.data)
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if stop_task.done() and isinstance(feed, QueryFeed):
+                # A script may exit as soon as its query ends. The page must still receive the final view.
+                await asyncio.to_thread(feed.publish_latest_view, SHUTDOWN_TIMEOUT_SECONDS)
+                await sender.wait_until_sent()
         finally:
             feed.close()
-            sending_task.cancel()
-            await asyncio.gather(sending_task, return_exceptions=True)
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
         return websocket
+
+
+async def _receive_commands(websocket: web.WebSocketResponse, feed: Feed) -> None:
+    async for message in websocket:
+        if message.type in (WSMsgType.TEXT, WSMsgType.BINARY):
+            feed.handle_command(message.data)
 
 
 class _CoalescingSender:
@@ -134,6 +146,10 @@ class _CoalescingSender:
         while True:
             topic = await self._pending_topics.get()
             await self._websocket.send_str(f'["{topic}",{self._text_by_topic.pop(topic)}]')
+            self._pending_topics.task_done()
+
+    async def wait_until_sent(self) -> None:
+        await self._pending_topics.join()
 
     def _enqueue_message(self, topic: Topic, text: str) -> None:
         if topic not in self._text_by_topic:

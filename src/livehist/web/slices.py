@@ -120,13 +120,13 @@ class Slice:
         categories = axes["series"].categories or _label_bins(axes["series"].edges or []) if "series" in axes else [""]
         series = [
             {
-                "label": " / ".join(filter(None, [member.dataset, category])),
-                "is_data": any(map(self._catalog.is_measured_data, [member.dataset or "", category])),
+                "label": " / ".join(filter(None, [member.dataset, categories[index]])),
+                "is_data": any(map(self._catalog.is_measured_data, [member.dataset or "", categories[index]])),
                 "values": np.atleast_2d(values)[index].tolist(),
                 "errors": None if errors is None else np.atleast_2d(errors)[index].tolist(),
             }
             for member, (values, errors) in zip(self._members, contents, strict=True)
-            for index, category in enumerate(categories)
+            for index in (self._map_bins(member, self._index_by_role["series"]) if "series" in axes else [0])
         ]
         return {"x": axes["x"], "series": series}
 

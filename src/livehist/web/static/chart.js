@@ -1,6 +1,9 @@
 // The uPlot set-up that 1D histograms and 2D maps share. `uPlot` comes from vendor/uplot.
 
 const CHART_HEIGHT = 290;
+const CHARACTER_WIDTH = 7;
+const MAX_TICK_LABEL_LENGTH = 18;
+const MAX_UNROTATED_LABELS_WIDTH = 300;
 const FONT_FAMILY = "system-ui, sans-serif";
 
 export const AXIS_STYLE = {
@@ -27,15 +30,28 @@ export function findBin(edges, coordinate) {
   return edges.findIndex((edge) => edge > coordinate) - 1;
 }
 
-export function buildAxisOptions(axis, size) {
-  const options = { ...AXIS_STYLE, label: axis.label, size };
-  if (!axis.categories) return options;
-  const listTicks = (chart, axisIndex, minimum, maximum, increment) =>
-    axis.categories
-      .map((_, index) => index + 0.5)
-      .filter((center, index) => center > minimum && center < maximum && index % Math.ceil(increment) === 0);
-  const listLabels = (chart, centers) => centers.map((center) => axis.categories[Math.floor(center)]);
-  return { ...options, grid: { show: false }, splits: listTicks, values: listLabels };
+function buildCategoryOptions(categories, isHorizontal) {
+  const labels = categories.map((label) =>
+    label.length > MAX_TICK_LABEL_LENGTH ? `${label.slice(0, MAX_TICK_LABEL_LENGTH - 1)}…` : label,
+  );
+  const labelWidth = CHARACTER_WIDTH * labels.reduce((length, label) => Math.max(length, label.length), 0);
+  const isRotated = isHorizontal && labelWidth * labels.length > MAX_UNROTATED_LABELS_WIDTH;
+  return {
+    grid: { show: false },
+    space: 16,
+    rotate: isRotated ? 35 : 0,
+    size: isHorizontal ? 28 + (isRotated ? labelWidth / 2 : 0) : 16 + labelWidth,
+    splits: (chart, axisIndex, minimum, maximum, increment) =>
+      labels
+        .map((_, index) => index + 0.5)
+        .filter((center, index) => center > minimum && center < maximum && index % Math.ceil(increment) === 0),
+    values: (chart, centers) => centers.map((center) => labels[Math.floor(center)]),
+  };
+}
+
+export function buildAxisOptions({ label, categories }, { isHorizontal }) {
+  const categoryOptions = categories && buildCategoryOptions(categories, isHorizontal);
+  return { ...AXIS_STYLE, label, size: isHorizontal ? 28 : 48, ...categoryOptions };
 }
 
 /** `draw(chart)` paints inside the plot area. `describePoint(x, y)` gives the text of `readout` under the pointer. */

@@ -35,7 +35,9 @@ function buildQueryTable(queries) {
 
 function listWorkerRows(sites) {
   return sites.flatMap((site) =>
-    Object.entries(site.slots_by_worker).map(([name, slotCount]) => [name, site.name, formatCount(slotCount)]),
+    Object.entries(site.slots_by_worker)
+      .sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }))
+      .map(([name, slotCount]) => [name, site.name, formatCount(slotCount)]),
   );
 }
 

@@ -51,7 +51,7 @@ export function createMapChart(elements, slice, style) {
       ...elements,
       zoomsY: true,
       scales: { x: { time: false }, y: { range: (chart, minimum, maximum) => [minimum, maximum] } },
-      axes: [buildAxisOptions(slice.x, 28), buildAxisOptions(slice.y, slice.y.categories ? 90 : 44)],
+      axes: [buildAxisOptions(slice.x, { isHorizontal: true }), buildAxisOptions(slice.y, { isHorizontal: false })],
       series: [{}, { paths: () => null, points: { show: false } }],
       draw(chart) {
         const limits = drawBins(chart, xEdges, yEdges, slice.series[0].values, style.isLog);

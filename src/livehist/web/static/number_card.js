@@ -12,7 +12,7 @@ function createNumberCells({ values, texts }, hasEfficiencies) {
   return texts.map((text, index) => {
     if (!hasEfficiencies) return text;
     const percent = createElement("small", {}, formatPercent(values[index], values[0]));
-    return createElement("div.lh-cut", {}, createElement("span", {}, text), percent, createBar(values[index] / values[0]));
+    return createElement("div.lh-cut", {}, text, percent, createBar(values[index] / values[0]));
   });
 }
 

@@ -1,6 +1,14 @@
 // The live page of one query, in a browser tab or a notebook cell.
 
-import { createBadge, createBar, createCard, createElement, createNotice, createRenderer, downloadJson } from "./dom.js";
+import {
+  createBadge,
+  createBar,
+  createCard,
+  createElement,
+  createNotice,
+  createRenderer,
+  downloadJson,
+} from "./dom.js";
 import { formatDuration } from "./format.js";
 import { PlotGrid } from "./plot_grid.js";
 import { buildDatasetTable, buildSiteTable, buildStatistics, buildStatusNotices } from "./query_summary.js";
@@ -107,9 +115,8 @@ export class QueryPage {
     if (!summary) return;
     const ageSeconds = (performance.now() - this.#committedAt) / 1000;
     const isStalled = summary.status === "running" && ageSeconds > summary.stall_timeout;
-    this.#stallNotice.textContent = isStalled
-      ? `Updates have stalled: no new view for ${formatDuration(ageSeconds)}. The plots remain exact for the covered events.`
-      : "";
+    const stallText = `Updates have stalled: no new view for ${formatDuration(ageSeconds)}.`;
+    this.#stallNotice.textContent = isStalled ? `${stallText} The plots remain exact for the covered events.` : "";
     this.#statistics.replaceChildren(...buildStatistics(summary, isStalled));
   }
 }

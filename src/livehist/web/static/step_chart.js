@@ -9,9 +9,10 @@ const SERIES_COLORS = "#3f90da #ffa90e #bd1f01 #94a4a2 #832db6 #a96b59 #e76300 #
 const DATA_COLOR = "#111827";
 const ERROR_BAND_COLOR = "#11182738";
 
-function getSeriesColor(allSeries, series) {
-  if (series.is_data) return DATA_COLOR;
-  return SERIES_COLORS[allSeries.filter((other) => !other.is_data).indexOf(series) % SERIES_COLORS.length];
+function getSeriesColor(allSeries, series, isStacked) {
+  const isDataBlack = isStacked || allSeries.filter((other) => other.is_data).length === 1;
+  const index = allSeries.filter((other) => !(other.is_data && isDataBlack)).indexOf(series);
+  return index < 0 ? DATA_COLOR : SERIES_COLORS[index % SERIES_COLORS.length];
 }
 
 /** Return the running sums of `layers`, the total first. Errors add in quadrature. */
@@ -35,7 +36,7 @@ function accumulateLayers(layers) {
 function buildLayers(allSeries, { isStacked, hiddenLabels }) {
   const layers = allSeries
     .filter((series) => !hiddenLabels.includes(series.label))
-    .map((series) => ({ ...series, color: getSeriesColor(allSeries, series) }));
+    .map((series) => ({ ...series, color: getSeriesColor(allSeries, series, isStacked) }));
   if (!isStacked) return layers;
   const stack = accumulateLayers(layers.filter((layer) => !layer.is_data));
   return [
@@ -44,13 +45,13 @@ function buildLayers(allSeries, { isStacked, hiddenLabels }) {
   ];
 }
 
-function computeValueRange(layers, edges, xScale, isLog) {
+function computeValueRange(layers, [firstEdgeIndex, lastEdgeIndex], isLog) {
   let minimum = Infinity;
   let maximum = -Infinity;
   for (const { values, errors } of layers) {
     values.forEach((value, index) => {
       if (value === null || (isLog && value <= 0)) return;
-      if (edges[index + 1] <= xScale.min || edges[index] >= xScale.max) return;
+      if (index < firstEdgeIndex - 1 || index > lastEdgeIndex) return;
       const error = errors?.[index] ?? 0;
       minimum = Math.min(minimum, isLog ? value : value - error);
       maximum = Math.max(maximum, value + error);
@@ -58,6 +59,15 @@ function computeValueRange(layers, edges, xScale, isLog) {
   }
   if (isLog) return maximum > 0 ? [Math.max(minimum / 3, maximum * 1e-15), maximum * 4] : [0.1, 10];
   return [Math.min(0, minimum * 1.08), maximum > 0 ? maximum * 1.08 : 1];
+}
+
+function buildValueAxisOptions(isLog) {
+  const options = { ...AXIS_STYLE, size: 52, values: (chart, ticks) => ticks.map(formatCompact) };
+  const listDecades = (chart, axisIndex, minimum, maximum) => {
+    const [lower, upper] = [Math.ceil(Math.log10(minimum)), Math.floor(Math.log10(maximum))];
+    return Array.from({ length: upper - lower + 1 }, (_, index) => 10 ** (lower + index));
+  };
+  return isLog ? { ...options, splits: listDecades, filter: (chart, ticks) => ticks } : options;
 }
 
 function drawErrors(chart, edges, layer) {
@@ -91,9 +101,9 @@ function buildSeriesOptions(layer, layerCount) {
   };
 }
 
-function createLegendItem(allSeries, series, hiddenLabels, toggleSeries) {
+function createLegendItem(allSeries, series, { isStacked, hiddenLabels }, toggleSeries) {
   const swatch = createElement(series.is_data ? "i.lh-point" : "i");
-  swatch.style.background = getSeriesColor(allSeries, series);
+  swatch.style.background = getSeriesColor(allSeries, series, isStacked);
   const properties = { ariaPressed: !hiddenLabels.includes(series.label), onclick: () => toggleSeries(series.label) };
   return createElement("button", properties, swatch, series.label);
 }
@@ -111,13 +121,13 @@ export function createStepChart(elements, slice, style, toggleSeries) {
   const edges = getEdges(slice.x);
   let layers = buildLayers(slice.series, style);
   const buildData = () => [edges, ...layers.map(({ values }) => [...values, values.at(-1)])];
-  const formatTicks = (chart, ticks) => ticks.map((tick) => (tick === null ? "" : formatCompact(tick)));
-  const getRange = (chart) => computeValueRange(layers, edges, chart.scales.x, style.isLog);
+  // While uPlot computes the y range, `idxs` already has the visible edges but `scales.x` is stale.
+  const getRange = (chart) => computeValueRange(layers, chart.series[0].idxs, style.isLog);
   const chart = createChart(
     {
       ...elements,
       scales: { x: { time: false }, y: { distr: style.isLog ? 3 : 1, range: getRange } },
-      axes: [buildAxisOptions(slice.x, 28), { ...AXIS_STYLE, size: 52, values: formatTicks }],
+      axes: [buildAxisOptions(slice.x, { isHorizontal: true }), buildValueAxisOptions(style.isLog)],
       series: [{}, ...layers.map((layer) => buildSeriesOptions(layer, layers.length))],
       draw: (chart) => layers.forEach((layer) => drawErrors(chart, edges, layer)),
       describePoint: (x) => (findBin(edges, x) < 0 ? "" : describeBin(slice, findBin(edges, x))),
@@ -127,7 +137,7 @@ export function createStepChart(elements, slice, style, toggleSeries) {
   return {
     legendItems: slice.series
       .filter((series) => series.label)
-      .map((series) => createLegendItem(slice.series, series, style.hiddenLabels, toggleSeries)),
+      .map((series) => createLegendItem(slice.series, series, style, toggleSeries)),
     update(newSlice) {
       slice = newSlice;
       layers = buildLayers(slice.series, style);

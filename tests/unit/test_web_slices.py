@@ -1,0 +1,137 @@
+import json
+
+import hist
+import numpy as np
+import pytest
+
+from livehist.errors import InvalidRequestError
+from livehist.model.files import DatasetInfo
+from livehist.model.queries import QueryInfo, QueryOptions, Status
+from livehist.outputs.tree import Outputs
+from livehist.web.plots import PlotCatalog
+from livehist.web.protocol import Category, SliceRequest, decode_command, encode_message
+from livehist.web.slices import Slice, flatten_outputs
+from livehist.web.summaries import RateEstimator
+
+DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {"is_data": name == "muons"}) for name in ("dy", "muons")]
+
+
+def fetch_slice(value, roles=None, dataset=None):
+    """Return the only plot of `value` and the message that a page receives for it."""
+    outputs = Outputs.from_user(value, 0)
+    catalog = PlotCatalog(outputs.describe(), DATASETS)
+    (plot,) = catalog.plots_by_id.values()
+    resolved = Slice(catalog, SliceRequest(plot.id, plot.default_roles if roles is None else roles, dataset))
+    selected = flatten_outputs(outputs.select(resolved.selections).to_user())
+    return plot, json.loads(encode_message(resolved.build_message(selected)))
+
+
+@pytest.fixture
+def histogram_3d():
+    rng = np.random.default_rng(1)
+    histogram = hist.Hist.new.Reg(3, 0, 1).Reg(4, 0, 1).Var([0, 0.2, 1]).Weight()
+    return histogram.fill(*rng.normal(0.5, 0.5, (3, 500)), weight=rng.integers(1, 4, 500))
+
+
+def test_1d_slice_sums_flow_bins_and_has_errors(histogram_3d):
+    _, message = fetch_slice(histogram_3d, ("sum", 2, "x"))
+    expected = histogram_3d[sum, 2, :]
+    assert message["x"]["edges"] == [0, 0.2, 1]
+    assert message["series"][0]["values"] == expected.values().tolist()
+    assert message["series"][0]["errors"] == np.sqrt(expected.variances()).tolist()
+
+
+def test_2d_slice_follows_the_roles_rather_than_the_axis_order(histogram_3d):
+    _, message = fetch_slice(histogram_3d, ("y", "x", 0))
+    assert message["series"][0]["values"] == histogram_3d[:, :, 0].values().T.ravel().tolist()
+
+
+def test_numeric_axis_splits_into_series(histogram_3d):
+    _, message = fetch_slice(histogram_3d, ("x", "sum", "series"))
+    assert [series["label"] for series in message["series"]] == ["[0, 0.2)", "[0.2, 1)"]
+    assert [series["values"] for series in message["series"]] == histogram_3d[:, sum, :].values().T.tolist()
+
+
+def test_datasets_are_aligned_by_category_label():
+    def fill_histogram(variations):
+        return hist.Hist.new.StrCat([], growth=True).Reg(1, 0, 1).Weight().fill(variations, 0.5)
+
+    value = {"dy": {"met": fill_histogram(["up", "nominal", "nominal"])}, "muons": {"met": fill_histogram(["nominal"])}}
+    plot, nominal = fetch_slice(value)
+    assert (plot.title, plot.default_roles, plot.is_stacked) == ("met", (Category("nominal"), "x"), True)
+    assert [(series["is_data"], series["values"]) for series in nominal["series"]] == [(False, [2]), (True, [1])]
+    assert [series["values"] for series in fetch_slice(value, (Category("up"), "x"))[1]["series"]] == [[1], [0]]
+    assert [series["values"] for series in fetch_slice(value, ("x", "sum"))[1]["series"]] == [[1, 2], [0, 1]]
+    assert fetch_slice(value, ("x", "y"))[1]["series"] == [{"values": [1, 3]}]
+    assert fetch_slice(value, ("x", "y"), "muons")[1]["series"] == [{"values": [0, 1]}]
+
+
+def test_growing_integer_axes_are_aligned_by_value():
+    value = {
+        name: hist.Hist.new.Int(0, 1, growth=True).Int64().fill([number]) for name, number in [("dy", 1), ("muons", -1)]
+    }
+    _, message = fetch_slice(value)
+    assert message["x"]["categories"] == ["-1", "0", "1"]
+    assert [series["values"] for series in message["series"]] == [[0, 0, 1], [1, 0, 0]]
+
+
+def test_dataset_axis_is_the_default_series():
+    histogram = hist.Hist.new.StrCat(["ee", "mumu"]).StrCat(["dy", "muons"]).Reg(2, 0, 1).Double()
+    assert fetch_slice(histogram)[0].default_roles == ("sum", "series", "x")
+
+
+def test_different_binnings_are_separate_plots():
+    value = {name: {"met": hist.Hist.new.Reg(size, 0, 1).Double()} for name, size in [("dy", 2), ("muons", 3)]}
+    message = PlotCatalog(Outputs.from_user(value | {"runs": {1}}, 0).describe(), DATASETS).build_message()
+    assert [plot.datasets for plot in message["plots"]] == [["dy"], ["muons"]]
+    assert message["note"] == "Not plotted: runs (set)."
+
+
+def test_table_keeps_key_order_large_integers_and_tuple_keys():
+    _, message = fetch_slice({"cutflow": {"dy": {"all": 2**60 + 1, (1, 2): 0.5}, "muons": {"all": 7}}})
+    assert message["rows"] == ["all", "(1, 2)"]
+    assert [column["texts"] for column in message["columns"]] == [["1,152,921,504,606,846,977", "0.5"], ["7", ""]]
+
+
+def test_unknown_variances_and_non_finite_values_are_null():
+    histogram = hist.Hist.new.Var([0, 1, np.inf]).Double().fill([0.5, 2], weight=[np.inf, 2])
+    _, message = fetch_slice(histogram)
+    assert (message["series"][0]["values"], message["series"][0]["errors"]) == ([None, 2], None)
+    assert message["x"]["edges"][-1] == np.finfo(float).max
+
+
+def test_means_are_not_added_between_datasets():
+    profile = hist.Hist.new.Reg(1, 0, 1).Reg(1, 0, 1).Mean().fill([0, 0], [0, 0], sample=[1, 3])
+    value = {"dy": profile, "muons": profile}
+    plot, message = fetch_slice(value)
+    assert not plot.is_stacked and "means cannot be added" in message["error"]
+    series = fetch_slice(value, ("x", "sum"))[1]["series"][0]
+    assert (series["values"], series["errors"]) == ([2], [1])
+
+
+def test_axis_without_described_edges_is_plotted():
+    assert len(fetch_slice(hist.Hist.new.Reg(30_000, 0, 300).Double())[1]["x"]["edges"]) == 30_001
+
+
+def test_oversized_slice_names_the_limit():
+    _, message = fetch_slice(hist.Hist.new.Reg(1001, 0, 1).Reg(1000, 0, 1).Double())
+    assert "at most 1,000,000" in message["error"]
+
+
+@pytest.mark.parametrize("roles", [("x",), ("x", "x", "sum"), ("x", "y", "series"), ("x", 4, 0), ("x", -1, 0)])
+def test_invalid_roles_are_reported(histogram_3d, roles):
+    assert "do not match" in fetch_slice(histogram_3d, roles)[1]["error"]
+
+
+@pytest.mark.parametrize("text", ["", "[]", '{"type": "control", "action": "close"}'])
+def test_invalid_command_is_refused(text):
+    with pytest.raises(InvalidRequestError, match="invalid command"):
+        decode_command(text)
+
+
+def test_rate_of_a_running_query_excludes_its_time_in_the_queue():
+    estimator = RateEstimator()
+    for sequence, committed_at, event_count in [(1, 100, 0), (2, 102, 50), (2, 102, 50)]:
+        info = QueryInfo("", "", "", [], QueryOptions(), 0, committed_at, 1000, Status.RUNNING, sequence, event_count)
+        rate = estimator.update_rate(info)
+    assert rate == 25
