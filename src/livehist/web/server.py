@@ -98,7 +98,8 @@ class WebServer:
         return await handler(request)
 
     async def _serve_socket(self, request: web.Request) -> web.StreamResponse:
-        websocket = web.WebSocketResponse(max_msg_size=MAX_COMMAND_BYTES, heartbeat=30)
+        # `timeout` bounds the closing handshake, which would otherwise delay the shutdown.
+        websocket = web.WebSocketResponse(timeout=0.1, max_msg_size=MAX_COMMAND_BYTES, heartbeat=30)
         await websocket.prepare(request)
         sender = _CoalescingSender(websocket)
         if "query" in request.query:
