@@ -1,0 +1,59 @@
+"""Analyses whose exact result over any set of chunks is cheap to compute."""
+
+import time
+from dataclasses import dataclass
+
+import awkward as ak
+import hist
+import numpy as np
+import xxhash
+
+SPECTRUM_BIN_COUNT = 64
+SPECTRUM_BIN_WIDTH = 2
+LARGE_BIN_COUNT = 1_250_000  # 20 MB in `Weight` storage
+
+
+def compute_signature(event_numbers):
+    """Return pseudo-random integers, and floats of wide range, that depend on every one of `event_numbers`.
+
+    The sum of the integers identifies a multiset of chunks. The sum of the floats exposes inexact addition.
+    """
+    rng = np.random.default_rng(xxhash.xxh3_128_intdigest(np.ascontiguousarray(event_numbers, np.uint64)))
+    return {
+        "event_count": len(event_numbers),
+        "floats": np.ldexp(rng.random(4) - 0.5, rng.integers(-60, 60, 4)),
+        "integers": rng.integers(0, 2**32, 4),
+    }
+
+
+def list_source_bins():
+    """Return, for each bin of the large histogram, the index of the spectrum bin that it repeats."""
+    return np.random.default_rng(0).integers(0, SPECTRUM_BIN_COUNT, LARGE_BIN_COUNT, dtype=np.uint8)
+
+
+def process_signature(events):
+    return compute_signature(events.event.to_numpy())
+
+
+def process_spectrum(events):
+    axis = hist.axis.Regular(SPECTRUM_BIN_COUNT, 0, SPECTRUM_BIN_COUNT * SPECTRUM_BIN_WIDTH, flow=False)
+    weights = np.repeat(events.genWeight.to_numpy(), ak.num(events.Muon_pt).to_numpy())
+    return hist.Hist(axis, storage=hist.storage.Weight()).fill(ak.flatten(events.Muon_pt).to_numpy(), weight=weights)
+
+
+def process_large(events):
+    histogram = hist.Hist(hist.axis.Regular(LARGE_BIN_COUNT, 0, 1, flow=False), storage=hist.storage.Weight())
+    np.take(np.asarray(process_spectrum(events).view()), list_source_bins(), out=np.asarray(histogram.view()))
+    return histogram
+
+
+@dataclass(frozen=True)
+class CombinedAnalysis:
+    """`delay_seconds` per chunk makes a query span several faults without using the CPU."""
+
+    functions_by_key: dict
+    delay_seconds: float = 0.0
+
+    def __call__(self, events):
+        time.sleep(self.delay_seconds)
+        return {key: function(events) for key, function in self.functions_by_key.items()}

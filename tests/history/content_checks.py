@@ -1,0 +1,92 @@
+"""P1 and P4: what each view lists, contains and reports as missing."""
+
+import json
+
+import numpy as np
+
+from tests.history.history import Violation
+from tests.history.records import decode_ranges, parse_file_name
+
+
+def _list_distinct_views(query):
+    fields = ("status", "event_count", "total_event_count", "coverage", "missing", "digests", "checksums", "keys")
+    return list({json.dumps([view.get(name) for name in fields]): view for view in query.list_views()}.values())
+
+
+def _iter_foreign_ranges(layout, query, view):
+    files_by_dataset = {(name, directory): files for name, directory, *files in query.submission["datasets"]}
+    for dataset, directory, start, stop, file_indexes in decode_ranges(view["coverage"] + view["missing"]):
+        first_file, stop_file = files_by_dataset.get((dataset, directory), (0, 0))
+        if file_indexes.min() < first_file or file_indexes.max() >= stop_file:
+            yield f"a listed file of {directory!r} is not in data set {dataset!r} of this query"
+        if not 0 <= start < stop <= layout.events_per_file or start % layout.chunk_size or stop % layout.chunk_size:
+            yield f"range [{start}, {stop}) does not consist of whole chunks"
+
+
+def _iter_range_errors(layout, query, view):
+    yield from _iter_foreign_ranges(layout, query, view)
+    covered, missing = layout.count_chunks(view["coverage"]), layout.count_chunks(view["missing"])
+    total_count = sum(stop - first for *_, first, stop in query.submission["datasets"]) * layout.events_per_file
+    covered_count, missing_count = (int(counts.sum()) * layout.chunk_size for counts in (covered, missing))
+    if (covered + missing).max() > 1:
+        yield f"{layout.describe_chunk((covered + missing).argmax())} is listed twice"
+    if (view["event_count"], view["total_event_count"]) != (covered_count, total_count):
+        yield f"states {view['event_count']}/{view['total_event_count']} events, expected {covered_count}/{total_count}"
+    if view["status"] in ("complete", "incomplete") and covered_count + missing_count != total_count:
+        yield f"{covered_count} covered and {missing_count} missing events do not add up to {total_count}"
+    if (view["status"] == "incomplete") != (missing_count > 0) and view["status"] not in ("stopped", "cancelled"):
+        yield f"status is {view['status']} with {missing_count} missing events"
+
+
+def check_ranges(history):
+    for query in history.queries:
+        for view in _list_distinct_views(query):
+            for text in _iter_range_errors(history.layout, query, view):
+                yield query.build_violation("ranges", view, text)
+
+
+def check_contents(history, reference):
+    """Compare each output with the reference, and bit for bit with every other view of the same chunks."""
+    digest_by_input = {}
+    for query in history.queries:
+        history.statistics["views"] += len(query.list_views())
+        for view in _list_distinct_views(query):
+            chunks = history.layout.count_chunks(view["coverage"]) > 0
+            expected_keys = sorted(view.get("keys", query.submission["keys"])) if chunks.any() else []
+            if (keys := sorted(view["digests"])) != expected_keys:
+                yield query.build_violation("contents", view, f"has outputs {keys}, expected {expected_keys}")
+                continue
+            for key, digest in view["digests"].items():
+                history.statistics[f"distinct outputs: {key}"] += 1
+                if not reference.matches_output(key, chunks, view):
+                    yield query.build_violation("contents", view, f"output {key!r} is not that of the listed ranges")
+                elif digest_by_input.setdefault((key, np.packbits(chunks).tobytes()), digest) != digest:
+                    yield query.build_violation("contents", view, f"output {key!r} differs between equal coverages")
+
+
+def check_placement(history):
+    for record in history.list_confirmed("placement"):
+        for name, roots in record["roots_by_file"].items():
+            if len(set(roots)) != (expected_count := record["expected_replica_count"]):
+                yield Violation("registration", f"{name} has replicas {roots}, expected {expected_count}")
+
+
+def check_missing(history, outages):
+    """Every replica of a missing chunk was unreachable for the `unavailable_timeout` before the query ended."""
+    roots_by_file = {
+        (record["dataset"][0], parse_file_name(name)[1]): roots
+        for record in history.list_confirmed("placement")
+        for name, roots in record["roots_by_file"].items()
+    }
+    for query in history.queries:
+        for view in query.list_commits():
+            if view["status"] != "incomplete" or "missing" not in view:
+                continue
+            files = [(dataset, index) for dataset, *_, indexes in decode_ranges(view["missing"]) for index in indexes]
+            roots = sorted({root for file in files for root in roots_by_file.get(file, ())})
+            start, end = view["committed_at"] - query.submission["unavailable_timeout"], view["committed_at"]
+            if reachable := [root for root in roots if not outages.is_root_unreachable(root, start, end)]:
+                text = f"{reachable[:5]} held missing ranges, reachable in [{start:.3f}, {end:.3f}]: {view['reasons']}"
+                yield query.build_violation("missing", view, text)
+            if not all(view["reasons"]):
+                yield query.build_violation("missing", view, "a missing range has no reason")

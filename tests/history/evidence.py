@@ -1,0 +1,53 @@
+"""Reduces a view of any size to a few hundred bytes, plus its ranges."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import xxhash
+
+from benchmarks.scale import checksums
+from tests.history.records import encode_ranges
+
+MAX_REASON_COUNT = 3
+
+
+def _iter_buffers(value):
+    if isinstance(value, Mapping):
+        for key in sorted(value):
+            yield key.encode()
+            yield from _iter_buffers(value[key])
+    else:
+        yield np.ascontiguousarray(value.view(flow=True) if hasattr(value, "axes") else value).view(np.uint8)
+
+
+def compute_digest(value):
+    """Return a hash of the keys of `value`, and of every bit of its numbers, arrays and histograms."""
+    digest = xxhash.xxh3_128()
+    for buffer in _iter_buffers(value):
+        digest.update(buffer)
+    return digest.hexdigest()
+
+
+def summarize_info(info):
+    return {
+        "query_id": info.id,
+        "sequence": info.sequence,
+        "status": str(info.status),
+        "committed_at": info.committed_at,
+        "event_count": info.event_count,
+        "total_event_count": info.total_event_count,
+        "failure": info.error,
+    }
+
+
+def summarize_view(view):
+    outputs = view.outputs
+    return summarize_info(view.info) | {
+        "coverage": encode_ranges(view.coverage),
+        "missing": encode_ranges(view.missing),
+        "reasons": sorted({item.reason for item in view.missing})[:MAX_REASON_COUNT],
+        "digests": {key: compute_digest(value) for key, value in outputs.items()},
+        "checksums": {
+            key: checksums.compute_checksum(outputs[key]).tolist() for key in checksums.ANALYSES if key in outputs
+        },
+    }

@@ -1,0 +1,77 @@
+"""Faults on the processes and directories of one machine. Each is a context manager that ends its fault on exit.
+
+`cluster` has the interface of `LocalCluster`.
+"""
+
+import contextlib
+import resource
+import shutil
+import signal
+import subprocess
+
+import psutil
+
+
+def _apply_to_process_tree(pid, function):
+    """Visit a parent before listing its children, so that a child forked meanwhile is not skipped."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        function(process := psutil.Process(pid))
+        for child in process.children():
+            _apply_to_process_tree(child.pid, function)
+
+
+@contextlib.contextmanager
+def pause_node(node):
+    _apply_to_process_tree(node.pid, lambda process: process.send_signal(signal.SIGSTOP))
+    try:
+        yield
+    finally:
+        _apply_to_process_tree(node.pid, lambda process: process.send_signal(signal.SIGCONT))
+
+
+@contextlib.contextmanager
+def kill_nodes(cluster, nodes):
+    for node in nodes:
+        cluster.kill_node(node.name)
+    yield
+    for node in nodes:
+        cluster.restart_node(node.name)
+
+
+@contextlib.contextmanager
+def refuse_writes(node):
+    """Emulate a full disk without privileges: every write to a file fails, although with EFBIG instead of ENOSPC."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    _apply_to_process_tree(node.pid, lambda process: process.rlimit(resource.RLIMIT_FSIZE, (0, limits[1])))
+    yield
+    _apply_to_process_tree(node.pid, lambda process: process.rlimit(resource.RLIMIT_FSIZE, limits))
+
+
+def copy_state(node, snapshot_directory):
+    """Copy the state directory as a crash would leave it."""
+    with pause_node(node):
+        subprocess.run(["cp", "--archive", "--sparse=always", node.state_directory, snapshot_directory], check=True)
+
+
+@contextlib.contextmanager
+def replace_state(cluster, node, snapshot_directory=None):
+    """Keep `node` down, and restart it with the state in `snapshot_directory`, or with none."""
+    with kill_nodes(cluster, [node]):
+        shutil.rmtree(node.state_directory)
+        if snapshot_directory is not None:
+            shutil.move(snapshot_directory, node.state_directory)
+        yield
+
+
+@contextlib.contextmanager
+def replace_worker_disk(cluster, node, storage_root, index_directory):
+    """Restart a worker at once without state, indexes or event files. The event files are restored on exit."""
+    backup_directory = storage_root.with_name(f"{storage_root.name}.backup")
+    with replace_state(cluster, node):
+        shutil.rmtree(index_directory, ignore_errors=True)
+        storage_root.rename(backup_directory)
+        storage_root.mkdir()
+    yield
+    for path in backup_directory.iterdir():
+        path.rename(storage_root / path.name)
+    backup_directory.rmdir()

@@ -1,0 +1,189 @@
+"""Runs a workload through the public client API, and records every request and response."""
+
+import contextlib
+import itertools
+import random
+import threading
+import time
+import traceback
+
+import livehist
+from tests.history.evidence import summarize_info, summarize_view
+from tests.history.records import FORMAT_VERSION, HistoryWriter, iter_records
+from tests.history.workloads import CONTROL_CYCLE, REPLICA_COUNT_BY_DIRECTORY, Dataset
+
+ATTACH_INTERVAL_SECONDS = 0.5
+ATTACHMENTS_PER_CONNECTION = 10
+MAX_CONTROL_DELAY_SECONDS = 4.0
+MAX_RESUME_COUNT = 3
+REGISTRATION_INTERVAL_SECONDS = 2.0
+DRAIN_TIMEOUT_SECONDS = 180.0
+MAX_LISTED_QUERIES = 100_000
+
+
+def record_view(writer, fetch_view, **fields):
+    """Record the view that `fetch_view()` returns. The time to summarize it is not part of the request."""
+    with writer.record_interval("view", **fields) as record:
+        view = fetch_view()
+        record["end"] = time.time()
+        record |= summarize_view(view)
+    return view
+
+
+class Recorder:
+    """`connect(token=...)` returns a new client; without a token, the administrator's.
+
+    `name` prefixes the names of users and queries, so that several recorders can share a cluster.
+    """
+
+    def __init__(self, connect, workload, writer, name, seed):
+        self._connect = connect
+        self._workload = workload
+        self._writer = writer
+        self._name = name
+        self._seed = seed
+        self._stop_requested = threading.Event()
+        self._threads = []
+
+    def start_load(self):
+        """Register the data sets, which requires every node to be up, and start the users."""
+        with self._connect() as admin:
+            self._record_setup(admin)
+            for dataset in sorted({dataset for user in self._workload.users for dataset in user.datasets}):
+                self._register_dataset(admin, dataset)
+                self._record_placement(admin, dataset)
+            tokens = [admin.create_token(f"{self._name}-{user.name}") for user in self._workload.users]
+        for user, token in zip(self._workload.users, tokens, strict=True):
+            self._threads.append(self._start_thread(self._run_user, user, token))
+        self._threads.append(self._start_thread(self._run_registrations, tokens[0]))
+
+    def finish_load(self, timeout=DRAIN_TIMEOUT_SECONDS):
+        """Submit no more queries, and wait up to `timeout` seconds for the running ones."""
+        self._stop_requested.set()
+        deadline = time.monotonic() + timeout
+        for thread in self._threads:
+            thread.join(max(0.0, deadline - time.monotonic()))
+
+    def _start_thread(self, function, *arguments):
+        def run_function():
+            try:
+                function(*arguments)
+            except Exception:
+                self._writer.write_record({"type": "exception", "traceback": traceback.format_exc()})
+
+        thread = threading.Thread(target=run_function, daemon=True)
+        thread.start()
+        return thread
+
+    def _record_setup(self, admin):
+        with self._writer.record_interval("setup", format_version=FORMAT_VERSION) as record:
+            record |= {key: getattr(self._workload, key) for key in ("file_count", "events_per_file", "chunk_size")}
+            sites = admin.get_cluster_status().sites
+            record["site_by_worker"] = {worker: site.name for site in sites for worker in site.slots_by_worker}
+
+    def _record_placement(self, admin, dataset):
+        with self._writer.record_interval("placement", dataset=dataset) as record:
+            record["expected_replica_count"] = REPLICA_COUNT_BY_DIRECTORY[dataset.directory]
+            record["roots_by_file"] = {file.name: file.replicas for file in admin.list_files(dataset.name)}
+
+    def _register_dataset(self, client, dataset):
+        with self._writer.record_interval("register", dataset=dataset) as record:
+            info = client.register_dataset(dataset.name, dataset.list_file_names())
+            record["counts"] = [info.file_count, info.event_count]
+
+    def _run_registrations(self, token):
+        rng = random.Random(f"{self._seed} registrations")
+        with self._connect(token=token) as client:
+            for index in itertools.count():
+                first_file = rng.randrange(self._workload.file_count - 1)
+                dataset = Dataset(f"{self._name}-{index}", "replicated", first_file, first_file + 2)
+                with contextlib.suppress(livehist.LivehistError):  # The checker decides whether a fault explains it.
+                    self._register_dataset(client, dataset)
+                if self._stop_requested.wait(REGISTRATION_INTERVAL_SECONDS):
+                    return
+
+    def _run_user(self, user, token):
+        rng = random.Random(f"{self._seed} {user.name}")
+        with self._connect(token=token) as client:
+            for index, actions in enumerate(itertools.cycle(CONTROL_CYCLE)):
+                query = self._submit_query(client, user, f"{self._name}-{user.name}-{index}")
+                self._follow_query(query, token, actions, rng.uniform(0, MAX_CONTROL_DELAY_SECONDS))
+                if not user.is_repeating or self._stop_requested.wait(rng.uniform(0, 2 * user.idle_seconds)):
+                    return
+
+    def _submit_query(self, client, user, name):
+        analysis = user.build_analysis()
+        options = {"chunk_size": self._workload.chunk_size, "unavailable_timeout": user.unavailable_timeout}
+        fields = {"name": name, "datasets": user.datasets, "keys": list(analysis.functions_by_key), **options}
+        with self._writer.record_interval("submit", **fields) as record:
+            query = client.submit(analysis, [dataset.name for dataset in user.datasets], name=name, **options)
+            record["query_id"] = query.id
+        return query
+
+    def _follow_query(self, query, token, actions, control_delay):
+        """Watch `query` to its end while other clients attach to it. An incomplete query is always resumed."""
+        for resume_count in itertools.count():
+            thread = self._start_thread(self._attach_repeatedly, query.id, token, actions[:1], control_delay)
+            status = self._watch_query(query)
+            thread.join()
+            self._record_result(query)
+            is_resumable = status == "incomplete" or (status == "stopped" and "resume" in actions)
+            if not is_resumable or resume_count == MAX_RESUME_COUNT:
+                return
+            self._control_query(query, "resume")
+            actions = ()
+
+    def _watch_query(self, query):
+        views, fields = query.iter_views(), {"query_id": query.id, "source": "watch", "watch_start": time.time()}
+        sequence = -1
+        while True:
+            view = record_view(self._writer, views.__next__, previous_sequence=sequence, **fields)
+            if view.status.is_final:
+                return view.status
+            sequence = view.sequence
+
+    def _record_result(self, query):
+        with self._writer.record_interval("result", query_id=query.id, raised=None) as record:
+            try:
+                record |= summarize_view(query.result())
+            except livehist.IncompleteResultError as error:
+                record |= summarize_view(error.view) | {"raised": type(error).__name__}
+            except livehist.QueryCancelledError as error:
+                record |= summarize_info(query.get_info()) | {"raised": type(error).__name__}
+
+    def _attach_repeatedly(self, query_id, token, actions, control_delay):
+        """Use a new handle for every view, since a handle hides views older than those that it has seen."""
+        control_time, pending_actions = time.monotonic() + control_delay, list(actions)
+        while True:
+            with self._open_client(token) as client:
+                for _ in range(ATTACHMENTS_PER_CONNECTION):
+                    if pending_actions and time.monotonic() >= control_time:
+                        self._control_query(client.get_query(query_id), pending_actions.pop())
+                    if self._attach_query(client, query_id).status.is_final:
+                        return
+                    time.sleep(ATTACH_INTERVAL_SECONDS)
+
+    def _open_client(self, token):
+        while True:
+            with contextlib.suppress(ConnectionError), self._writer.record_interval("connect"):
+                return self._connect(token=token)
+
+    def _attach_query(self, client, query_id):
+        fields = {"query_id": query_id, "source": "attach", "keys": ["signature"]}
+        return record_view(self._writer, lambda: client.get_query(query_id).get_view(outputs=fields["keys"]), **fields)
+
+    def _control_query(self, query, action):
+        with self._writer.record_interval("control", query_id=query.id, action=action) as record:
+            record |= summarize_info(getattr(query, action)())
+
+
+def record_audit(admin, history_directory):
+    """Record the cluster's data sets and queries, and the whole latest view of each query in `history_directory`."""
+    query_ids = {item.get("query_id") for item in iter_records([history_directory]) if item.get("type") == "submit"}
+    with contextlib.closing(HistoryWriter(history_directory / f"audit-{time.time_ns()}.jsonl")) as writer:
+        with writer.record_interval("audit") as record:
+            datasets = admin.list_datasets()
+            record["counts_by_dataset"] = {info.name: [info.file_count, info.event_count] for info in datasets}
+            record["name_by_query_id"] = {info.id: info.name for info in admin.list_queries(MAX_LISTED_QUERIES)}
+        for query_id in sorted(record["name_by_query_id"].keys() & query_ids):
+            record_view(writer, admin.get_query(query_id).get_view, query_id=query_id, source="audit")

@@ -1,0 +1,236 @@
+"""The checker accepts a correct history, and names the violated rule in each corrupted copy of it."""
+
+import copy
+import gzip
+import lzma
+
+import numpy as np
+import pytest
+
+import livehist
+from benchmarks.scale import checksums
+from benchmarks.scale.shards import format_file_name
+from tests.history import workloads
+from tests.history.checker import check_history
+from tests.history.driver import FAULT_SEQUENCES, draw_schedule
+from tests.history.evidence import compute_digest, summarize_view
+from tests.history.history import Layout
+from tests.history.records import FORMAT_VERSION, decode_ranges, encode_ranges, iter_records
+from tests.history.reference import Reference
+
+LAYOUT = Layout(2, workloads.SMALL_EVENTS_PER_FILE, workloads.SMALL_CHUNK_SIZE)
+DATASET = ["data", "single", 0, 2]
+KEYS = ["signature", "spectrum", "large"]
+# (committed_at, status, number of covered chunks). File 1 is unreachable from 101 to 108; a resume follows.
+COMMITS = [(100, "running", 0), (102, "running", 2), (104, "incomplete", 4), (111, "queued", 4), (130, "complete", 8)]
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("data")
+    for file_index in range(LAYOUT.file_count):
+        workloads.write_small_file(directory / format_file_name("single", file_index), file_index)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def reference(data_directory):
+    return Reference(LAYOUT, data_directory)
+
+
+def build_range(chunk_index):
+    file_index, offset = divmod(chunk_index, LAYOUT.chunks_per_file)
+    return "data", format_file_name("single", file_index), offset * LAYOUT.chunk_size, (offset + 1) * LAYOUT.chunk_size
+
+
+def build_execution(chunk_index, time):
+    _, name, start, _ = build_range(chunk_index)
+    return {"time": time, "node": "worker0", "query_id": "id", "file": name, "start": start}
+
+
+def build_coverage(chunks):
+    return {"coverage": encode_ranges(map(build_range, chunks)), "event_count": len(chunks) * LAYOUT.chunk_size}
+
+
+def build_digests(reference, chunks):
+    return {"digests": {key: compute_digest(reference.compute_output(key, list(chunks))) for key in KEYS if chunks}}
+
+
+def build_view(reference, sequence):
+    committed_at, status, chunk_count = COMMITS[sequence]
+    missing = range(chunk_count, LAYOUT.chunk_count) if status == "incomplete" else []
+    return (
+        {"type": "view", "source": "watch", "query_id": "id", "sequence": sequence, "status": status, "failure": None}
+        | {"watch_start": 100, "previous_sequence": sequence - 1, "total_event_count": 4000}
+        | {"start": committed_at, "committed_at": committed_at, "end": committed_at + 0.5}
+        | {"missing": encode_ranges(map(build_range, missing)), "reasons": ["unreachable"] * bool(missing)}
+        | build_coverage(range(chunk_count))
+        | build_digests(reference, range(chunk_count))
+    )
+
+
+@pytest.fixture(scope="module")
+def correct_records(reference):
+    views = {f"view{sequence}": build_view(reference, sequence) for sequence in range(len(COMMITS))}
+    info_fields = ("query_id", "sequence", "status", "committed_at", "event_count", "start", "end")
+    return {
+        "setup": {"type": "setup", "format_version": FORMAT_VERSION, **vars(LAYOUT)}
+        | {"site_by_worker": {"worker0": "site0", "worker1": "site1"}},
+        "register": {"type": "register", "dataset": DATASET, "counts": [2, 4000], "start": 90, "end": 91},
+        "placement": {"type": "placement", "dataset": DATASET, "expected_replica_count": 1}
+        | {"roots_by_file": {format_file_name("single", index): [f"worker{index}-disk"] for index in range(2)}},
+        "submit": {"type": "submit", "name": "query", "query_id": "id", "datasets": [DATASET], "keys": KEYS}
+        | {"unavailable_timeout": 2},
+        "fault": {"type": "fault", "kind": "kill", "role": "worker", "target": "worker1", "start": 101, "end": 108},
+        **views,
+        "result": views["view2"] | {"type": "result", "source": None, "raised": "IncompleteResultError"},
+        "resume": {name: views["view3"][name] for name in info_fields} | {"type": "control", "action": "resume"},
+        "audit": {"type": "audit", "start": 200, "counts_by_dataset": {"data": [2, 4000]}}
+        | {"name_by_query_id": {"id": "query"}},
+        "audit_view": views["view4"] | {"source": "audit", "start": 201, "end": 202},
+        **{f"start{index}": build_execution(index, 101 if index < 4 else 112) for index in range(LAYOUT.chunk_count)},
+    }
+
+
+@pytest.fixture
+def find_violated_rules(correct_records, data_directory):
+    def check_changed_history(changes):
+        """`changes` maps the name of a record to the fields to replace, or to None to delete the record."""
+        records = copy.deepcopy(correct_records)
+        for name, fields in changes.items():
+            records[name] = None if fields is None else records.get(name, {}) | fields
+        report = check_history(filter(None, records.values()), data_directory=data_directory)
+        return {violation.rule for violation in report.violations}
+
+    return check_changed_history
+
+
+def build_fault(role, kind, target, start, end):
+    return {"type": "fault", "role": role, "kind": kind, "target": target, "start": start, "end": end}
+
+
+LATE_VIEW = {"view4": {"end": 145}}
+PERMITTED_CHANGES = {
+    "none": {},
+    "duplicate within the lease": {"duplicate": build_execution(0, 104.4)},
+    "lag during a partition": LATE_VIEW | {"partition": build_fault("site", "partition", "site0", 131, 140)},
+    "lag without a majority": LATE_VIEW
+    | {name: build_fault("master", "kill", name, 131, 140) for name in ("master0", "master1")},
+    "missing site": {"fault": build_fault("site", "partition", "site1", 101, None)},
+    "failed connection during a fault": {
+        "connect": {"type": "connect", "error": "UnavailableError", "start": 102, "end": 107}
+    },
+}
+VIOLATING_CHANGES = {
+    "range listed twice": ("ranges", {"view1": build_coverage([0, 1, 1])}),
+    "range of another data set": (
+        "ranges",
+        {"view1": {"coverage": encode_ranges([("other", build_range(0)[1], 0, 1000)])}},
+    ),
+    "wrong event count": ("ranges", {"view1": {"event_count": 1001}}),
+    "dropped missing range": (
+        "ranges",
+        {"view2": {"missing": encode_ranges(map(build_range, [4, 5, 6]))}, "result": None},
+    ),
+    "ranges of other contents": ("contents", {"view1": build_coverage([0, 2])}),
+    "dropped outputs": ("contents", {"view1": {"digests": {}}}),
+    "missing without a fault": ("missing", {"fault": None}),
+    "missing with another worker's fault": ("missing", {"fault": {"target": "worker0"}}),
+    "missing before the timeout": ("missing", {"fault": {"start": 103}}),
+    "missing long after the fault": ("missing", {"fault": {"start": 80, "end": 92}}),
+    "two commits with one sequence": ("immutability", {"audit_view": {"committed_at": 131}}),
+    "stale response": ("regression", {"result": {"start": 112, "end": 113}}),
+    "late view": ("lag", LATE_VIEW),
+    "late view after a failover": ("lag", LATE_VIEW | {"kill": build_fault("master", "kill", "master0", 131, 140)}),
+    "late view after a partition": (
+        "lag",
+        LATE_VIEW | {"partition": build_fault("site", "partition", "site0", 131, 134)},
+    ),
+    "unrequested resume": ("status", {"resume": None}),
+    "ignored stop": ("status", {"resume": {"action": "stop"}}),
+    "silently incomplete result": ("status", {"result": {"raised": None}}),
+    "unrequested stop": ("status", {name: {"status": "stopped"} for name in ("view4", "audit_view")}),
+    "failed query": ("status", {name: {"status": "failed"} for name in ("view4", "audit_view")}),
+    "unfinished query": ("liveness", {name: {"status": "running"} for name in ("view4", "audit_view")}),
+    "saved chunk started again": ("redone", {"duplicate": build_execution(0, 104.6)}),
+    "saved chunk never started": ("evidence", {"start3": None}),
+    "no audit": ("evidence", {"audit": None}),
+    "lost registration": ("durability", {"audit": {"counts_by_dataset": {}}}),
+    "lost submission": ("durability", {"audit": {"name_by_query_id": {}}}),
+    "duplicated submission": ("durability", {"audit": {"name_by_query_id": {"id": "query", "other": "query"}}}),
+    "lost result": ("durability", {"audit_view": None}),
+    "dropped replica": ("registration", {"placement": {"expected_replica_count": 2}}),
+    "failed registration without a fault": ("error", {"register": {"error": "RegistrationError"}}),
+    "lost token": ("error", {"view1": {"error": "AuthenticationError"}}),
+}
+
+
+@pytest.mark.parametrize("name", PERMITTED_CHANGES)
+def test_accepts_permitted_history(find_violated_rules, name):
+    assert find_violated_rules(PERMITTED_CHANGES[name]) == set()
+
+
+@pytest.mark.parametrize("name", VIOLATING_CHANGES)
+def test_rejects_corrupted_history(find_violated_rules, name):
+    expected_rule, changes = VIOLATING_CHANGES[name]
+    assert find_violated_rules(changes) == {expected_rule}
+
+
+@pytest.mark.parametrize("key", KEYS)
+@pytest.mark.parametrize("chunks", [[0], [0, 1, 1]])
+def test_rejects_dropped_or_repeated_chunk(find_violated_rules, correct_records, reference, key, chunks):
+    digests = correct_records["view1"]["digests"] | {key: compute_digest(reference.compute_output(key, chunks))}
+    assert find_violated_rules({"view1": {"digests": digests}}) == {"contents"}
+
+
+def test_rejects_one_wrong_bit_in_a_large_result(find_violated_rules, correct_records, reference):
+    values = reference.compute_output("large", list(range(LAYOUT.chunk_count)))
+    values[1000, 1] = np.nextafter(values[1000, 1], np.inf)
+    digests = correct_records["audit_view"]["digests"] | {"large": compute_digest(values)}
+    assert find_violated_rules({"audit_view": {"digests": digests}}) == {"contents"}
+
+
+def test_rejects_replaced_chunk_although_the_event_count_grows(find_violated_rules, reference):
+    view = build_coverage([0, 7]) | build_digests(reference, [0, 7])
+    assert find_violated_rules({"view1": view, "start7": build_execution(7, 101)}) == {"regression"}
+
+
+def test_checksums_must_add_up_over_the_listed_files(tmp_path):
+    table = np.random.default_rng(1).uniform(-1e4, 1e4, (3, len(checksums.ANALYSES), checksums.PROJECTION_COUNT))
+    np.save(tmp_path / "checksums.npy", table)
+    reference = Reference(Layout(3, 100, 100), checksums_path=tmp_path / "checksums.npy")
+    view = {"checksums": dict(zip(checksums.ANALYSES, table[0] + table[2], strict=True))}
+
+    assert reference.matches_output("typical", np.array([True, False, True]), view)
+    assert not reference.matches_output("typical", np.array([True, True, False]), view)
+
+
+def test_reference_equals_run_local(data_directory, correct_records):
+    (user,) = (user for user in workloads.build_small_workload(8).users if user.name == "large")
+    paths = {"data": "single/*.root"}
+    view = livehist.run_local(user.build_analysis(), paths, root=data_directory, chunk_size=LAYOUT.chunk_size)
+
+    assert view.outputs["large"].view().nbytes == 20_000_000
+    assert summarize_view(view)["digests"] == correct_records["view4"]["digests"]
+
+
+def test_ranges_of_20000_files_are_compact():
+    file_indexes = np.flatnonzero(np.random.default_rng(1).random(20_000) < 0.5)
+    groups = encode_ranges(("data", format_file_name("single", index), 0, 40_000) for index in file_indexes)
+
+    ((*group, decoded_indexes),) = decode_ranges(groups)
+    assert group == ["data", "single", 0, 40_000]
+    assert np.array_equal(decoded_indexes, file_indexes)
+    assert len(str(groups)) < 5000
+
+
+def test_reads_compressed_files_and_ignores_a_partial_line(tmp_path):
+    (tmp_path / "a.jsonl").write_text('{"value": 1}\n{"val')
+    (tmp_path / "b.jsonl.gz").write_bytes(gzip.compress(b'{"value": 2}\n'))
+    (tmp_path / "c.jsonl.xz").write_bytes(lzma.compress(b'{"value": 3}\n'))
+    assert [record["value"] for record in iter_records([tmp_path])] == [1, 2, 3]
+
+
+def test_schedule_depends_only_on_the_seed():
+    first, repeated, other = (list(draw_schedule(seed, FAULT_SEQUENCES[0], round_count=2)) for seed in (1, 1, 2))
+    assert first == repeated != other
