@@ -1,0 +1,33 @@
+# Keeping an old disk from voting
+
+**Problem.** A and C commit an entry while B is down. A fails, and C comes back from a backup. B and C then form a
+quorum without the entry, and etcd notices nothing.
+
+**Options.**
+
+| Option | Verdict |
+| --- | --- |
+| Rejoin on every start | Not built: no restart would be possible without a quorum of the other two. |
+| A start counter | Not built: it misses a copy taken while the member runs. |
+| Ask the peers' etcd before starting | Not enough: an etcd that has had no quorum since its start answers nothing (`serve` waits for `ReadyNotify`), so three restarting members would wait for each other. |
+| Always wait for both peers | Not built: two masters could not recover from a power loss without the third. |
+| A counter incremented twice a second, with copies on the peers' disks, announced outside etcd | Chosen. Alone it misses the example, since B's copy is as old as the backup. |
+| The ctime of a marker file | Chosen too. It shows a file-level copy without any peer, and only such a disk waits for both. |
+
+**Failures.** Random faults under write load (empty disk, copy of a running member, block-level restore, crash of two or
+three, and a second crash within 2.5 s) found two bugs that the scripted tests had missed. Each has a test now.
+
+1. The first version also discarded a *running* member when it saw a higher counter in etcd. That member had already
+   caught up, and the next fault had made another member stale, so the cluster lost its quorum for good. The comparison
+   with etcd now precedes the start, and a running member adopts the counter.
+2. A connection that was in its TLS handshake survived the shutdown of the announcement listener, and then answered 404
+   for ever in place of etcd. The listener now closes every connection after one response.
+
+After both fixes, 94 faults on the same four seeds lost none of about 21,000 acknowledged writes, and all three members
+voted again after 0.5 to 13 s. Part of that is etcd's rule that members be connected for 5 s before one is added.
+A member on a tmpfs that was filled up exited, and came back with the same ID 0.9 s after space was freed.
+
+**A wrong guess.** The first test of `--force-new-cluster` expected the remaining member to keep every acknowledged write,
+and failed. etcd truncates the log at the stored commit index, which it flushes only with the next entry
+(`raft.MustSync`); the member may also never have received the last write. So the procedure stays manual, the manual
+states the loss, and the test checks every write that the member had applied before one further write.
