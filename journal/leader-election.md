@@ -36,4 +36,4 @@ its memory is wrong, and a new term reloads it.
 renewals, the polls and the admission counters.
 
 **A wrong measurement.** Partitioning the leader's site first caused no takeover. The leader had failed over to the
-other members' client ports, which the WAN emulator did not proxy. `listen_client_port` exists for that reason.
+other members' client ports, which the WAN emulator did not proxy. It now proxies them too.

@@ -39,7 +39,7 @@ _MIN_FREE_BYTES = 256 << 20  # etcd preallocates two log segments of 64 MB
 class EtcdMember:
     """The member called `name` among `members`. It owns `data_directory`.
 
-    `listen_client_port` and `listen_peer_port` are for a member behind a proxy, which has the advertised ports.
+    `listen_peer_port` is for a member behind a proxy that listens on the advertised `peer_port`.
     """
 
     def __init__(
@@ -50,7 +50,6 @@ class EtcdMember:
         tls: EtcdTlsFiles | None,
         *,
         quota_bytes: int = 8 << 30,
-        listen_client_port: int | None = None,
         listen_peer_port: int | None = None,
     ) -> None:
         names = [member.name for member in members]
@@ -62,16 +61,12 @@ class EtcdMember:
         self._peers = [member for member in members if member.name != name]
         self._directory = Path(data_directory)
         self._discarded_directory = self._directory / "discarded"
-        self._listener = self._member._replace(
-            client_port=listen_client_port or self._member.client_port,
-            peer_port=listen_peer_port or self._member.peer_port,
-        )
         self._configuration = EtcdConfiguration(
-            self._member, self._listener, self._directory / "data", tls, quota_bytes
+            self._member, self._directory / "data", tls, quota_bytes, listen_peer_port
         )
         self._client_context = tls.create_context(is_server=False) if tls else None
         self._server_context = tls.create_context(is_server=True) if tls else None
-        self._local_gateway = EtcdGateway(self._listener.endpoint, self._client_context)
+        self._local_gateway = EtcdGateway(self._member.endpoint, self._client_context)
         self._peer_gateways = [EtcdGateway(peer.endpoint, self._client_context) for peer in self._peers]
         self._store = self.create_store()
         self._state_file = MemberStateFile(self._directory, name)
@@ -80,7 +75,7 @@ class EtcdMember:
 
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
-        return EtcdStore([member.endpoint for member in (self._listener, *self._peers)], self._client_context)
+        return EtcdStore([member.endpoint for member in (self._member, *self._peers)], self._client_context)
 
     async def run(self) -> None:
         """Keep the member running until cancelled."""
@@ -161,7 +156,7 @@ class EtcdMember:
     async def _wait_for_admission(self) -> tuple[Admission, list[Announcement]]:
         loop = asyncio.get_running_loop()
         peer_names = {peer.name for peer in self._peers}
-        async with receive_announcements(self._listener, peer_names, self._server_context) as get_announcements:
+        async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
             deadline = loop.time() + _ALL_PEERS_TIMEOUT_SECONDS
             while True:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)

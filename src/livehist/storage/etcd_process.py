@@ -57,10 +57,10 @@ class EtcdTlsFiles(NamedTuple):
 @dataclass(frozen=True)
 class EtcdConfiguration:
     member: EtcdPeer
-    listener: EtcdPeer  # has the ports that the member listens on
     data_directory: Path
     tls: EtcdTlsFiles | None
     quota_bytes: int
+    listen_peer_port: int | None
 
     def get_peer_url(self, peer: EtcdPeer) -> str:
         return self._format_url(peer.host, peer.peer_port)
@@ -71,8 +71,8 @@ class EtcdConfiguration:
         options: dict[str, object] = {
             "name": member.name,
             "data-dir": self.data_directory,
-            "listen-client-urls": self._format_url(member.listen_host, self.listener.client_port),
-            "listen-peer-urls": self._format_url(member.listen_host, self.listener.peer_port),
+            "listen-client-urls": self._format_url(member.listen_host, member.client_port),
+            "listen-peer-urls": self._format_url(member.listen_host, self.listen_peer_port or member.peer_port),
             "advertise-client-urls": self._format_url(member.host, member.client_port),
             "initial-advertise-peer-urls": self.get_peer_url(member),
             "initial-cluster": ",".join(f"{peer.name}={self.get_peer_url(peer)}" for peer in cluster),
