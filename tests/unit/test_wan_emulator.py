@@ -74,7 +74,7 @@ def test_connections_share_the_bandwidth_cap():
 @pytest.mark.parametrize("source_site", ["b", None], ids=["site of the route", "site of the process"])
 def test_partition_holds_only_the_traffic_of_its_site(source_site):
     async def scenario(emulator, connect_from):
-        await emulator.set_process_sites({os.getpid(): "b"})
+        await emulator.set_session_sites({os.getsid(0): "b"})
         await emulator.partition_site("b")
         held_echo = asyncio.create_task(time_echo(await connect_from(source_site)))
         await time_echo(await connect_from("c"))

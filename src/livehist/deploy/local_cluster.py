@@ -130,7 +130,7 @@ class LocalCluster:
         """Kill the node if it is running or paused, start it again, and return once it accepts connections."""
         self._check_open()
         node = self._group.restart_node(self.get_node(name))
-        self._publish_process_sites()
+        self._publish_session_sites()
         self._group.wait_until_listening([node])
         return node
 
@@ -208,11 +208,11 @@ class LocalCluster:
                 raise InvalidRequestError(f"node_settings has the unknown {config.role} key {key!r}")
             setattr(config, key, value)
         node = self._group.start_node(self._config_directory.write_node(config))
-        self._publish_process_sites()
+        self._publish_session_sites()
         return node
 
-    def _publish_process_sites(self) -> None:
-        self._wan.call_method("set_process_sites", {node.pid: node.site for node in self.nodes})
+    def _publish_session_sites(self) -> None:
+        self._wan.call_method("set_session_sites", {node.pid: node.site for node in self.nodes})
 
     def _list_workers(
         self, counts: int | Mapping[str, int], roots: Mapping[str, Sequence[Location | None]]

@@ -23,8 +23,13 @@ class SocketOwners:
         self._started_scan_count = 0
 
     async def find_site(self, source: Endpoint, target: Endpoint) -> str | None:
+        key = (_format_endpoint(source), _format_endpoint(target))
+        # /proc/net/tcp is not a snapshot: it can omit a socket while others are being closed.
+        return await self._look_up_site(key) or await self._look_up_site(key)
+
+    async def _look_up_site(self, key: tuple[str, str]) -> str | None:
         """A scan is slow on a busy machine, so each one answers every lookup that was waiting when it began."""
-        key, scan_count = (_format_endpoint(source), _format_endpoint(target)), self._started_scan_count
+        scan_count = self._started_scan_count
         async with self._lock:
             if scan_count == self._started_scan_count:
                 self._started_scan_count += 1

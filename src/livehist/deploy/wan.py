@@ -51,8 +51,8 @@ class WanEmulator:
         for link in self._links.values():
             link.end_partition()
 
-    async def set_process_sites(self, site_by_pid: dict[int, str]) -> None:
-        self._socket_owners.site_by_session_id = site_by_pid
+    async def set_session_sites(self, site_by_session_id: dict[int, str]) -> None:
+        self._socket_owners.site_by_session_id = site_by_session_id
 
     async def add_route(
         self, source_site: str | None, target_site: str, target_address: str, listen_address: str = "127.0.0.1:0"
