@@ -10,6 +10,7 @@ import uproot
 
 from livehist import AuthenticationError, LocalCluster, NotFoundError, RegistrationError
 from livehist.errors import InvalidRequestError
+from tests.storage_servers import start_xrootd_server
 
 
 def write_events(path, values, tree="Events"):
@@ -185,3 +186,18 @@ def test_catalog_survives_restarts_and_scanners_end_with_their_daemon(storage, c
         client.refresh_dataset("restart")
     cluster.restart_node(worker.name)
     assert list_values(client, "restart") == [1]
+
+
+def test_url_is_a_logical_name_under_a_storage_root_and_its_own_replica_elsewhere(require_program):
+    with start_xrootd_server(require_program) as server:
+        write_events(server.directory / "store/a.root", [1])
+        write_events(server.directory / "external/b.root", [2])
+        with LocalCluster({"cern": f"{server.url}store"}, workers_per_site=1) as cluster:
+            client = cluster.connect()
+            client.register_dataset("urls", [f"{server.url}store/a.root", f"{server.url}external/*.root"])
+            external_url = f"{server.url}external/b.root"
+            expected = [("a.root", ("cern",)), (external_url, (external_url,))]
+            assert [(file.name, file.replicas) for file in client.list_files("urls")] == expected
+            assert (list_values(client, "urls"), client.verify_dataset("urls")) == ([1, 2], [])
+            with pytest.raises(RegistrationError, match=r"external/absent\.root"):
+                client.register_dataset("urls", f"{server.url}external/absent.root")

@@ -40,6 +40,23 @@ def process_slowly(events):
 def misspell_branch(events):
     return {"count": len(events.MET_ptt)}
 """
+DATACLASS_ANALYSIS = """
+from __future__ import annotations
+
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass
+class Analysis:
+    scale: int
+
+    def __call__(self, events):
+        return {"scaled": self.scale * len(events)}
+
+
+process = Analysis(int(Path(__file__).with_name("scale.txt").read_text()))
+"""
 
 
 def run_command(*arguments, status=0):
@@ -104,6 +121,13 @@ def test_run_draws_and_writes_the_result(client):
     assert re.search(rf"{query_id} +analysis.py +dy +complete", run_command("query", "list"))
     assert r"chunk \x1b[2J[bold]" in run_command("query", "logs", query_id)
     assert "Slot time" in run_command("query", "timeline", query_id)
+
+
+@pytest.mark.parametrize("file_name", ["scaled.py", "not-a-module.py"])
+def test_analysis_file_may_define_dataclasses_and_read_files_beside_it(client, tmp_path, file_name):
+    (tmp_path / "scale.txt").write_text("3")
+    (tmp_path / file_name).write_text(DATACLASS_ANALYSIS)
+    assert re.search("scaled +6,000", run_command("run", file_name, "-d", "dy", "--file", "scale.txt", "--no-web"))
 
 
 def test_detached_query_is_stopped_attached_resumed_and_cancelled(client):

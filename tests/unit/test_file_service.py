@@ -5,7 +5,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from livehist.catalog import remote, scanner_pool
+from livehist.catalog import read_queue, remote, scanner_pool
 from livehist.catalog.file_service import FileService
 from livehist.catalog.patterns import make_relative
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError
@@ -78,6 +78,23 @@ def test_oversized_read_and_read_by_a_user_are_refused(network, file):
     network.user = "analyst"
     with pytest.raises(AuthenticationError):
         asyncio.run(network.call("server:1", ReadRanges("disk", file), [encode([(0, 4)])], timeout=1))
+
+
+def test_read_waits_until_earlier_content_is_dropped(monkeypatch):
+    monkeypatch.setattr(read_queue, "MAX_BYTES_IN_FLIGHT", read_queue.MIN_RESERVED_BYTES)
+
+    async def run_reads(queue):
+        with pytest.raises(ZeroDivisionError):
+            await queue.run_read(1, lambda: 1 / 0)
+        unsent_view = memoryview(await queue.run_read(2, lambda: [b"a", b"b"]))[1:]
+        next_read = asyncio.create_task(queue.run_read(1, lambda: [b"c"]))
+        await asyncio.sleep(0.1)
+        assert unsent_view == b"b" and not next_read.done()
+        del unsent_view
+        assert await next_read == b"c"
+
+    with contextlib.closing(read_queue.ReadQueue()) as queue:
+        asyncio.run(run_reads(queue))
 
 
 def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, monkeypatch):

@@ -1,12 +1,11 @@
 """The service through which other nodes list, describe and read the files under one node's storage roots."""
 
-import asyncio
 import contextlib
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 
 from livehist.catalog.concurrency import run_all
 from livehist.catalog.patterns import normalize_pattern
+from livehist.catalog.read_queue import ReadQueue
 from livehist.catalog.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
 from livehist.catalog.scanner_pool import DescribeTask, ListTask, ScannerPool
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError
@@ -25,9 +24,6 @@ from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FileRecord, StorageRoot, is_url
 from livehist.transport.interface import Reply, Request
 
-# With MAX_READ_BYTES, this also bounds the bytes that are being read from one storage root: 256 MiB.
-READ_THREADS_PER_ROOT = 8
-
 
 def _check_ranges(file: FileRecord, ranges: list[tuple[int, int]]) -> None:
     if len(ranges) > MAX_RANGE_COUNT or sum(size for _, size in ranges) > MAX_READ_BYTES:
@@ -45,8 +41,7 @@ class FileService:
         self.root_names = list(self._roots)
         self._process_count = process_count
         self._scanners = ScannerPool(process_count)
-        # Each root has its own threads, so that a hung disk blocks neither other roots nor the daemon's merges.
-        self._read_threads = {name: ThreadPoolExecutor(READ_THREADS_PER_ROOT, "file-service") for name in self._roots}
+        self._read_queues = {name: ReadQueue() for name in self._roots}
 
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:
@@ -62,15 +57,16 @@ class FileService:
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 _check_ranges(file, ranges)
-                return await self._read_file(root, file, lambda source: source.read_ranges(ranges))
+                byte_count = sum(size for _, size in ranges)
+                return await self._read_file(root, file, byte_count, lambda source: source.read_ranges(ranges))
             case ReadIndex(root, file):
-                return await self._read_file(root, file, lambda source: [source.read_index() or b""])
+                return await self._read_file(root, file, 0, lambda source: [source.read_index() or b""])
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
     def close(self) -> None:
         self._scanners.close()
-        for threads in self._read_threads.values():
-            threads.shutdown(wait=False, cancel_futures=True)
+        for queue in self._read_queues.values():
+            queue.close()
 
     def _get_root(self, root_name: str) -> StorageRoot:
         if root_name not in self._roots:
@@ -106,12 +102,14 @@ class FileService:
         await run_all(describe_remaining_files() for _ in range(self._process_count))
         return descriptions
 
-    async def _read_file(self, root_name: str, file: FileRecord, read: Callable[[Source], list[Buffer]]) -> Reply:
+    async def _read_file(
+        self, root_name: str, file: FileRecord, expected_byte_count: int, read: Callable[[Source], list[Buffer]]
+    ) -> Reply:
         root = self._get_root(root_name)
 
-        def read_source() -> Reply:
+        def read_source() -> list[Buffer]:
             location = join_location(root.location, file.name)
             with contextlib.closing(open_source(location, file, root.index_directory)) as source:
-                return Reply(payload=read(source))
+                return read(source)
 
-        return await asyncio.get_running_loop().run_in_executor(self._read_threads[root_name], read_source)
+        return Reply(payload=[await self._read_queues[root_name].run_read(expected_byte_count, read_source)])

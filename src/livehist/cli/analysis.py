@@ -1,9 +1,11 @@
 """`livehist run` and `livehist draw`."""
 
 import functools
+import importlib.util
 import sys
 import traceback
 from pathlib import Path
+from types import ModuleType
 from typing import TYPE_CHECKING, Annotated, Any
 
 from typer import Argument, Option
@@ -19,6 +21,24 @@ if TYPE_CHECKING:
 DEFAULT_FUNCTION_NAME = "process"
 
 
+def _import_file(path: Path) -> ModuleType:
+    """Execute `path` as a local module, which workers import again with their own `__file__`.
+
+    A file that cannot be imported by its name is left out of `sys.modules`, so its functions are shipped by value.
+    """
+    sys.path.insert(0, str(path.parent))
+    is_free_name = path.stem.isidentifier() and path.stem not in sys.modules
+    specification = importlib.util.find_spec(path.stem) if is_free_name else None
+    is_importable = specification is not None and specification.origin == str(path)
+    module = ModuleType(path.stem if is_importable else "livehist_analysis")
+    module.__file__ = str(path)
+    sys.modules[module.__name__] = module
+    exec(compile(path.read_bytes(), path, "exec"), vars(module))
+    if not is_importable:
+        del sys.modules[module.__name__]
+    return module
+
+
 def load_analysis(target: str) -> Any:
     """Return the callable that "path.py" or "path.py:name" names. Modules beside the file can be imported."""
     path_text, _, name = target.rpartition(":")
@@ -27,15 +47,15 @@ def load_analysis(target: str) -> Any:
     path = Path(path_text).resolve()
     if not path.is_file():
         raise InvalidRequestError(f"analysis file {path_text} does not exist")
-    sys.path.insert(0, str(path.parent))
-    # The module is absent from sys.modules, so its functions and classes are shipped by value, like a notebook's.
-    namespace: dict[str, Any] = {"__name__": "livehist_analysis", "__file__": str(path)}
     try:
-        exec(compile(path.read_bytes(), path, "exec"), namespace)
+        module = _import_file(path)
     except Exception as error:
-        lines = traceback.format_exception(type(error), error, error.__traceback__ and error.__traceback__.tb_next)
+        user_frames = error.__traceback__
+        while user_frames is not None and user_frames.tb_frame.f_globals is globals():
+            user_frames = user_frames.tb_next
+        lines = traceback.format_exception(type(error), error, user_frames)
         raise InvalidRequestError(f"cannot load {path_text}:\n{''.join(lines).rstrip()}") from error
-    if not callable(analysis := namespace.get(name)):
+    if not callable(analysis := getattr(module, name, None)):
         raise InvalidRequestError(f"{path_text} defines no function {name!r}; name another as {path_text}:FUNCTION")
     return analysis
 

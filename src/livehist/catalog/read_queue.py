@@ -1,0 +1,73 @@
+"""Blocking reads for one storage root, with a bound on the bytes that are being read or sent."""
+
+import asyncio
+import contextlib
+import weakref
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from livehist.catalog.remote import READ_TIMEOUT
+from livehist.errors import ReadError
+from livehist.model.codec import Buffer
+
+THREAD_COUNT = 8
+MAX_BYTES_IN_FLIGHT = 512 << 20
+# Charged for a small read too, which bounds the number of reads that wait for a hung disk.
+MIN_RESERVED_BYTES = 1 << 20
+
+
+class _Content(bytearray):
+    """Unlike its base class, it supports weak references."""
+
+
+class ReadQueue:
+    """Has its own threads, so that a hung disk blocks neither other storage roots nor the daemon's merges."""
+
+    def __init__(self) -> None:
+        self._threads = ThreadPoolExecutor(THREAD_COUNT, "file-service")
+        self._free_bytes = MAX_BYTES_IN_FLIGHT
+        self._reservation_lock = asyncio.Lock()
+        self._released = asyncio.Event()
+
+    async def run_read(self, expected_byte_count: int, read: Callable[[], list[Buffer]]) -> Buffer:
+        """Return the concatenated result of `read`. Its bytes count as in flight until the transport drops it."""
+        loop = asyncio.get_running_loop()
+        reserved_bytes = max(expected_byte_count, MIN_RESERVED_BYTES)
+        await self._reserve_bytes(reserved_bytes)
+
+        def schedule_release() -> None:
+            with contextlib.suppress(RuntimeError):  # The loop is closed.
+                loop.call_soon_threadsafe(self._release_bytes, reserved_bytes)
+
+        def read_content() -> Buffer:
+            try:
+                content = _Content()
+                for part in read():
+                    content += part
+            except BaseException:
+                schedule_release()
+                raise
+            weakref.finalize(content, schedule_release)
+            return content
+
+        # A cancelled read must still run, since only then is its reservation released.
+        return await asyncio.shield(loop.run_in_executor(self._threads, read_content))
+
+    def close(self) -> None:
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    async def _reserve_bytes(self, byte_count: int) -> None:
+        try:
+            async with asyncio.timeout(READ_TIMEOUT), self._reservation_lock:
+                while self._free_bytes < byte_count:
+                    self._released.clear()
+                    await self._released.wait()
+                self._free_bytes -= byte_count
+        except TimeoutError:
+            raise ReadError(
+                f"the file service had {MAX_BYTES_IN_FLIGHT} bytes in flight for {READ_TIMEOUT:g} s"
+            ) from None
+
+    def _release_bytes(self, byte_count: int) -> None:
+        self._free_bytes += byte_count
+        self._released.set()
