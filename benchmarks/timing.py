@@ -21,3 +21,11 @@ def run_query(client, analysis, dataset_name, **options):
 
 def format_times(times):
     return f"{statistics.median(times):.3f} s ({min(times):.3f} to {max(times):.3f})"
+
+
+def wait_until(predicate, timeout=120):
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{predicate.__name__} is still false after timeout={timeout} s")
+        time.sleep(0.05)

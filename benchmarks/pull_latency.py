@@ -1,0 +1,78 @@
+"""Pull latency with 10,000 slots: `python -m benchmarks.pull_latency`.
+
+A pull lasts from a worker's report of a finished packet until the directive that answers it. Masters and sub-masters
+are real processes, and workers run the production code over loopback TCP without TLS. Their executors only sleep and
+return a checksum, which is checked. Percentiles cover every pull from submission to result.
+"""
+
+import argparse
+import time
+
+import numpy as np
+import psutil
+
+from benchmarks.simulated_workers import FleetSettings, start_fleet
+from benchmarks.timing import QUERY_TIMEOUT
+
+
+def measure_cpu_seconds(fleet, role):
+    return np.array(
+        [sum(psutil.Process(node.pid).cpu_times()[:2]) for node in fleet.cluster.nodes if node.role == role]
+    )
+
+
+def compute_percentiles(samples, start, stop, percentiles):
+    """Return percentiles in milliseconds of the (time, seconds) `samples` between the times `start` and `stop`."""
+    return np.percentile([1000 * seconds for taken_at, seconds in samples if start <= taken_at <= stop], percentiles)
+
+
+def measure_pulls(fleet, datasets, query_count):
+    """Divide `datasets` among `query_count` concurrent queries, and print the figures of their pulls."""
+    cpu_seconds = {role: measure_cpu_seconds(fleet, role) for role in ("submaster", "master")}
+    start = time.monotonic()
+    queries = [fleet.submit_query(datasets[index::query_count]) for index in range(query_count)]
+    views = [query.result(QUERY_TIMEOUT) for query in queries]
+    stop = time.monotonic()
+    loads = [max(measure_cpu_seconds(fleet, role) - before) / (stop - start) for role, before in cpu_seconds.items()]
+    samples = fleet.take_samples()
+    for view in views:
+        fleet.check_result(view)
+    p50, p99, maximum = compute_percentiles(samples.pulls, start, stop, [50, 99, 100])
+    print(
+        f"{query_count} queries: {len(samples.pulls):,} pulls in {stop - start:.1f} s; "
+        f"p50 {p50:.2f} ms, p99 {p99:.1f} ms, max {maximum:.0f} ms; "
+        f"CPU of the busiest sub-master {loads[0]:.0%}, master {loads[1]:.0%}; "
+        f"workers' event loop lag p99 {compute_percentiles(samples.loop_lags, start, stop, 99):.1f} ms",
+        flush=True,
+    )
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--workers", type=int, default=1000, help="divided among six sites; each has one disk")
+    parser.add_argument("--slots", type=int, default=10, help="slots per worker")
+    parser.add_argument("--processes", type=int, default=12, help="processes that simulate the workers")
+    parser.add_argument("--datasets", type=int, default=10, help="divided among the queries")
+    parser.add_argument("--files", type=int, default=20_000, help="files per data set")
+    parser.add_argument("--chunk-seconds", type=float, default=1.0, help="mean time per file")
+    parser.add_argument("--queries", type=int, nargs="+", default=[1, 10], help="numbers of concurrent queries")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each number of queries")
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments()
+    settings = FleetSettings(
+        arguments.workers, arguments.slots, arguments.processes, arguments.files, arguments.chunk_seconds
+    )
+    datasets = [f"sample{index:05}" for index in range(arguments.datasets)]
+    with start_fleet(settings, master_count=3) as fleet:
+        for dataset in datasets:
+            fleet.client.register_dataset(dataset, dataset)
+        for query_count in arguments.queries * arguments.repeats:
+            measure_pulls(fleet, datasets, query_count)
+    print("answers correct")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,237 @@
+"""Production worker servers on real sockets, with simulated executors and synthetic files. Many share one process.
+
+File `index` of a data set is on the disk of worker `index % worker_count`. Its name determines its contents.
+"""
+
+import asyncio
+import contextlib
+import gc
+import hashlib
+import multiprocessing
+import time
+from collections import deque
+from dataclasses import dataclass, field
+
+import uvloop
+from pyroaring import BitMap
+
+import livehist
+from benchmarks.datasets import SITES
+from benchmarks.reference import check_outputs
+from benchmarks.timing import wait_until
+from livehist.deploy.config import load_config
+from livehist.deploy.files import raise_file_limit
+from livehist.execution.interface import PacketResult
+from livehist.execution.profile import get_profile
+from livehist.model.catalog_messages import DescribeFiles, Descriptions, ListFiles, Listing
+from livehist.model.codec import decode, encode
+from livehist.model.control_messages import Directive, Report
+from livehist.model.files import FileRecord
+from livehist.model.queries import Usage
+from livehist.outputs.partial import Partial
+from livehist.outputs.tree import Outputs
+from livehist.transport.credentials import Credentials
+from livehist.transport.interface import Reply
+from livehist.transport.tcp import TcpNetwork
+from livehist.worker.server import WorkerServer
+
+EVENTS_PER_FILE = 40_000
+CLUSTER_BOUNDARIES = tuple(range(0, EVENTS_PER_FILE + 1, 4_000))
+BYTES_READ_PER_CHUNK = 900_000
+LAG_INTERVAL_SECONDS = 0.01
+
+
+@dataclass(frozen=True)
+class FleetSettings:
+    """A chunk takes between 0.5 and 1.5 times `chunk_seconds`."""
+
+    worker_count: int
+    slots_per_worker: int
+    process_count: int
+    files_per_dataset: int
+    chunk_seconds: float
+
+
+@dataclass
+class Samples:
+    """`pulls` has (time sent, latency) of each report that followed a packet. Times are from `time.monotonic`.
+
+    `loop_lags` has (time, delay) of a periodic timer, which shows the simulating process's part of a latency.
+    """
+
+    pulls: list[tuple[float, float]] = field(default_factory=list)
+    loop_lags: list[tuple[float, float]] = field(default_factory=list)
+    packet_start_times: list[float] = field(default_factory=list)
+
+
+def format_file_name(dataset, index):
+    return f"store/mc/campaign/{dataset}/NANOAODSIM/{index:06}_{_hash_name(f'{dataset}{index}')[:16].hex()}.root"
+
+
+def _hash_name(name):
+    return hashlib.blake2s(name.encode()).digest()
+
+
+def _compute_checksum(name):
+    return int.from_bytes(_hash_name(name)[:5])
+
+
+class SyntheticFileService:
+    """A pattern is the name of a data set."""
+
+    def __init__(self, settings, worker_index):
+        self.root_names = [f"disk{worker_index}"]
+        self._file_indexes = range(worker_index, settings.files_per_dataset, settings.worker_count)
+
+    async def handle_request(self, request):
+        if isinstance(request.message, ListFiles):
+            [dataset] = decode(request.payload, list[str])
+            matches = [(0, format_file_name(dataset, index)) for index in self._file_indexes]
+            return Reply(payload=[encode(Listing(matches, process_count=8))])
+        if isinstance(request.message, DescribeFiles):
+            files = [
+                FileRecord(name, tree, 2 << 30, EVENTS_PER_FILE, digest[:16], CLUSTER_BOUNDARIES, (), (digest[8:],))
+                for name, tree in decode(request.payload, list[tuple[str, str]])
+                for digest in [_hash_name(name)]
+            ]
+            return Reply(payload=[encode(Descriptions(files))])
+        return Reply()
+
+
+class SleepingExecutors:
+    def __init__(self, settings, samples):
+        self._chunk_seconds = settings.chunk_seconds
+        self._samples = samples
+
+    def set_lease_deadline(self, deadline):
+        """Every chunk counts as started when its packet starts, which the worker allows only under a lease."""
+
+    async def run_packet(self, job, chunks, servers):
+        started_at = time.monotonic()
+        self._samples.packet_start_times.append(started_at)
+        await asyncio.sleep(sum(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255) for chunk in chunks))
+        checksum = sum(_compute_checksum(chunk.file.name) for chunk in chunks)
+        partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
+        seconds, byte_count = time.monotonic() - started_at, len(chunks) * BYTES_READ_PER_CHUNK
+        return PacketResult(partial, usage=Usage(len(chunks), slot_seconds=seconds, node_bytes=byte_count))
+
+
+class TimedNetwork(TcpNetwork):
+    """Times the pulls of `server`, as its network and as the handler in front of it."""
+
+    def __init__(self, credentials, samples):
+        super().__init__(credentials)
+        self.server = None
+        self._samples = samples
+        self._unanswered_pulls = deque()
+
+    def send(self, address, message):
+        if isinstance(message, Report) and message.notices and message.notices[-1].sequence == message.sequence:
+            self._unanswered_pulls.append((message.sequence, time.monotonic()))
+        super().send(address, message)
+
+    def handle_message(self, message):
+        pulls = self._unanswered_pulls
+        while pulls and isinstance(message, Directive) and pulls[0][0] <= message.acknowledged_sequence:
+            _, sent_at = pulls.popleft()
+            self._samples.pulls.append((sent_at, time.monotonic() - sent_at))
+        self.server.handle_message(message)
+
+    async def handle_request(self, request):
+        return await self.server.handle_request(request)
+
+
+async def _create_worker(settings, index, submaster, samples):
+    network = TimedNetwork(Credentials(cluster_secret=submaster.cluster_secret), samples)
+    network.server = WorkerServer(
+        name=f"worker{index}",
+        site=submaster.site,
+        address=await network.listen("127.0.0.1:0", network),
+        submaster_addresses=[submaster.address],
+        slot_count=settings.slots_per_worker,
+        profile=get_profile(),
+        network=network,
+        file_service=SyntheticFileService(settings, index),
+        create_executors=lambda fetch_artifact: SleepingExecutors(settings, samples),
+    )
+    return network.server
+
+
+async def _sample_loop_lag(samples):
+    while True:
+        due_at = time.monotonic() + LAG_INTERVAL_SECONDS
+        await asyncio.sleep(LAG_INTERVAL_SECONDS)
+        samples.loop_lags.append((due_at, time.monotonic() - due_at))
+
+
+async def _serve_workers(settings, process_index, submasters, connection):
+    """Answer each message on `connection` with the samples since the previous one, until it is closed."""
+    samples, is_readable = Samples(), asyncio.Event()
+    Outputs.from_user({"checksum": 0}, 0)  # Imports the libraries before anything is timed.
+    asyncio.get_running_loop().add_reader(connection.fileno(), is_readable.set)
+    async with asyncio.TaskGroup() as group:
+        for index in range(process_index, settings.worker_count, settings.process_count):
+            server = await _create_worker(settings, index, submasters[index % len(submasters)], samples)
+            group.create_task(server.run())
+        group.create_task(_sample_loop_lag(samples))
+        gc.disable()  # A collection would stall every worker of this process at once.
+        while await is_readable.wait():
+            is_readable.clear()
+            if connection.poll():
+                connection.recv()
+                connection.send(samples)
+                for values in vars(samples).values():
+                    values.clear()
+
+
+def _run_workers(*arguments):
+    raise_file_limit()
+    uvloop.run(_serve_workers(*arguments))
+
+
+class Fleet:
+    def __init__(self, settings, cluster, connections):
+        self.cluster = cluster
+        self.client = cluster.connect()
+        self._settings = settings
+        self._connections = connections
+
+    def is_attached(self):
+        sites = self.client.get_cluster_status().sites
+        return sum(len(site.slots_by_worker) for site in sites) == self._settings.worker_count
+
+    def submit_query(self, datasets):
+        return self.client.submit(len, datasets)  # The simulated executors do not call the analysis.
+
+    def check_result(self, view):
+        indexes = range(self._settings.files_per_dataset)
+        names = [format_file_name(dataset.name, index) for dataset in view.info.datasets for index in indexes]
+        check_outputs(view.event_count, len(names) * EVENTS_PER_FILE)
+        check_outputs(view.outputs, {"checksum": sum(map(_compute_checksum, names))})
+
+    def take_samples(self):
+        """Return the samples of all workers since the previous call."""
+        total = Samples()
+        for connection in self._connections:
+            connection.send(None)
+            for name, values in vars(connection.recv()).items():
+                getattr(total, name).extend(values)
+        return total
+
+
+@contextlib.contextmanager
+def start_fleet(settings, master_count):
+    """Start real masters and sub-masters at six sites, 40 ms apart, and attach simulated workers to them."""
+    context = multiprocessing.get_context("spawn")
+    with contextlib.ExitStack() as resources:
+        cluster = resources.enter_context(livehist.LocalCluster(dict.fromkeys(SITES), 0, master_count=master_count))
+        submasters = [load_config(node.config_path) for node in cluster.nodes if node.role == "submaster"]
+        pipes = [context.Pipe() for _ in range(settings.process_count)]
+        for index, (_, child_connection) in enumerate(pipes):
+            process = context.Process(target=_run_workers, args=(settings, index, submasters, child_connection))
+            with child_connection:
+                process.start()
+            resources.callback(process.kill)
+        fleet = Fleet(settings, cluster, [connection for connection, _ in pipes])
+        wait_until(fleet.is_attached)
+        yield fleet
