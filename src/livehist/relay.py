@@ -36,14 +36,14 @@ async def perform_merge(machine: MergingMachine, merge: Merge) -> Partial | None
         return None
 
 
-def is_refusal(directive: Directive, profile: dict[str, str], tasks: TaskSet) -> bool:
-    """Stop the node, naming both versions, if its parent has refused its numeric profile."""
-    if directive.refusing_profile is None:
-        return False
+def accept_profile(directive: Directive, profile: dict[str, str], tasks: TaskSet) -> bool:
+    """Stop the node, naming both versions, and return False if the numeric profile of its parent differs."""
     try:
-        check_profile(profile, directive.refusing_profile, directive.address)
+        if directive.profile is not None:
+            check_profile(profile, directive.profile, directive.address)
     except VersionMismatchError as error:
         tasks.fail(error)
+        return False
     return True
 
 

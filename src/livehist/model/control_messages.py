@@ -17,7 +17,6 @@ class Capacity(Struct):
     """The slots and storage roots at or below a node. `servers_by_root` has addresses of file services."""
 
     site: str
-    profile: dict[str, str]
     slots_by_worker: dict[str, int]
     servers_by_root: dict[str, list[str]]
 
@@ -106,7 +105,11 @@ class Orders(Struct, omit_defaults=True):
 
 
 class Directive(Message):
-    """`lease_deadline` is on the child's clock. `refusing_profile` is the parent's profile, if the child's differs."""
+    """`lease_deadline` is on the child's clock.
+
+    A directive with `needs_capacity` is the handshake for a child that is not attached. It has the parent's numeric
+    `profile`, and the child acknowledges it only if its own matches.
+    """
 
     address: str
     incarnation: str
@@ -117,7 +120,11 @@ class Directive(Message):
     orders: dict[str, Orders] = {}
     ended_job_ids: list[str] = []
     needs_capacity: bool = False
-    refusing_profile: dict[str, str] | None = None
+    profile: dict[str, str] | None = None
+
+
+class ReportOverheard(Message):
+    """From a follower to the leader: a sub-master that is searching for the leader has reached the follower."""
 
 
 class Probe(Message):

@@ -33,6 +33,7 @@ class Child:
     report: Report
     heard_at: float
     capacity: Capacity
+    attachment_sequence: int
     slot_count: int = 0
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
@@ -55,6 +56,7 @@ class Parent(ABC, Generic[J]):
         self._address = address
         self._profile = profile
         self._sequence = 1  # The number of the directives being prepared.
+        self._removal_sequence = 0  # The value of `_sequence` when a silent child was last removed.
         self._orders: dict[str, dict[str, Orders]] = {}  # By child name, then job ID.
         self._unattached: list[Report] = []
         self._ticked_at = math.inf
@@ -63,19 +65,14 @@ class Parent(ABC, Generic[J]):
         """Apply `report` and return its notices that are new."""
         child = self.children.get(report.name)
         if child is not None and child.report.incarnation != report.incarnation:
-            self._remove_child(child)
             child = None
         previous_sequence = 0 if child is None else child.report.sequence
         if report.sequence <= previous_sequence:
             return []
-        if child is None:
-            if report.capacity is None or report.capacity.profile != self._profile:
-                self._unattached.append(report)
-                return []
-            child = self.children[report.name] = Child(report, now, Capacity("", {}, {}, {}))
-        child.report, child.heard_at = report, now
-        if report.parent_incarnation == self.incarnation:
-            child.acknowledged_sequence = report.acknowledged_sequence
+        if report.parent_incarnation != self.incarnation or not (child := child or self._attach_child(report, now)):
+            self._unattached.append(report)
+            return []
+        child.report, child.heard_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
         if report.capacity is not None and report.capacity != child.capacity:
             self._set_capacity(child, report.capacity)
         self._orders.setdefault(child.name, {})
@@ -107,7 +104,7 @@ class Parent(ABC, Generic[J]):
 
     def take_directives(self, lease_seconds: float, now: float) -> list[Send]:
         """Return a directive for every child that reported or has new orders."""
-        commands = [Send(report.address, self._build_refusal(report)) for report in self._unattached]
+        commands = [Send(report.address, self._build_handshake(report)) for report in self._unattached]
         for name, orders in self._orders.items():
             child = self.children[name]
             for job_id in child.job_ids:
@@ -126,6 +123,20 @@ class Parent(ABC, Generic[J]):
     def _serve_child(self, child: Child, notices: list[Notice], now: float) -> None:
         """Learn from a child's new notices and give it work."""
 
+    def _attach_child(self, report: Report, now: float) -> Child | None:
+        """Attach the sender only if `report` answers a recent handshake.
+
+        A delayed report would otherwise displace a newer incarnation, restore an old capacity or repeat its notices.
+        """
+        replaced = self.children.get(report.name)
+        min_sequence = self._removal_sequence if replaced is None else replaced.attachment_sequence
+        if report.capacity is None or report.acknowledged_sequence < min_sequence:
+            return None
+        if replaced is not None:
+            self._remove_child(replaced)
+        child = self.children[report.name] = Child(report, now, Capacity("", {}, {}), self._sequence)
+        return child
+
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
         slot_count = sum(capacity.slots_by_worker.values())
         self.slot_count += slot_count - child.slot_count
@@ -135,7 +146,7 @@ class Parent(ABC, Generic[J]):
         for job_id in child.job_ids:
             self.jobs[job_id].ledger.remove_holder(child.name)
             self.credits.release((job_id, child.name))
-        self._set_capacity(child, Capacity("", {}, {}, {}))
+        self._set_capacity(child, Capacity("", {}, {}))
         self._orders.pop(child.name, None)
         del self.children[child.name]
 
@@ -146,6 +157,7 @@ class Parent(ABC, Generic[J]):
                 child.heard_at = min(now, child.heard_at + gap)
             elif now - child.heard_at > SILENCE_TIMEOUT_SECONDS:
                 self._remove_child(child)
+                self._removal_sequence = self._sequence
 
     def _assign(self, child: Child, job: J, chunks: BitMap, assignment: Assignment) -> None:
         job.ledger.assign_chunks(child.name, chunks, self._sequence)
@@ -204,8 +216,8 @@ class Parent(ABC, Generic[J]):
         deadline = report.sent_at + lease_seconds
         return Directive(self._address, self.incarnation, self._sequence, report.incarnation, report.sequence, deadline)
 
-    def _build_refusal(self, report: Report) -> Directive:
+    def _build_handshake(self, report: Report) -> Directive:
         directive = self._build_directive(report, 0.0)
         directive.needs_capacity = True
-        directive.refusing_profile = None if report.capacity is None else self._profile
+        directive.profile = self._profile
         return directive

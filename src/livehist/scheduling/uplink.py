@@ -68,6 +68,9 @@ class Uplink:
             is_newer = directive.acknowledged_sequence > self._acknowledged_sequence
         if not is_newer or directive.child_incarnation != self._incarnation:
             return False
+        if directive.needs_capacity or directive.incarnation != self.parent_incarnation:
+            self.set_capacity(self._capacity)
+            self._sent_notices.clear()  # They may have been applied, and a failure must not count twice.
         self.parent_address, self.parent_incarnation = directive.address, directive.incarnation
         self.lease_deadline = directive.lease_deadline
         self.heard_at = now
@@ -75,6 +78,4 @@ class Uplink:
         self._acknowledged_sequence = max(self._acknowledged_sequence, directive.acknowledged_sequence)
         while self._sent_notices and self._sent_notices[0].sequence <= directive.acknowledged_sequence:
             self._sent_notices.popleft()
-        if directive.needs_capacity:
-            self.set_capacity(self._capacity)
         return True

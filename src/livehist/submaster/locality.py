@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment
+from livehist.model.control_messages import Assignment, Capacity
 from livehist.model.files import is_url
 from livehist.scheduling.parent import Child
 from livehist.submaster.site_job import SiteJob
@@ -20,10 +20,14 @@ SAMPLE_STRIDE = 7919
 
 
 class Locality:
-    """The storage roots of a site's workers, and the number of packets that read from each worker remotely."""
+    """The storage roots of a site's workers, and the number of packets that read from each worker remotely.
 
-    def __init__(self) -> None:
+    `own_capacity` has the roots of the sub-master. It serves one if no worker does, as when all are from other sites.
+    """
+
+    def __init__(self, own_capacity: Capacity) -> None:
         self.workers_by_root: dict[str, dict[str, Child]] = {}
+        self._own_capacity = own_capacity
         self._reader_counts: Counter[str] = Counter()
         self._sample_position = 0
 
@@ -41,12 +45,19 @@ class Locality:
         for address in assignment.servers.values():
             self._reader_counts[address] += count
 
+    def find_unreadable_chunks(self, job: SiteJob) -> BitMap:
+        unreadable = job.ledger.owned - job.unplaced
+        for root in (*self.workers_by_root, *self._own_capacity.servers_by_root):
+            if root in job.chunks_by_root:
+                unreadable -= job.chunks_by_root[root]
+        return unreadable
+
     def has_local_chunks(self, job: SiteJob, worker: Child) -> bool:
-        return any(job.ledger.pending.intersect(chunks) for _, chunks in _list_local_sources(job, worker))
+        return any(job.ledger.pending.intersect(chunks) for _, chunks in self._list_local_sources(job, worker))
 
     def select_local_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
         """Return the pending chunks of the first source that `worker` reads without another worker's help."""
-        for root, chunks in _list_local_sources(job, worker):
+        for root, chunks in self._list_local_sources(job, worker):
             if pending := chunks & job.ledger.pending:
                 job.issued_at_by_root[root] = now
                 return pending
@@ -105,6 +116,10 @@ class Locality:
                 assignment.servers[replica] = server.report.address
                 assignment.is_cross_site |= server.capacity.site != worker.capacity.site
                 return replica
+            if self._is_served_by_submaster(replica):
+                assignment.servers[replica] = self._own_capacity.servers_by_root[replica][0]
+                assignment.is_cross_site |= self._own_capacity.site != worker.capacity.site
+                return replica
         return None
 
     def _select_server(self, root: str) -> Child | None:
@@ -113,7 +128,10 @@ class Locality:
             (item for item in servers if self._reader_counts[item.report.address] < MAX_READERS_PER_SERVER), None
         )
 
+    def _is_served_by_submaster(self, root: str) -> bool:
+        return root in self._own_capacity.servers_by_root and root not in self.workers_by_root
 
-def _list_local_sources(job: SiteJob, worker: Child) -> list[tuple[str, BitMap]]:
-    roots = [root for root in worker.capacity.servers_by_root if root in job.chunks_by_root]
-    return [*((root, job.chunks_by_root[root]) for root in roots), ("", job.unplaced)]
+    def _list_local_sources(self, job: SiteJob, worker: Child) -> list[tuple[str, BitMap]]:
+        own_roots = filter(self._is_served_by_submaster, self._own_capacity.servers_by_root)
+        roots = [root for root in (*worker.capacity.servers_by_root, *own_roots) if root in job.chunks_by_root]
+        return [*((root, job.chunks_by_root[root]) for root in roots), ("", job.unplaced)]

@@ -13,6 +13,7 @@ from livehist.outputs.partial import Partial
 from livehist.scheduling.commands import Merge, Send
 from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
 from livehist.scheduling.uplink import Uplink
+from livehist.submaster.locality import Locality
 from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
 from livehist.submaster.packetizer import Packetizer
 
@@ -50,8 +51,10 @@ Command = Send | Merge | LogBatch | DeliverBatch | DeleteBatches
 class SubmasterMachine:
     """`capacity` describes the sub-master without its workers."""
 
-    def __init__(self, address: str, incarnation: str, master_addresses: list[str], capacity: Capacity) -> None:
-        self.packetizer = Packetizer(address, incarnation, capacity.profile)
+    def __init__(
+        self, address: str, incarnation: str, master_addresses: list[str], capacity: Capacity, profile: dict[str, str]
+    ) -> None:
+        self.packetizer = Packetizer(address, incarnation, profile, Locality(capacity))
         self.uplink = Uplink(capacity.site, address, incarnation, capacity)
         self._own_capacity = capacity
         self._master_addresses = master_addresses

@@ -22,9 +22,9 @@ MAX_REPORT_AGE_SECONDS = 1.0  # A worker that has missed a heartbeat gets no pac
 
 
 class Packetizer(Parent[SiteJob]):
-    def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
+    def __init__(self, address: str, incarnation: str, profile: dict[str, str], locality: Locality) -> None:
         super().__init__(address, incarnation, profile, FLUSH_BUDGET_BYTES)
-        self.locality = Locality()
+        self.locality = locality
         self.lease_deadline = -math.inf
         self.capacity_version = 0
         self._fair_share = FairShare()
@@ -53,6 +53,7 @@ class Packetizer(Parent[SiteJob]):
         self._expire_collections(now)
         self._fair_share.advance_floor(job.spec.user for job in self.jobs.values() if job.ledger.pending)
         if self.jobs:
+            self._return_unreadable_chunks()
             self._fill_idle_slots(now)
             self._speculate(now)
             bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
@@ -124,6 +125,15 @@ class Packetizer(Parent[SiteJob]):
             self._idle_workers[worker.name] = worker
         else:
             self._idle_workers.pop(worker.name, None)
+
+    def _return_unreadable_chunks(self) -> None:
+        """Give up chunks whose granted replicas have left the site. Only the master knows their other replicas."""
+        for job_id, job in self.jobs.items():
+            if job.checked_capacity_version != self.capacity_version:
+                job.checked_capacity_version = self.capacity_version
+                job.unreadable = self.locality.find_unreadable_chunks(job)
+            if chunks := job.unreadable & job.ledger.pending:
+                self.remove_chunks(job_id, chunks)
 
     def _fill_idle_slots(self, now: float) -> None:
         """Issue one packet per worker and round, so that a small job spreads over the site."""

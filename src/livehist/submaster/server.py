@@ -14,7 +14,7 @@ from livehist.model.control_messages import Capacity, Directive, Probe, ProbeRep
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifact, Receipt
 from livehist.outputs.partial import Partial, warm_up
-from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, is_refusal, perform_merge
+from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
 from livehist.scheduling.commands import Merge, Send
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
@@ -39,8 +39,8 @@ class SubmasterServer:
         batch_log: BlobStore,
         file_service: FileService,
     ) -> None:
-        capacity = Capacity(site, profile, {}, {root: [address] for root in file_service.root_names})
-        self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity)
+        capacity = Capacity(site, {}, {root: [address] for root in file_service.root_names})
+        self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity, profile)
         self._profile = profile
         self._network = network
         self._batch_log = batch_log
@@ -63,7 +63,7 @@ class SubmasterServer:
         match message:
             case Report():
                 self._machine.receive_report(message, get_time())
-            case Directive() if not is_refusal(message, self._profile, self._tasks):
+            case Directive() if accept_profile(message, self._profile, self._tasks):
                 self._machine.receive_directive(message, get_time())
                 self._cancel_stale_deliveries()
             case Probe() if get_time() < self._machine.uplink.lease_deadline:

@@ -24,6 +24,8 @@ class SiteJob:
         self.chunks: dict[int, Chunk] = {}
         self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.unplaced = BitMap()
+        self.unreadable = BitMap()
+        self.checked_capacity_version: int | None = None  # That for which `unreadable` was computed.
         self.remote_servers: dict[str, str] = {}
         self.granted_at = now
         self.issued_at_by_root: dict[str, float] = {}
@@ -48,6 +50,7 @@ class SiteJob:
                 (self.unplaced if is_unplaced else self.chunks_by_root[replica]).add(chunk.index)
         self.remote_servers.update(grant.servers)
         self.ledger.add_chunks(indexes)
+        self.checked_capacity_version = None
         self.granted_at = now
 
     def forget_chunks(self, indexes: BitMap) -> None:

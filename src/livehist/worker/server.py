@@ -18,7 +18,7 @@ from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import Partial, warm_up
-from livehist.relay import CALL_TIMEOUT_SECONDS, fetch_artifact, is_refusal, perform_merge
+from livehist.relay import CALL_TIMEOUT_SECONDS, accept_profile, fetch_artifact, perform_merge
 from livehist.scheduling.commands import Merge, Send
 from livehist.scheduling.parent import MAX_TICK_GAP_SECONDS
 from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
@@ -48,7 +48,7 @@ class WorkerServer:
         file_service: FileService,
         create_executors: Callable[[Callable[[str], Awaitable[bytes]]], Executors],
     ) -> None:
-        capacity = Capacity(site, profile, {name: slot_count}, {root: [address] for root in file_service.root_names})
+        capacity = Capacity(site, {name: slot_count}, {root: [address] for root in file_service.root_names})
         self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
         self._name = name
         self._profile = profile
@@ -69,7 +69,7 @@ class WorkerServer:
     def handle_message(self, message: Message) -> None:
         now = get_time()
         match message:
-            case Directive() if not is_refusal(message, self._profile, self._tasks):
+            case Directive() if accept_profile(message, self._profile, self._tasks):
                 self._machine.receive_directive(message, now)
                 report = self._unanswered_report
                 if report is not None and message.acknowledged_sequence >= report.sequence:
