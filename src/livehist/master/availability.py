@@ -34,7 +34,6 @@ class Availability:
         self.readable = BitMap()
         self.blocked = BitMap()
         self.abandoned = BitMap()  # Crashed MAX_CRASH_COUNT times.
-        self.failed_once = BitMap()
         self.blocked_since = math.inf
         self._plan = plan
         self._failed_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)
@@ -44,10 +43,11 @@ class Availability:
         self._topology_version: int | None = None
         self._retry_at = math.inf
         self._retry_seconds = FIRST_RETRY_SECONDS
+        self._reachable_replicas: set[str] = set()
+        self._final_retry: tuple[float, int] | None = None  # `blocked_since` and the unsaved chunk count at its start.
 
     def record_failure(self, failure: ChunkFailure, now: float) -> None:
         index = failure.chunk_index
-        (self.failed_once.discard if index in self._messages else self.failed_once.add)(index)
         self._messages[index] = failure.message[:MAX_REASON_LENGTH]
         self._topology_version = None
         if failure.kind is FailureKind.READ:
@@ -60,19 +60,34 @@ class Availability:
                 self.abandoned.add(index)
 
     def refresh(self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float) -> None:
-        if now >= self._retry_at:
-            self._retry_at, self._retry_seconds = math.inf, min(2 * self._retry_seconds, MAX_RETRY_SECONDS)
-            for excluded in self._excluded_by_replica.values():
-                excluded.difference_update(self.blocked)
-        elif topology_version == self._topology_version:
+        if now >= self._retry_at and not self._is_in_final_retry(remaining):
+            self._start_retry()
+        if topology_version == self._topology_version:
             return
         self._topology_version = topology_version
+        previous_replicas = self._reachable_replicas
         blocked = self._plan.all_chunks - self._locate_chunks(sites)
-        if (blocked - self.blocked).intersect(remaining):
+        affected = blocked - self.blocked
+        for replica in previous_replicas - self._reachable_replicas:
+            affected |= blocked & self._plan.chunks_by_replica[replica]
+        if affected.intersect(remaining):
             self.blocked_since = now
         self.blocked = blocked
         if any(blocked.intersect(excluded) for excluded in self._excluded_by_replica.values()):
             self._retry_at = min(self._retry_at, now + self._retry_seconds)
+
+    def confirm_missing(self, remaining: BitMap, timeout: float, now: float) -> bool:
+        """Return whether the blocked chunks `remaining` have failed on every reachable replica after `timeout`.
+
+        That final retry starts again if it saves a chunk, since a storage root may just have recovered.
+        """
+        if now - self.blocked_since < timeout:
+            return False
+        if self._is_in_final_retry(remaining):
+            return not remaining.intersect(self.readable)
+        self._final_retry = (self.blocked_since, len(remaining))
+        self._start_retry()
+        return False
 
     def list_usable_replicas(self, chunk: Chunk) -> tuple[str, ...]:
         if chunk.index not in self._messages:
@@ -90,16 +105,27 @@ class Availability:
             chunks_by_reason[reason].add(index)
         return dict(chunks_by_reason)
 
+    def _is_in_final_retry(self, remaining: BitMap) -> bool:
+        return self._final_retry == (self.blocked_since, len(remaining))
+
+    def _start_retry(self) -> None:
+        self._retry_at, self._retry_seconds = math.inf, min(2 * self._retry_seconds, MAX_RETRY_SECONDS)
+        self._topology_version = None
+        for excluded in self._excluded_by_replica.values():
+            excluded.difference_update(self.blocked)
+
     def _locate_chunks(self, sites: Mapping[str, Child]) -> BitMap:
         """Recompute where chunks can be read, and return those that have a reachable replica with no failure."""
         self.local_by_site = {name: BitMap() for name, site in sites.items() if site.slot_count}
         self.readable, healthy = BitMap(), BitMap()
+        self._reachable_replicas = set()
         for replica, chunks in self._plan.chunks_by_replica.items():
             names = [
                 name for name, site in sites.items() if replica in site.capacity.servers_by_root or is_url(replica)
             ]
             if not names or not self.local_by_site:
                 continue
+            self._reachable_replicas.add(replica)
             usable = chunks - self.abandoned - self._excluded_by_replica.get(replica, BitMap())
             healthy |= usable - self._failed_by_replica.get(replica, BitMap())
             self.readable |= usable

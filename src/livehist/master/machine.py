@@ -192,11 +192,9 @@ class MasterMachine(Parent[ClusterJob]):
         ledger, availability = job.ledger, job.availability
         if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
             return
-        if not ledger.owned.issubset(availability.abandoned):
-            is_retrying = ((ledger.owned - ledger.pending) & availability.readable).intersect(availability.failed_once)
-            if is_retrying or now - availability.blocked_since < job.spec.options.unavailable_timeout:
-                return
-        self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
+        timeout = job.spec.options.unavailable_timeout
+        if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
+            self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
 
     def _end_query(self, command: EndQuery) -> None:
         if not command.job.is_ending:
