@@ -3,6 +3,8 @@
 import asyncio
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from livehist import metrics
 from livehist.catalog import catalog
 from livehist.errors import InvalidRequestError
@@ -83,7 +85,12 @@ class Leader:
 
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:
-            return await self._handle_user_request(request, request.user)
+            # The lease depends on clock rates. Only this read proves that no later term has answered a client.
+            confirmation = self.tasks.spawn(self._store.confirm_leadership())
+            try:
+                return await self._handle_user_request(request, request.user)
+            finally:
+                await confirmation
         match request.message:
             case DeliverPartial(job_id, sender):
                 return Reply(
@@ -134,7 +141,8 @@ class Leader:
         artifacts = decode(payload, dict[str, bytes])
         if digests := self._table.list_missing_artifacts(request, artifacts):
             return Reply(messages.MissingArtifacts(digests))
-        await self._runner.submit_query(request, artifacts, user)
+        # The query records the profile of the executors, whose platform may differ from the client's.
+        await self._runner.submit_query(replace(request, profile=self._settings.profile), artifacts, user)
         return Reply(messages.Queries([self._table.get_query(request.query_id, user).info]))
 
     async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:

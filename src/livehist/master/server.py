@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+import math
 
 from livehist import metrics
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.master.leader import Leader, LeaderSettings
 from livehist.model import client_messages
-from livehist.model.control_messages import Report
+from livehist.model.control_messages import Report, ReportOverheard
 from livehist.model.message import Message
 from livehist.outputs.partial import warm_up
 from livehist.storage import replication
@@ -17,7 +18,7 @@ from livehist.storage.interface import BlobStore, MetadataStore
 from livehist.tasks import get_time
 from livehist.transport.interface import Network, Reply, Request
 
-ISOLATION_TIMEOUT_SECONDS = 6.0  # A leader that hears from no sub-master for this long resigns.
+ISOLATION_TIMEOUT_SECONDS = 5.0  # A leader resigns once only its followers have heard sub-masters for this long.
 RESIGNATION_PAUSE_SECONDS = 0.5
 UNVERIFIED_USER = ""  # Only the leader knows the tokens. Another master tells a client only where the leader is.
 
@@ -40,17 +41,15 @@ class MasterServer:
         memory_limit_bytes: int,
         retention_seconds: float,
     ) -> None:
-        self._is_sole_master = len(master_addresses) == 1
         self._settings = LeaderSettings(
             name, address, site_names, admin_token, profile, memory_limit_bytes, retention_seconds
         )
         self._master_addresses = master_addresses
         self._network = network
         self._blobs = blobs
-        self._election = Election(metadata, name, address, self._is_sole_master)
+        self._election = Election(metadata, name, address, is_sole_master=len(master_addresses) == 1)
         self._leader: Leader | None = None
-        self._heard_at = 0.0
-        self._isolation_timeout = ISOLATION_TIMEOUT_SECONDS
+        self._isolated_since = math.inf
 
     @property
     def leader(self) -> Leader | None:
@@ -70,10 +69,14 @@ class MasterServer:
             await asyncio.sleep(RESIGNATION_PAUSE_SECONDS)
 
     def handle_message(self, message: Message) -> None:
-        if isinstance(message, Report):
-            self._heard_at, self._isolation_timeout = get_time(), ISOLATION_TIMEOUT_SECONDS
+        if isinstance(message, ReportOverheard):
+            self._check_isolation()
+        elif isinstance(message, Report):
+            self._isolated_since = math.inf
             if leader := self.leader:
                 leader.receive_report(message)
+            elif (address := self._election.leader_address) and address != self._settings.address:
+                self._network.send(address, ReportOverheard())
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, client_messages.GetLeader):
@@ -88,7 +91,7 @@ class MasterServer:
 
     async def authenticate_user(self, token: str) -> str:
         leader = self.leader
-        return UNVERIFIED_USER if leader is None else leader.tokens.authenticate_user(token)
+        return UNVERIFIED_USER if leader is None else await leader.tokens.authenticate_user(token)
 
     async def _lead(self, store: FencedStore) -> None:
         """Serve until the term ends, which raises `UnavailableError`."""
@@ -97,8 +100,7 @@ class MasterServer:
         self._leader = Leader(self._settings, store, blobs, self._network)
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(self._leader.start())
-        if not self._is_sole_master:
-            self._leader.tasks.spawn(self._detect_isolation())
+        self._isolated_since = math.inf
         metrics.IS_LEADER.set(1)
         try:
             await self._leader.tasks.supervise()
@@ -111,10 +113,9 @@ class MasterServer:
         await self._election.hold(store)
         raise NotLeaderError(store.end_reason)
 
-    async def _detect_isolation(self) -> None:
-        """The timeout doubles, so that with every sub-master down a term lasts until queries end as incomplete."""
-        self._heard_at = get_time()
-        while (silent_seconds := get_time() - self._heard_at) < self._isolation_timeout:
-            await asyncio.sleep(min(ISOLATION_TIMEOUT_SECONDS, self._isolation_timeout - silent_seconds))
-        self._isolation_timeout *= 2
-        raise NotLeaderError(f"no sub-master has reported for {silent_seconds:.0f} s")
+    def _check_isolation(self) -> None:
+        """If no master hears a sub-master, the term goes on, so that its queries can end as incomplete."""
+        self._isolated_since = min(self._isolated_since, get_time())
+        if self._leader is not None and get_time() - self._isolated_since > ISOLATION_TIMEOUT_SECONDS:
+            reason = f"for {ISOLATION_TIMEOUT_SECONDS:g} s, sub-masters have reached only other masters"
+            self._leader.tasks.fail(NotLeaderError(reason))

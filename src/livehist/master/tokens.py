@@ -40,11 +40,12 @@ class TokenTable:
         for key, value in (await self._store.get_prefix(TOKEN_PREFIX)).items():
             self._users_by_key[key] = decode(value, _TokenRecord).user
 
-    def authenticate_user(self, token: str) -> str:
+    async def authenticate_user(self, token: str) -> str:
         key = _compute_key(token)
         if hmac.compare_digest(key, self._admin_key):
             return ADMIN_USER
         if key not in self._users_by_key:
+            await self._store.confirm_leadership()  # A later term may have created the token.
             raise AuthenticationError("the token is unknown or has been revoked")
         return self._users_by_key[key]
 
