@@ -8,7 +8,7 @@ from livehist.errors import UnavailableError
 from livehist.model.client_messages import ControlQuery, CreateToken, GetView, MissingArtifacts, Submit, ViewHeader
 from livehist.model.codec import encode
 from livehist.model.queries import Code, Status
-from tests.simulation.cluster import ADMIN_TOKEN, PROFILE
+from tests.simulation.cluster import ADMIN_TOKEN, CLIENT_PROFILE
 from tests.simulation.kernel import Violation
 from tests.simulation.network import SimulatedNetwork
 
@@ -45,7 +45,7 @@ class QueryClient:
     async def _submit_query(self):
         query = self._query
         metadata = {name: {} for name in query.datasets}
-        request = Submit(query.id, "simulated", Code(query.digest), metadata, query.options, PROFILE)
+        request = Submit(query.id, "simulated", Code(query.digest), metadata, query.options, CLIENT_PROFILE)
         response = await self._call_leader(request, [encode({})])
         if isinstance(response.message, MissingArtifacts):
             response = await self._call_leader(request, [encode({query.digest: query.artifact})])

@@ -11,7 +11,9 @@ from tests.simulation.network import SimulatedNetwork
 from tests.simulation.storage import Disk, MetadataClient
 
 ADMIN_TOKEN = "token of the administrator"
-PROFILE = {"numpy": "simulated"}
+PROFILE = {"numpy": "2", "libc": "glibc"}
+CLIENT_PROFILE = PROFILE | {"libc": "musl"}  # These two differ from PROFILE only in ways that are permitted.
+WORKER_PROFILE = PROFILE | {"coffea": "2026"}
 RETENTION_SECONDS = 1e7
 
 
@@ -72,7 +74,7 @@ class Cluster:
             address=host.name,
             submaster_addresses=sites[site_index:] + sites[:site_index],
             slot_count=host.slot_count,
-            profile=PROFILE,
+            profile=WORKER_PROFILE,
             network=network,
             file_service=SimulatedFileService(host),
             create_executors=functools.partial(SimulatedExecutors, self._world, host, network, self._checker),

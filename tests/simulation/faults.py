@@ -31,7 +31,10 @@ class FaultInjector:
         self._crash_hosts(self._nodes)
 
     def pause_host(self):
-        self._pause_host(self._choose_host())
+        self._pause_hosts([self._choose_host()])
+
+    def pause_site(self):
+        self._pause_hosts(self._choose_site())
 
     def replace_disk(self):
         host = self._random.choice(self._world.list_hosts("submaster") + 2 * self._expendable_masters)
@@ -45,6 +48,12 @@ class FaultInjector:
 
     def isolate_site(self):
         self._affect_links("partition", self._choose_site(), self._nodes)
+
+    def depose_leader(self):
+        self._affect_hosts("metadata outage", [self._choose_host(["master"])])
+
+    def isolate_master_from_sites(self):
+        self._affect_links("partition", [self._choose_host(["master"])], self._world.list_hosts("submaster"))
 
     def cut_link(self):
         self._affect_links("partition", [self._choose_host()], [self._random.choice(list(self._world.hosts.values()))])
@@ -67,8 +76,7 @@ class FaultInjector:
         self._affect_hosts("full disk", self._random.choice([hosts, hosts, self._world.list_hosts("master")]))
 
     def disconnect_metadata(self):
-        choices = [[self._choose_host(["master"])], self._world.list_hosts("master")]
-        self._affect_hosts("metadata outage", self._random.choice(choices))
+        self._affect_hosts("metadata outage", self._world.list_hosts("master"))
 
     def fail_root(self):
         root = self._random.choice(self._world.scenario.root_names)
@@ -100,13 +108,16 @@ class FaultInjector:
         if not (rate and host.process.is_alive and world.kernel.now < world.faults_end_at):
             return
         if self._random.random() < rate:
-            action = self._random.choice(["crash", "crash", "pause", "isolation"])
+            is_deposed = world.scenario.focus == "failover" and host in self._cluster.list_leaders()
+            action = "deposition" if is_deposed else self._random.choice(["crash", "crash", "pause", "isolation"])
             world.counts[f"fault: {action} after {step if action == 'crash' else 'a durability step'}"] += 1
             world.trace(f"FAULT {action} after {step}")
             if action == "crash":
                 self._crash_hosts([host])
+            elif action == "deposition":
+                self._affect_hosts("metadata outage", [host])
             elif action == "pause":
-                self._pause_host(host)
+                self._pause_hosts([host])
             else:
                 self._affect_links("partition", [host], self._nodes)
 
@@ -120,8 +131,9 @@ class FaultInjector:
         return [host for host in self._nodes if host.site == site]
 
     def _draw_duration(self, disturbed_hosts):
-        """Half of the durations are near or above the timeouts of the protocol."""
-        seconds = self._world.draw_delay(*self._random.choice([(0.01, 2.5), (2.5, 8.0)]))
+        """At least half of the durations are near or above the timeouts of the protocol."""
+        ranges = [(3.0, 8.0), (8.0, 15.0)] if self._world.scenario.focus else [(0.01, 2.5), (2.5, 8.0)]
+        seconds = self._world.draw_delay(*self._random.choice(ranges))
         self._world.disturb_hosts(disturbed_hosts, seconds)
         self._world.trace(f"FAULT affects {disturbed_hosts} for {seconds:.3f} s")
         return seconds
@@ -138,9 +150,11 @@ class FaultInjector:
         if not host.is_destroyed:
             self._cluster.start_host(host)
 
-    def _pause_host(self, host):
-        host.process.pause()
-        self._world.loop.call_later(self._draw_duration([host]), host.process.resume)
+    def _pause_hosts(self, hosts):
+        seconds = self._draw_duration(hosts)
+        for host in hosts:
+            host.process.pause()
+            self._world.loop.call_later(seconds, host.process.resume)
 
     def _affect_hosts(self, condition, hosts):
         seconds = self._draw_duration(hosts)

@@ -73,4 +73,5 @@ def _was_detached(world, host, since):
     path = [host, world.hosts[host.site], *world.list_hosts("master")]
     if host.role == "worker" and max(item.disturbed_until for item in path[:2]) > 0:
         path += world.list_hosts("submaster")  # It may have moved to another site.
-    return host.is_destroyed or any(since < item.disturbed_until + REATTACH_SECONDS for item in path)
+    is_lost = host.is_destroyed or all(item.is_destroyed for item in world.list_hosts("submaster"))
+    return is_lost or any(since < item.disturbed_until + REATTACH_SECONDS for item in path)

@@ -17,10 +17,11 @@ from livehist.transport.interface import Reply
 
 
 class PlantedBug(NamedTuple):
-    """`rule` is the promise that the bug breaks."""
+    """`rule` is the promise that the bug breaks. Seeds with the scenario focus `focus` expose it most often."""
 
     plant: Callable
     rule: str
+    focus: str | None = None
 
 
 @contextlib.contextmanager
@@ -94,6 +95,10 @@ def remove_leader_fence():
     return patch.object(FencedStore, "_apply_group", apply_group)
 
 
+def remove_lease_expiry():
+    return patch("livehist.scheduling.parent.LEASE_SECONDS", 3600.0)
+
+
 def drop_missing_range():
     explain_missing = Availability.explain_missing
     return patch.object(Availability, "explain_missing", lambda self, chunks: explain_missing(self, chunks[1:]))
@@ -108,6 +113,7 @@ PLANTED_BUGS = {
     "blob-acknowledged-before-fsync": PlantedBug(acknowledge_blob_before_fsync, "P2"),
     "batch-acknowledged-before-fsync": PlantedBug(acknowledge_batch_before_fsync, "P2"),
     "view-before-commit": PlantedBug(publish_view_before_commit, "P2"),
-    "unfenced-old-leader": PlantedBug(remove_leader_fence, "P3"),
+    "lease-never-expires": PlantedBug(remove_lease_expiry, "P2", "long outage"),
+    "unfenced-old-leader": PlantedBug(remove_leader_fence, "P3", "failover"),
     "dropped-missing-range": PlantedBug(drop_missing_range, "P4"),
 }

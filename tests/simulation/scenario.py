@@ -30,7 +30,13 @@ EPISODES = (
     *("crash_host", "crash_host", "crash_site", "crash_cluster", "pause_host", "pause_host", "replace_disk"),
     *("isolate_host", "isolate_site", "cut_link", "delay_link", "slow_down_link", "slow_down_worker"),
     *("slow_down_disk", "fill_disk", "disconnect_metadata", "fail_root", "step_wall_clock", "destroy_hosts"),
+    *("isolate_master_from_sites", "depose_leader", "pause_site"),
 )
+# Some failures need several rare conditions at once. A seed with a focus combines them, and has only these episodes.
+EPISODES_BY_FOCUS = {
+    "failover": ("depose_leader", "depose_leader", "isolate_master_from_sites", "replace_disk"),
+    "long outage": ("pause_site", "pause_host", "isolate_site", "isolate_host"),
+}
 DURABILITY_STEPS = (
     *("partial received", "partial handed over", "batch written", "batch synced", "batch received", "batch deleted"),
     *("blob written", "blob synced", "blob deleted", "commit sent", "commit applied", "view sent"),
@@ -77,10 +83,11 @@ class Scenario:
     def __init__(self, seed):
         self.seed = seed
         self._random = random = Random(f"scenario {seed}")
-        self.fault_seconds = random.choice([2, 4, 6, 8, 10, 15])
+        self.focus = random.choice([None] * 10 + list(EPISODES_BY_FOCUS))
+        self.fault_seconds = 18 if self.focus else random.choice([2, 4, 6, 8, 10, 15])
         self.max_clock_drift = random.choice([0, 0.001, 0.05, 0.2])
         self.wan_latency = random.choice([0.001, 0.02, 0.02, 0.05])
-        self.sites = [f"s{index}" for index in range(random.choice([1, 2, 2, 2, 3]))]
+        self.sites = [f"s{index}" for index in range(random.choice([2, 3] if self.focus else [1, 2, 2, 2, 3]))]
         self.hosts = self._build_hosts()
         self.root_names = list(dict.fromkeys(root for host in self.hosts for root in host.root_names))
         self.datasets = {name: self._build_files(name) for name in ["a", "b"][: random.randint(1, 2)]}
@@ -97,18 +104,21 @@ class Scenario:
             name: rate * random.choice([0.1, 0.3, 1]) * (random.random() < enabled_fraction)
             for name, rate in MAX_FAULT_RATES.items()
         }
-        kinds = random.sample(EPISODES, random.randint(1, 8))
+        kinds = EPISODES_BY_FOCUS.get(self.focus) or random.sample(EPISODES, random.randint(1, 8))
         episode_count = round(self.fault_seconds * random.choice([0, 0.2, 0.4, 0.7, 1.2]))
         self.episodes = [(random.uniform(0, self.fault_seconds), random.choice(kinds)) for _ in range(episode_count)]
+        if self.focus:
+            self.episodes = [(random.uniform(1, 3), kinds[0]), *self.episodes[:3]]
         self.step_rates = {
             step: random.choice([0.1, 0.4]) for step in random.sample(DURABILITY_STEPS, random.choice([0, 1, 1, 3]))
         }
+        if self.focus == "failover":
+            self.step_rates["blob written"] = 0.15
 
     def _build_hosts(self):
         random = self._random
-        hosts = [
-            Host(f"m{index}", "master", f"s{index}", self._build_clock()) for index in range(random.choice([1, 3]))
-        ]
+        master_count = 3 if self.focus == "failover" else random.choice([1, 3])
+        hosts = [Host(f"m{index}", "master", f"s{index}", self._build_clock()) for index in range(master_count)]
         worker_counts = [random.choice([0, 1, 1, 2, 2, 3]) for _ in self.sites]
         worker_counts[random.randrange(len(self.sites))] = random.choice([1, 2, 3, 4, 5])
         for site, worker_count in zip(self.sites, worker_counts, strict=True):
@@ -127,7 +137,7 @@ class Scenario:
 
     def _build_files(self, dataset):
         random = self._random
-        replica_counts = random.choice([[1], [1, 2], [2], [1, 2, 3]])
+        replica_counts = [4] if self.focus == "long outage" else random.choice([[1], [1, 2], [2], [1, 2, 3]])
         roots = random.sample(self.root_names, random.choice([len(self.root_names)] * 2 + [1]))
         files = []
         for index in range(random.choice([1, 3, 5, 8, 12])):
@@ -144,7 +154,7 @@ class Scenario:
     def _build_options(self):
         random = self._random
         return QueryOptions(
-            chunk_size=random.choice([15, 60, 100, 100, 200, 1000]),
+            chunk_size=25 if self.focus == "long outage" else random.choice([15, 60, 100, 100, 200, 1000]),
             max_events=random.choice([None] * 9 + [700]),
             fraction=random.choice([None] * 9 + [0.5]),
             unavailable_timeout=random.choice([0, 2, 2, 5, 5, 10]),
@@ -162,7 +172,8 @@ class Scenario:
         files = {name: self.datasets[name] for name in datasets}
         plan = ChunkPlan(files, options.chunk_size, options.max_events, options.fraction)
         slot_seconds = sum(host.slot_count for host in self.hosts) * self.fault_seconds / query_count
-        mean_seconds = min(1.5, random.choice([0.02, 0.3, 0.6, 0.6]) * slot_seconds / max(1, len(plan.chunks)))
+        load = 0.3 if self.focus else random.choice([0.02, 0.3, 0.6, 0.6])
+        mean_seconds = min(1.5, load * slot_seconds / max(1, len(plan.chunks)))
         factors = random.choice([[1], [0.5, 1, 1.5], [0.3] * 9 + [7]])
         fixed_bytes, bytes_per_chunk = random.choice([(0, 0), (0, 0), (20e6, 0), (60e6, 0), (0, 500e3)])
         defect = random.choice([None] * 20 + ["crash", "exception", "schema"]) if len(plan.chunks) > 1 else None

@@ -125,8 +125,8 @@ class MetadataClient:
                 world.reach_step("commit applied", self._host)
             return True
 
-        if world.draw_fault("transaction applied late"):
-            world.loop.call_later(world.draw_delay(0.1, 10.0), apply_writes)
+        if world.draw_fault("transaction applied late") or (not self._has_quorum() and world.random.random() < 0.5):
+            world.loop.call_later(world.draw_delay(world.random.choice([0.1, 3.0]), 10.0), apply_writes)
             future = self._fail_request()
         elif world.draw_fault("transaction applied without a response"):
             world.loop.call_soon(apply_writes)

@@ -1,0 +1,65 @@
+"""The quick subset of the simulator. `python -m tests.simulation` runs any number of seeds."""
+
+import itertools
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.probes import PROBES
+from tests.simulation.runner import run_seed
+from tests.simulation.scenario import MAX_FAULT_RATES, Scenario
+
+QUICK_SEED_COUNT = 150
+MAX_SEED_COUNT = 1500
+DETERMINISM_SEED_COUNT = 15
+
+
+def summarize_seeds():
+    outcomes = map(run_seed, range(DETERMINISM_SEED_COUNT))
+    return repr([(outcome.digest, outcome.simulated_seconds, sorted(outcome.counts.items())) for outcome in outcomes])
+
+
+def test_seeds_pass_and_reach_rare_paths():
+    expected_labels = {*PROBES, *(f"fault: {name}" for name in MAX_FAULT_RATES)}
+    counts = Counter()
+    for seed in range(MAX_SEED_COUNT):
+        outcome = run_seed(seed)
+        assert outcome.error is None, f"python -m tests.simulation --replay {seed}\n{outcome.error}"
+        counts += outcome.counts
+        if seed >= QUICK_SEED_COUNT and expected_labels.issubset(counts):
+            break
+    assert not expected_labels.difference(counts)
+
+
+def test_seed_is_deterministic_across_processes_and_hash_seeds():
+    expected = summarize_seeds()
+    program = "from tests.simulation.test_simulation import summarize_seeds; print(summarize_seeds())"
+    for hash_seed in ("1", "2"):
+        environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+        output = subprocess.check_output(
+            [sys.executable, "-c", program], cwd=Path(__file__).parents[2], env=environment, text=True
+        )
+        assert output.strip() == expected
+
+
+def test_trace_is_reproducible_and_does_not_change_the_run():
+    first_trace, second_trace = [], []
+    assert run_seed(3, first_trace.append) == run_seed(3, second_trace.append) == run_seed(3)
+    assert first_trace == second_trace
+    assert any("COMMIT" in line for line in first_trace)
+    assert run_seed(3).digest != run_seed(4).digest
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_checker_catches_planted_bug(name):
+    bug = PLANTED_BUGS[name]
+    seeds = (seed for seed in itertools.count() if Scenario(seed).focus == bug.focus)
+    with bug.plant():
+        seed = next((seed for seed in itertools.islice(seeds, MAX_SEED_COUNT) if run_seed(seed).rule == bug.rule), None)
+    assert seed is not None
+    assert run_seed(seed).error is None

@@ -1,0 +1,73 @@
+import itertools
+import random
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.errors import InvalidRequestError
+from livehist.model.chunks import ChunkPlan, split_file
+from livehist.model.files import FileRecord
+
+
+def build_file(name, cluster_sizes, replicas=("root",)):
+    boundaries = (0, *itertools.accumulate(cluster_sizes))
+    return FileRecord(name, "Events", 1, boundaries[-1], b"", boundaries, replicas)
+
+
+def list_chunks(plan):
+    return [(chunk.index, chunk.rank, chunk.dataset, chunk.file.name, chunk.start, chunk.stop) for chunk in plan.chunks]
+
+
+@pytest.mark.parametrize(
+    ("cluster_sizes", "expected"),
+    [
+        ([], []),
+        ([40, 60, 40, 40, 40], [(0, 100), (100, 180), (180, 220)]),
+        ([10, 210, 10], [(0, 10), (10, 80), (80, 150), (150, 220), (220, 230)]),
+    ],
+)
+def test_chunks_are_whole_clusters_or_equal_parts_of_one(cluster_sizes, expected):
+    assert list(split_file(build_file("a", cluster_sizes), chunk_size=100)) == expected
+
+
+def test_chunks_partition_any_file():
+    generator = random.Random(1)
+    for _ in range(500):
+        file = build_file("a", [generator.randint(1, 50) for _ in range(generator.randrange(8))])
+        chunk_size = generator.randint(1, 80)
+        ranges = list(split_file(file, chunk_size))
+        assert [entry for start, stop in ranges for entry in range(start, stop)] == list(range(file.entry_count))
+        assert all(0 < stop - start <= chunk_size for start, stop in ranges)
+
+
+def test_plan_is_independent_of_input_order_and_replicas():
+    files = [build_file(f"{index}.root", [10, 10]) for index in range(8)]
+    moved_files = [replace(file, replicas=("elsewhere",)) for file in reversed(files)]
+    plan = ChunkPlan({"a": files[:4], "b": files[4:]}, chunk_size=10)
+    assert list_chunks(plan) == list_chunks(ChunkPlan({"b": moved_files[:4], "a": moved_files[4:]}, chunk_size=10))
+    sequential_chunks = sorted(list_chunks(plan), key=lambda chunk: chunk[2:])
+    assert [chunk[1] for chunk in sequential_chunks] == list(range(16))
+    assert sequential_chunks != list_chunks(plan)
+
+
+@pytest.mark.parametrize("limits", [{"max_events": 25}, {"fraction": 0.625}, {"max_events": 25, "fraction": 0.9}])
+def test_limits_keep_the_first_events_of_each_dataset(limits):
+    files = [build_file("2.root", [10, 10]), build_file("1.root", [10, 10])]
+    plan = ChunkPlan({"a": files, "b": files}, chunk_size=10, **limits)
+    expected = [(dataset, name, 0, stop) for dataset in "ab" for name, stop in [("1.root", 20), ("2.root", 5)]]
+    assert (plan.list_ranges(plan.all_chunks), plan.total_event_count) == (expected, 50)
+
+
+def test_coverage_is_listed_with_adjacent_chunks_joined():
+    plan = ChunkPlan({"a": [build_file("1.root", [10, 10, 10, 5], ("x", "y"))]}, chunk_size=10)
+    coverage = BitMap([0, 1, 3])
+    assert plan.list_ranges(coverage) == [("a", "1.root", 0, 20), ("a", "1.root", 30, 35)]
+    assert (plan.count_events(coverage), plan.count_events(BitMap())) == (25, 0)
+    assert plan.chunks_by_replica == {"x": plan.all_chunks, "y": plan.all_chunks}
+
+
+def test_too_many_chunks_are_refused(monkeypatch):
+    monkeypatch.setattr("livehist.model.chunks.MAX_CHUNK_COUNT", 100)
+    with pytest.raises(InvalidRequestError, match="chunk_size=1 gives more than 100"):
+        ChunkPlan({"a": [build_file("1.root", [10**12])]}, chunk_size=1)

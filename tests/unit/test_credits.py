@@ -1,0 +1,67 @@
+import pytest
+
+from livehist.model.queries import QueryOptions
+from livehist.scheduling.credits import Credits
+
+MEGABYTE = 1_000_000
+
+
+@pytest.fixture
+def credits():
+    credits = Credits(budget_bytes=40 * MEGABYTE)
+    for job_id in ("job", "other"):
+        credits.add_job(job_id, QueryOptions())
+    return credits
+
+
+def request_final_credits(credits, names, job_id="job"):
+    for name in names:
+        credits.request((job_id, name), 20 * MEGABYTE, is_final=True, now=0.0)
+
+
+def test_final_partials_wait_for_the_budget_in_order(credits):
+    request_final_credits(credits, "abcd")
+    assert credits.grant_final(backlog_bytes=0) == [("job", "a"), ("job", "b")]
+    assert credits.grant_final(backlog_bytes=0) == []
+    credits.release(("job", "a"))
+    assert credits.grant_final(backlog_bytes=20 * MEGABYTE) == []
+    assert credits.grant_final(backlog_bytes=0) == [("job", "c")]
+    assert credits.list_waiting_final() == [("job", "d")]
+
+
+def test_small_partial_bypasses_the_budget(credits):
+    credits.request(("job", "a"), 1000, is_final=True, now=0.0)
+    assert credits.grant_final(backlog_bytes=100 * MEGABYTE) == [("job", "a")]
+    assert credits.in_flight_bytes == 0
+
+
+def test_lost_credit_is_granted_again_and_counted_once(credits):
+    for _ in range(3):
+        request_final_credits(credits, "a")
+        assert credits.grant_final(backlog_bytes=0) == [("job", "a")]
+    assert credits.in_flight_bytes == 20 * MEGABYTE
+
+
+def test_partial_that_grows_again_waits_for_a_periodic_credit(credits):
+    request_final_credits(credits, "a")
+    credits.revoke_final(("job", "a"))
+    assert credits.grant_final(backlog_bytes=0) == []
+    assert credits.grant_periodic(0, 10 * MEGABYTE, now=5.0) == [("job", "a")]
+
+
+def test_removed_job_frees_its_budget(credits):
+    request_final_credits(credits, "abc")
+    request_final_credits(credits, "a", job_id="other")
+    credits.grant_final(backlog_bytes=0)
+    credits.remove_job("job")
+    assert credits.grant_final(backlog_bytes=0) == [("other", "a")]
+
+
+def test_jobs_share_the_periodic_rate_and_no_child_starves(credits):
+    keys = [(job_id, name) for job_id in ("job", "other") for name in "abc"]
+    granted = []
+    for tick in range(2000):
+        for key in keys:
+            credits.request(key, 5 * MEGABYTE, is_final=False, now=tick / 20)
+        granted += credits.grant_periodic(0, 10 * MEGABYTE, now=tick / 20)
+    assert [granted.count(key) for key in keys] == pytest.approx([100 / 3] * 6, abs=2)
