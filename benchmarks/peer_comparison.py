@@ -2,6 +2,7 @@
 
 import functools
 import statistics
+import sys
 
 import numpy as np
 
@@ -60,6 +61,8 @@ def _measure_engines(engines, queries, dataset, options):
         for query, result in results.items():
             differences = [_check_histograms(engine, query, item, expected[query]) for item in result.pop("outputs")]
             rounds[engine][query].append(result | {"count_difference": max(differences)})
+        medians = (f"{query} {statistics.median(result['times']):.3f} s" for query, result in results.items())
+        print(f"{engine}: {', '.join(medians)}", file=sys.stderr, flush=True)
     return rounds
 
 
