@@ -19,7 +19,7 @@ from livehist.scheduling.parent import LEASE_SECONDS
 from livehist.storage import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
 from tests.simulation.kernel import Violation
-from tests.simulation.missing_data import check_missing_chunks, check_partition
+from tests.simulation.missing_data import check_missing_chunks, check_partition, is_unstartable
 from tests.simulation.tracing import format_value
 
 MAX_LAG_SECONDS = 10.0
@@ -207,7 +207,9 @@ class Checker:
         if status in ACTION_BY_STATUS and ACTION_BY_STATUS[status] not in history.actions:
             raise Violation("P4", f"{subject} has the status {status}, which no client requested")
         if status is Status.FAILED and not {"exception", "schema"}.intersection(query.defects.values()):
-            raise Violation("P4", f"{subject} fails a correct analysis: {state.info.error}")
+            self._world.counts["query failed because no worker could start it"] += 1
+            if not is_unstartable(self._world, history, state):
+                raise Violation("P4", f"{subject} fails a correct analysis: {state.info.error}")
         if (status is Status.COMPLETE) != (state.coverage == query.plan.all_chunks) and query.plan.chunks:
             raise Violation("P4", f"{subject} has the status {status} with coverage {format_value(state.coverage)}")
         if status is Status.INCOMPLETE:

@@ -6,7 +6,7 @@ import math
 from pyroaring import BitMap
 
 from livehist.catalog.remote import read_remote_ranges
-from livehist.errors import LivehistError, OutputError, ReadError, UnavailableError
+from livehist.errors import LivehistError, OutputError, ReadError
 from livehist.execution.interface import PacketResult
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
@@ -48,10 +48,9 @@ class SimulatedExecutors:
         started_at = self._process.time()
         try:
             await self._fetch_code(job)
-        except LivehistError as error:
+        except (LivehistError, OSError) as error:
             await asyncio.sleep(STARTUP_RETRY_SECONDS)
-            failure = ChunkFailure(chunks[0].index, FailureKind.CRASH, f"the executor did not start: {error}")
-            return PacketResult(failures=[] if isinstance(error, UnavailableError) else [failure])
+            return PacketResult(printed_text=f"cannot start an executor: {error}\n")
         result, partial = PacketResult(), Partial()
         result.usage.startup_seconds = self._process.time() - started_at
         for chunk in chunks:
@@ -72,9 +71,11 @@ class SimulatedExecutors:
         return result
 
     async def _fetch_code(self, job):
-        digest = job.code.function_digest
+        digest, query = job.code.function_digest, self._world.scenario.queries[job.query_id]
+        if self._host.name in query.unstartable_workers:
+            raise OSError("no space for the code")
         if digest not in self._fetched_digests:
-            if await self._fetch_artifact(digest) != self._world.scenario.queries[job.query_id].artifact:
+            if await self._fetch_artifact(digest) != query.artifact:
                 raise Violation("P4", f"{self._host} received the wrong code for job {job.id}")
             self._fetched_digests.add(digest)
 

@@ -56,6 +56,19 @@ def check_missing_chunks(world, history, state):
                 raise Violation("P4", f"chunk {index} of {job_id} was reported missing, but {replica} is available")
 
 
+def is_unstartable(world, history, state):
+    """Return whether the query was right to fail because no worker could start its code."""
+    query, workers = history.query, world.list_hosts("worker")
+    timeout = query.options.unavailable_timeout / (1 + world.scenario.max_clock_drift)
+    return (
+        "cannot start an executor" in state.info.error
+        and world.kernel.now >= history.started_at + timeout
+        and all(
+            host.name in query.unstartable_workers or _was_detached(world, host, history.started_at) for host in workers
+        )
+    )
+
+
 def _is_current_failure(world, failed_at, timeout_at):
     """Return whether the master can have learned of the failure after the timeout. An older one needs a retry."""
     is_delayed = any(host.disturbed_until + REATTACH_SECONDS >= timeout_at for host in world.hosts.values())

@@ -69,6 +69,7 @@ class QuerySpec:
     fixed_bytes: int
     bytes_per_chunk: int
     defects: dict[int, str]
+    unstartable_workers: list[str]
     actions: list[tuple[float, str]]
     resumes_incomplete: bool
 
@@ -178,6 +179,8 @@ class Scenario:
         fixed_bytes, bytes_per_chunk = random.choice([(0, 0), (0, 0), (20e6, 0), (60e6, 0), (0, 500e3)])
         defect = random.choice([None] * 20 + ["crash", "exception", "schema"]) if len(plan.chunks) > 1 else None
         actions = random.choice([[]] * 9 + [["stop"], ["cancel"], ["cancel", "resume"], ["stop", "resume"] * 2])
+        unstartable_rate = random.choice([0] * 40 + [0.4, 0.8, 1])
+        workers = [host.name for host in self.hosts if host.role == "worker"]
         return QuerySpec(
             id=f"{index:016x}",
             user=f"user{random.randrange(3)}",
@@ -190,6 +193,7 @@ class Scenario:
             fixed_bytes=int(fixed_bytes),
             bytes_per_chunk=int(bytes_per_chunk),
             defects={random.randrange(len(plan.chunks)): defect} if defect else {},
+            unstartable_workers=[name for name in workers if random.random() < unstartable_rate],
             actions=[(random.random() ** 2 * self.fault_seconds / 2, action) for action in actions],
             resumes_incomplete=random.random() < 0.5,
         )

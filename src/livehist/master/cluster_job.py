@@ -10,6 +10,8 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import Job, Usage
 from livehist.scheduling.ledger import Ledger
 
+UNSTARTABLE_CHUNK_SECONDS = 1e9  # For a site that cannot start the code, so that other sites recall its queue.
+
 
 @dataclass(slots=True)
 class SiteProgress:
@@ -27,6 +29,7 @@ class SiteProgress:
     reserved_until: float = 0.0
     partial_bytes: int = 0
     waiting_since: float | None = None
+    startup_error: str | None = None
 
 
 class ClusterJob:
@@ -48,6 +51,8 @@ class ClusterJob:
     def estimate_chunk_seconds(self, site: str, now: float) -> float:
         """A site that has finished no chunk takes at least as long for one as it has had so far."""
         progress = self.sites[site]
+        if progress.startup_error:
+            return UNSTARTABLE_CHUNK_SECONDS
         waited_seconds = 0.0 if progress.first_granted_at is None else now - progress.first_granted_at
         return progress.chunk_seconds or max(self.fastest_chunk_seconds or 0.0, waited_seconds, 1e-3)
 

@@ -37,6 +37,7 @@ def select_remote_grant(job: ClusterJob, site: Child, now: float) -> BitMap:
     """Return chunks whose site has no workers, or that were recalled for `site`, as far as its link allows."""
     reserved = job.sites[site.name].reserved & job.availability.readable
     available = job.ledger.pending & (job.availability.orphaned | reserved)
+    available -= job.compute_reserved_for_others(site.name)
     return available[: _count_remote_capacity(job, site, now)] if available else available
 
 
@@ -56,7 +57,9 @@ def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now
         count = math.ceil(len(queues[victim]) * rates[site.name] / (idle_rate + rates[victim]))
         chunks = queues[victim] & job.availability.local_by_site[site.name]
         if not chunks and gain_seconds > MIN_REMOTE_SECONDS + (progress.remote_chunk_seconds or 0.0):
-            chunks = queues[victim] & job.availability.local_by_site[victim]
+            is_unstartable = job.sites[victim].startup_error is not None
+            movable = job.availability.readable if is_unstartable else job.availability.local_by_site[victim]
+            chunks = queues[victim] & movable
             count = min(count, _count_remote_capacity(job, site, now))
         if chunks and count:
             progress.reserved = chunks[max(0, len(chunks) - count) :]

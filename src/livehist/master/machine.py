@@ -70,6 +70,7 @@ class MasterMachine(Parent[ClusterJob]):
         for job in self.jobs.values():
             if self._prepare_job(job, now):
                 self._end_if_blocked(job, now)
+                self._fail_if_unstartable(job)
         self._send_credits(self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now))
 
     def take_commands(self, now: float) -> list[Command]:
@@ -118,6 +119,7 @@ class MasterMachine(Parent[ClusterJob]):
                 self._commands.append(RecordEvent(job.spec.query_id, f"first packet finished at {site.name}"))
             progress.chunk_seconds = holding.backlog.chunk_seconds or progress.chunk_seconds
             progress.remote_chunk_seconds = holding.backlog.remote_chunk_seconds
+        progress.startup_error = holding.backlog.startup_error if holding.backlog else None
         if not holding.is_sending:
             progress.waiting_since = None
         elif progress.waiting_since is None:
@@ -195,6 +197,11 @@ class MasterMachine(Parent[ClusterJob]):
         timeout = job.spec.options.unavailable_timeout
         if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
+
+    def _fail_if_unstartable(self, job: ClusterJob) -> None:
+        errors = [job.sites[name].startup_error for name in job.availability.local_by_site]
+        if errors and all(errors):
+            self._end_query(EndQuery(job, Status.FAILED, f"no worker can start the analysis; {errors[0]}"))
 
     def _end_query(self, command: EndQuery) -> None:
         if not command.job.is_ending:

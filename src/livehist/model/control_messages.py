@@ -22,12 +22,16 @@ class Capacity(Struct):
 
 
 class Backlog(Struct, array_like=True):
-    """What the master needs to balance a job between sites. The bitmaps are subsets of `Holding.working`."""
+    """What the master needs to balance a job between sites. The bitmaps are subsets of `Holding.working`.
+
+    `startup_error` is set once no worker of the site has been able to start the job's code for its timeout.
+    """
 
     queued: BitMap = field(default_factory=BitMap)
     overdue: BitMap = field(default_factory=BitMap)
     chunk_seconds: float | None = None
     remote_chunk_seconds: float | None = None
+    startup_error: str | None = None
 
 
 class Holding(Struct, array_like=True):
@@ -52,6 +56,7 @@ class Notice(Struct, array_like=True):
     usage: Usage = field(default_factory=Usage)
     failures: list[ChunkFailure] = []
     logs: list[LogRecord] = []
+    startup_error: str | None = None
 
 
 class Report(Message):

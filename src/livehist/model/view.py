@@ -30,7 +30,7 @@ class MissingRange(NamedTuple):
 class View:
     """An immutable snapshot: `outputs` holds each event of `coverage` exactly once, and no other event.
 
-    In a final view, `coverage` and `missing` partition the query's events.
+    In a complete or incomplete view, `coverage` and `missing` partition the query's events.
     """
 
     def __init__(

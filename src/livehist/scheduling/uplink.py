@@ -38,6 +38,7 @@ class Uplink:
             self._new_notices[notice.job_id] = Notice(notice.job_id, self._sequence + 1)
         combined = self._new_notices[notice.job_id]
         combined.usage.add(notice.usage)
+        combined.startup_error = notice.startup_error
         combined.failures += notice.failures
         combined.logs += notice.logs[: MAX_LOG_RECORDS_PER_NOTICE - len(combined.logs)]
 

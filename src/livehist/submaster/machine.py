@@ -245,4 +245,5 @@ class SubmasterMachine:
             holding.working = job.ledger.owned - holding.finished
             overdue = job.overdue & holding.working
             holding.backlog = Backlog(job.ledger.pending.copy(), overdue, job.times.median, job.remote_times.median)
+            holding.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children)
         return holding

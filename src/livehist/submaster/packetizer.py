@@ -68,7 +68,10 @@ class Packetizer(Parent[SiteJob]):
         ended_packets = self._remove_ended_packets(child, now)
         for notice in notices:
             job, usage = self.jobs[notice.job_id], notice.usage
+            if notice.startup_error:
+                job.startup_failures.record_failure(child.name, notice.startup_error, now)
             if usage.chunk_count:
+                job.startup_failures.clear_worker(child.name)
                 is_cross_site = any(packet.job is job and packet.assignment.is_cross_site for packet in ended_packets)
                 for times in (job.times, job.remote_times) if is_cross_site else (job.times,):
                     times.add_sample(child.name, (usage.slot_seconds - usage.startup_seconds) / usage.chunk_count)
@@ -89,6 +92,8 @@ class Packetizer(Parent[SiteJob]):
     def _remove_child(self, child: Child) -> None:
         super()._remove_child(child)
         self._idle_workers.pop(child.name, None)
+        for job in self.jobs.values():
+            job.startup_failures.clear_worker(child.name)
         for packet in self._packets.pop(child.name):
             self.locality.add_readers(packet.assignment, -1)
 
@@ -145,7 +150,7 @@ class Packetizer(Parent[SiteJob]):
         free_slot_count = self._count_free_slots(worker)
         if not self._is_eligible(worker, now) or free_slot_count <= -math.ceil(worker.slot_count / 2):
             return False
-        jobs = [job for job in self.jobs.values() if job.ledger.pending]
+        jobs = [job for job in self.jobs.values() if job.ledger.pending and job.can_use_worker(worker.name, now)]
         if free_slot_count <= 0 and not self._should_prefetch(jobs):
             return False
         if len(jobs) > 1:
@@ -221,6 +226,7 @@ class Packetizer(Parent[SiteJob]):
             worker
             for name, worker in self._idle_workers.items()
             if name != packet.worker and self._is_eligible(worker, now) and not speculation.is_slow_worker(job, name)
+            if job.can_use_worker(name, now)
         ]
         other_replicas = set(job.chunks[chunks.min()].file.replicas) - replicas
         worker = min(workers, key=lambda item: other_replicas.isdisjoint(item.capacity.servers_by_root), default=None)

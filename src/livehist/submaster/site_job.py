@@ -11,6 +11,7 @@ from livehist.model.files import is_url
 from livehist.model.queries import Job
 from livehist.scheduling.ledger import Ledger
 from livehist.scheduling.packet_size import ChunkTimes
+from livehist.submaster.startup_failures import StartupFailures
 
 
 class SiteJob:
@@ -21,6 +22,7 @@ class SiteJob:
         self.ledger = Ledger()
         self.times = ChunkTimes()
         self.remote_times = ChunkTimes()
+        self.startup_failures = StartupFailures(spec.options.unavailable_timeout)
         self.chunks: dict[int, Chunk] = {}
         self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.unplaced = BitMap()
@@ -39,6 +41,9 @@ class SiteJob:
         if self.times.median is None:
             return len(self.ledger.holders) / 4
         return len(self.ledger.pending) * self.times.median
+
+    def can_use_worker(self, worker: str, now: float) -> bool:
+        return not self.startup_failures.is_in_backoff(worker, self.times.upper_decile or 0.0, now)
 
     def add_grant(self, grant: Assignment, now: float) -> None:
         indexes = BitMap(chunk.index for chunk in grant.chunks)

@@ -144,7 +144,9 @@ class WorkerServer:
             metrics.CHUNK_FAILURES.labels(failure.kind).inc()
         texts = [result.printed_text, *(failure.message for failure in result.failures)]
         logs = [LogRecord(time.time(), self._name, text) for text in texts if text]
-        return Notice(job_id, usage=usage, failures=result.failures, logs=logs)
+        # A packet that has text but no attempted chunk failed to get its code or an executor.
+        startup_error = None if usage.chunk_count or result.failures else result.printed_text.strip()
+        return Notice(job_id, usage=usage, failures=result.failures, logs=logs, startup_error=startup_error)
 
     async def _merge_partials(self, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:

@@ -1,0 +1,44 @@
+"""The workers of a site that cannot fetch, store or start the code of one job."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+MIN_BACKOFF_SECONDS = 0.5
+MAX_BACKOFF_SECONDS = 8.0
+MIN_TIMEOUT_SECONDS = 10.0  # Longer than a change of leader, during which no code can be fetched.
+
+
+class _Failure(NamedTuple):
+    first_at: float
+    last_at: float
+    message: str
+
+
+class StartupFailures:
+    def __init__(self, unavailable_timeout: float) -> None:
+        self._timeout = max(unavailable_timeout, MIN_TIMEOUT_SECONDS)
+        self._by_worker: dict[str, _Failure] = {}
+
+    def record_failure(self, worker: str, message: str, now: float) -> None:
+        previous = self._by_worker.get(worker)
+        self._by_worker[worker] = _Failure(previous.first_at if previous else now, now, message)
+
+    def clear_worker(self, worker: str) -> None:
+        self._by_worker.pop(worker, None)
+
+    def is_in_backoff(self, worker: str, chunk_seconds: float, now: float) -> bool:
+        """The backoff doubles until it exceeds `chunk_seconds`, so that other workers take over the worker's data."""
+        if (failure := self._by_worker.get(worker)) is None:
+            return False
+        backoff_seconds = min(failure.last_at - failure.first_at, MAX_BACKOFF_SECONDS + chunk_seconds)
+        return now < failure.last_at + max(MIN_BACKOFF_SECONDS, backoff_seconds)
+
+    def find_site_error(self, workers: Collection[str]) -> str | None:
+        """Return a message if each of `workers` has been failing for the timeout."""
+        message = None
+        for worker in workers:
+            failure = self._by_worker.get(worker)
+            if failure is None or failure.last_at - failure.first_at < self._timeout:
+                return None
+            message = f"{worker}: {failure.message}"
+        return message
