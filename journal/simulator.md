@@ -1,0 +1,44 @@
+# The deterministic simulator
+
+## Decision: run the servers, not only the state machines
+
+The design suggested feeding events to the state machines. But the saving order, elections, replication and admission
+are asyncio code around them, and several of the bugs below were there. So each simulated process gets a small event
+loop of its own on a shared virtual clock. A pause stops that loop, a crash abandons it without running `finally`
+blocks, and skew is a linear function in `time()`. asyncio iterates over sets of tasks, so tasks hash by creation
+index. A seed cost 0.11 to 0.16 s of CPU, and 0.18 s after the focused scenarios were added.
+
+## Bugs found
+
+| Symptom | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| The sub-master exits | 39 of 4,000 | An I/O error on reading a batch was not handled | The batch counts as lost |
+| No query ends while all sub-masters are down | up to 28 of 4,000 | Each leader resigned after 6 s without a report, which restarted `unavailable_timeout` | A leader resigns only if a follower hears a sub-master |
+| A hang with chunks queued at a site | 5 of 6,000 with the next | A grant listed only replicas that later left the site, while the master counted on another | The site returns chunks that it cannot read |
+| The same, after workers moved to another site | | The master counted the sub-master's own roots as local, but packets used only workers' roots | The sub-master serves them |
+| P4: a healthy site's data is missing | 2 of 6,000 | A new leader attached the site from a delayed report with no workers, and never got the capacity again | Attachment by handshake |
+| A notice is applied twice | 5 of 6,000 | A delayed report attached a child again, or displaced its newer incarnation | The same handshake |
+| P4: readable chunks are missing | 4 of 6,000 | After two failures, the timeout ended the query even while a retry was succeeding | A final retry after the timeout, repeated while it saves chunks |
+| P3: an older view, or "no such query" | 2 of 10,000 | A deposed leader still believed in its lease | Each client request confirms the term with one read, concurrently with its work |
+
+Three more were found by reading, and the scenarios now cover them: a worker that differed only in an optional package
+never attached; a query recorded the client's profile, so a client with another libc failed it; and a query whose code
+no worker could store waited indefinitely.
+
+## What did not work
+
+- The first fix for the rotating leaders doubled each master's isolation timeout. One seed in 12,000 still stalled,
+  and a 60 s timeout would have taken 270 s of terms to reach.
+- The first fix for unstartable code livelocked 5 of 10,000 seeds: remote grants ignored other sites' reservations, so
+  recalled chunks went straight back to the site that could not run them.
+- With uniform random faults, 500 seeds caught neither the unfenced leader nor the lease that never expires. Both need
+  a long outage with work in progress. Focused scenarios, and transactions that take effect after an outage, raised
+  this to 4 and 1 of 500. Long partitions alone did not expose the lease (0 of 800); long pauses did.
+- The checker was wrong twice. It called data available while every sub-master was destroyed, and it reported a
+  worker's job as leaked when no sub-master remained to end it. Also, queries with `unavailable_timeout=0` were
+  submitted before the workers had first attached; the set-up now waits for them.
+
+## Known and open
+
+A master that learns late of its own takeover extends its election lease before any renewal succeeds. Views are safe,
+but it could give sites leases for up to 3 s beyond the lease window. No seed has shown this.
