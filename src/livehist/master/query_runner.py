@@ -141,7 +141,13 @@ class QueryRunner:
         plan = await self._table.get_plan(definition.datasets, state.info.options)
         job_id = f"{query.id}.{state.attempt}"
         spec = Job(
-            job_id, query.id, state.info.user, definition.code, state.info.options, definition.metadata_by_dataset
+            job_id,
+            query.id,
+            state.info.user,
+            definition.code,
+            state.info.options,
+            definition.metadata_by_dataset,
+            chunk_count=len(plan.chunks) - len(state.coverage),
         )
         job = ClusterJob(spec, plan, state.coverage, query.usage)
         self.committers[query.id] = Committer(query, job, self._machine)

@@ -70,6 +70,7 @@ class Job(Struct, frozen=True):
     code: Code
     options: QueryOptions
     metadata_by_dataset: dict[str, dict[str, Any]]
+    chunk_count: int = 0
 
 
 class FailureKind(StrEnum):

@@ -1,11 +1,16 @@
-"""Per-user fair share of a site's slots, at packet granularity."""
+"""Per-user fair share of a site's slots, at packet granularity.
 
-from collections.abc import Iterable
+The constants are seconds of one user's fair share: a user with a share of 4 slots uses 4 slot-seconds in each.
+"""
 
-AFFINITY_SECONDS = 5.0  # A worker keeps its job until the user is this far ahead, since each change costs a flush.
-LOCALITY_SECONDS = 10.0  # A worker reads from another node only for a user who is this far behind.
-SHORT_JOB_BONUS_SECONDS = 20.0
-SHORT_JOB_SECONDS = 2.0  # A job with less slot time left than this is short.
+import statistics
+from collections.abc import Collection
+
+MAX_CREDIT_SECONDS = 4.0  # What a user can save up while idle, as between two queries.
+LOCALITY_SECONDS = 1.0  # A worker reads from another node only for a user who is this far behind.
+AFFINITY_SECONDS = 4.0  # A worker gives up a large partial, which costs a flush, only once its user is this far ahead.
+SHORT_JOB_BONUS_SECONDS = 8.0
+STARVED_JOB_BONUS_SECONDS = 7.0
 
 
 class FairShare:
@@ -14,21 +19,22 @@ class FairShare:
     def __init__(self) -> None:
         self._seconds_by_user: dict[str, float] = {}
         self._floor = 0.0
+        self._slots_per_user = 1.0
 
     def charge_user(self, user: str, slot_seconds: float) -> None:
         self._seconds_by_user[user] = self._seconds_by_user.get(user, self._floor) + slot_seconds
 
-    def advance_floor(self, waiting_users: Iterable[str]) -> None:
-        """Raise idle users to the level of the least served waiting one, so that idle time earns no credit."""
-        charges = [self._seconds_by_user.get(user, self._floor) for user in waiting_users]
-        self._floor = min(charges) if charges else max(self._seconds_by_user.values(), default=self._floor)
+    def update_users(self, waiting_users: Collection[str], slot_count: int) -> None:
+        """Limit every user's credit, relative to the median waiting user."""
+        if not waiting_users:
+            self._seconds_by_user.clear()
+            return
+        self._slots_per_user = max(1.0, slot_count / len(waiting_users))
+        median = statistics.median_low(self._seconds_by_user.get(user, self._floor) for user in waiting_users)
+        max_credit = MAX_CREDIT_SECONDS * slot_count / (len(waiting_users) + 1)
+        self._floor = max(self._floor, median - max_credit)
         self._seconds_by_user = {user: value for user, value in self._seconds_by_user.items() if value > self._floor}
 
-    def compute_priority(self, user: str, remaining_seconds: float, has_affinity: bool, is_local: bool) -> float:
-        """Return a job's priority on one worker; the lowest goes first."""
-        return (
-            self._seconds_by_user.get(user, self._floor)
-            - SHORT_JOB_BONUS_SECONDS * (remaining_seconds < SHORT_JOB_SECONDS)
-            - AFFINITY_SECONDS * has_affinity
-            - LOCALITY_SECONDS * is_local
-        )
+    def compute_priority(self, user: str, bonus_seconds: float) -> float:
+        """Return the priority of one of the user's jobs; the lowest goes first."""
+        return self._seconds_by_user.get(user, self._floor) - bonus_seconds * self._slots_per_user

@@ -12,6 +12,7 @@ from livehist.scheduling.fair_share import FairShare
 from livehist.scheduling.packet_size import MAX_PACKET_SECONDS, compute_packet_size
 from livehist.scheduling.parent import Child, Parent
 from livehist.submaster import speculation
+from livehist.submaster.job_order import is_starved, order_jobs
 from livehist.submaster.locality import Locality
 from livehist.submaster.site_job import Packet, SiteJob
 
@@ -51,7 +52,8 @@ class Packetizer(Parent[SiteJob]):
     def tick(self, backlog_bytes: int, now: float) -> None:
         self._remove_silent_children(now)
         self._expire_collections(now)
-        self._fair_share.advance_floor(job.spec.user for job in self.jobs.values() if job.ledger.pending)
+        waiting_users = {job.spec.user for job in self.jobs.values() if job.ledger.pending}
+        self._fair_share.update_users(waiting_users, self.slot_count)
         if self.jobs:
             self._return_unreadable_chunks()
             self._fill_idle_slots(now)
@@ -95,7 +97,7 @@ class Packetizer(Parent[SiteJob]):
         for job in self.jobs.values():
             job.startup_failures.clear_worker(child.name)
         for packet in self._packets.pop(child.name):
-            self.locality.add_readers(packet.assignment, -1)
+            self._count_packet(packet.job, packet.assignment, -1)
 
     def _complete_orders(self, child: Child, job: SiteJob, orders: Orders) -> None:
         super()._complete_orders(child, job, orders)
@@ -105,6 +107,10 @@ class Packetizer(Parent[SiteJob]):
         self.jobs[key[0]].partial_bytes = byte_count
         if key not in self._collection_deadlines:
             super()._request_credit(key, byte_count, is_final, now)
+
+    def _count_packet(self, job: SiteJob, assignment: Assignment, count: int) -> None:
+        job.packet_count += count
+        self.locality.add_readers(assignment, count)
 
     def _count_free_slots(self, worker: Child) -> int:
         return worker.slot_count - len(self._packets[worker.name])
@@ -116,7 +122,7 @@ class Packetizer(Parent[SiteJob]):
             is_working = holding is not None and packet.chunks.issubset(holding.working)
             if packet.directive_sequence <= worker.acknowledged_sequence and not is_working:
                 self._packets[worker.name].remove(packet)
-                self.locality.add_readers(packet.assignment, -1)
+                self._count_packet(packet.job, packet.assignment, -1)
                 slot_seconds = 0.0 if packet.started_at is None else now - packet.started_at
                 self._fair_share.charge_user(packet.job.spec.user, slot_seconds - packet.charged_seconds)
                 ended.append(packet)
@@ -153,20 +159,26 @@ class Packetizer(Parent[SiteJob]):
         jobs = [job for job in self.jobs.values() if job.ledger.pending and job.can_use_worker(worker.name, now)]
         if free_slot_count <= 0 and not self._should_prefetch(jobs):
             return False
-        if len(jobs) > 1:
-            jobs.sort(key=lambda job: self._compute_priority(job, worker))
-        for job in jobs:
+        is_contended = len(jobs) > 1
+        for job in order_jobs(jobs, worker, self._fair_share, self.locality, now) if is_contended else jobs:
             chunks = self.locality.select_local_chunks(job, worker, now)
-            if not chunks and free_slot_count > 0:
+            if not chunks and is_contended and job.has_large_partial(worker.name):
+                chunks = job.ledger.pending  # Reading from other workers costs less than a flush.
+            elif not chunks and free_slot_count > 0:
                 chunks = self.locality.select_stolen_chunks(job, worker, now)
-            if chunks:
-                pending_count = len(job.ledger.pending)
-                size = compute_packet_size(job.times, worker.name, pending_count, self.slot_count, job.partial_bytes)
-                chunks = chunks[:size]
-                if assignment := self.locality.build_assignment(job, worker, chunks):
-                    self._add_packet(worker, job, chunks, assignment, now)
-                    return True
+            if not chunks:
+                continue
+            chunks = chunks[
+                : 1 if is_contended and is_starved(job, now) else self._compute_size(job, worker, len(jobs))
+            ]
+            if assignment := self.locality.build_assignment(job, worker, chunks):
+                self._add_packet(worker, job, chunks, assignment, now)
+                return True
         return False
+
+    def _compute_size(self, job: SiteJob, worker: Child, job_count: int) -> int:
+        slot_count = min(self.slot_count, max(job.packet_count + 1, self.slot_count // job_count))
+        return compute_packet_size(job.times, worker.name, len(job.ledger.pending), slot_count, job.partial_bytes)
 
     def _is_eligible(self, worker: Child, now: float) -> bool:
         return now < self.lease_deadline and now - worker.heard_at < MAX_REPORT_AGE_SECONDS
@@ -179,18 +191,12 @@ class Packetizer(Parent[SiteJob]):
             and (jobs[0].times.median or math.inf) < MAX_PACKET_SECONDS
         )
 
-    def _compute_priority(self, job: SiteJob, worker: Child) -> tuple[float, float]:
-        remaining_seconds = job.remaining_seconds
-        has_affinity = job.spec.id in worker.job_ids
-        is_local = self.locality.has_local_chunks(job, worker)
-        priority = self._fair_share.compute_priority(job.spec.user, remaining_seconds, has_affinity, is_local)
-        return priority, remaining_seconds
-
     def _add_packet(self, worker: Child, job: SiteJob, chunks: BitMap, assignment: Assignment, now: float) -> None:
         self._assign(worker, job, chunks, assignment)
         expected_seconds = len(chunks) * (job.times.estimate_seconds(worker.name) or MAX_PACKET_SECONDS)
         self._fair_share.charge_user(job.spec.user, expected_seconds)
-        self.locality.add_readers(assignment, 1)
+        self._count_packet(job, assignment, 1)
+        job.issued_at = now
         self._packets[worker.name].append(
             Packet(job, worker.name, chunks, assignment, self._sequence, expected_seconds)
         )

@@ -1,5 +1,6 @@
 """A sub-master's state for one job, and the packets that it has issued."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -9,9 +10,12 @@ from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment
 from livehist.model.files import is_url
 from livehist.model.queries import Job
+from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
 from livehist.scheduling.ledger import Ledger
 from livehist.scheduling.packet_size import ChunkTimes
 from livehist.submaster.startup_failures import StartupFailures
+
+UNMEASURED_CHUNK_SECONDS = 0.1
 
 
 class SiteJob:
@@ -30,17 +34,22 @@ class SiteJob:
         self.checked_capacity_version: int | None = None  # That for which `unreadable` was computed.
         self.remote_servers: dict[str, str] = {}
         self.granted_at = now
+        self.issued_at = -math.inf
+        self.packet_count = 0
         self.issued_at_by_root: dict[str, float] = {}
         self.partial_bytes = 0
         self.fastest_site_chunk_seconds: float | None = None
         self.overdue = BitMap()
 
     @property
-    def remaining_seconds(self) -> float:
-        """The slot time of the pending chunks. An unmeasured job counts as short until it has issued a few."""
-        if self.times.median is None:
-            return len(self.ledger.holders) / 4
-        return len(self.ledger.pending) * self.times.median
+    def slot_seconds(self) -> float:
+        """The estimated size of the whole job."""
+        return self.spec.chunk_count * (self.times.median or UNMEASURED_CHUNK_SECONDS)
+
+    def has_large_partial(self, worker: str) -> bool:
+        """Return whether `worker` would have to flush many bytes if it got no more chunks of this job."""
+        holder = self.ledger.holders.get(worker)
+        return holder is not None and holder.reported.ready_bytes >= SMALL_PARTIAL_BYTES
 
     def can_use_worker(self, worker: str, now: float) -> bool:
         return not self.startup_failures.is_in_backoff(worker, self.times.upper_decile or 0.0, now)
