@@ -1,6 +1,7 @@
 """Submit a query, watch it as an analyst would, and check its views."""
 
 import itertools
+import math
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -64,8 +65,11 @@ def register_files(client, dataset, indexes):
     return name
 
 
-def watch_query(client, analysis, dataset, outputs=None, on_view=None, **options):
-    """Receive and decode every view. `outputs` limits the live views, but not the result, to some keys."""
+def watch_query(client, analysis, dataset, outputs=None, on_view=None, stop_at=math.inf, **options):
+    """Receive and decode every view. `outputs` limits the live views, but not the result, to some keys.
+
+    The query is stopped at its first view after the Unix time `stop_at`.
+    """
     started_at = time.monotonic()
     query = client.submit(analysis, dataset, **options)
     run = QueryRun([], [], [], [])
@@ -79,5 +83,7 @@ def watch_query(client, analysis, dataset, outputs=None, on_view=None, **options
                 run.views[MAX_CHECKED_VIEWS - 1 :] = [view]
             if on_view is not None:
                 on_view(view)
+            if time.time() > stop_at:
+                query.stop()
     run.timeline = query.get_timeline()
     return run

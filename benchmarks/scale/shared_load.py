@@ -1,7 +1,8 @@
 """300 analysts and 60 concurrent queries on the cluster that LIVEHIST_CONFIG names. Every result is checked.
 
 Each stream submits its next query when the last one ends. Users and data sets are drawn from Zipf distributions.
-A long stream keeps its user, so that users' shares can be compared. Analysts with no query poll the cluster status.
+A long stream keeps its user, so that users' shares can be compared. Every analyst also polls their query list.
+Queries that still run at the end are stopped, and count with their time so far.
 """
 
 import argparse
@@ -36,8 +37,12 @@ class Record(NamedTuple):
     user: str
     submitted_at: float
     seconds: float
-    max_gap: float
+    view_times: list[float]
     usage: list[tuple[float, float]]
+
+    def compute_max_gap(self, start_at):
+        """Return the longest wait for a view after `start_at`, that for the first view included."""
+        return np.diff(np.maximum([0.0, *self.view_times], start_at - self.submitted_at)).max()
 
 
 def draw_zipf(rng, items):
@@ -59,11 +64,12 @@ def run_stream(kind, seed, tokens, datasets, checksums, start_at, stop_at):
             clients[user],
             build_analysis(workload, HEAVY_SCALE_COUNT),
             draw_zipf(rng, datasets[kind]),
+            stop_at=stop_at,
             outputs=["mass", "cutflow"] if kind == "typical" else None,
             on_view=lambda view, usage=usage: usage.append((view.info.committed_at, view.info.usage.slot_seconds)),
         )
         checksums.check_outputs(workload, run.views[-1], run.views[-1].outputs)
-        records.append(Record(kind, user, submitted_at, run.seconds, max(run.max_gap, run.view_times[0]), usage))
+        records.append(Record(kind, user, submitted_at, run.seconds, run.view_times, usage))
     return records
 
 
@@ -91,7 +97,7 @@ def register_datasets(client, arguments):
         start = (arguments.files - file_count) * index // DATASETS_PER_KIND
         return register_files(client, arguments.dataset, range(start, start + file_count))
 
-    file_counts = {"typical": arguments.files // 10, "heavy": arguments.files // 20, "small": SMALL_FILE_COUNT}
+    file_counts = {"typical": arguments.files // 4, "heavy": arguments.files // 10, "small": SMALL_FILE_COUNT}
     with ThreadPoolExecutor(DATASETS_PER_KIND) as pool:
         return {
             kind: list(pool.map(register, itertools.repeat(count), range(DATASETS_PER_KIND)))
@@ -105,7 +111,7 @@ def print_summary(records, slot_count, start_at, stop_at):
             item for item in records if kind in (item.kind, "all") and item.submitted_at + item.seconds > start_at
         ]
         median, p95 = np.percentile([record.seconds for record in selected], [50, 95])
-        gaps = [record.max_gap for record in selected]
+        gaps = [record.compute_max_gap(start_at) for record in selected]
         print(
             f"{kind}: {len(selected)} queries, median {median:.2f} s, p95 {p95:.2f} s; "
             f"longest wait for a view {max(gaps):.1f} s, over 5 s in {sum(gap > 5 for gap in gaps)} queries"
@@ -119,6 +125,7 @@ def print_summary(records, slot_count, start_at, stop_at):
     shares /= shares.mean()
     print(f"slots busy: {sum(slot_seconds.values()) / slot_count / (stop_at - start_at):.1%}")
     print(f"shares of {len(shares)} users: {shares.min():.2f} to {shares.max():.2f} of fair")
+    print(f"users within 10% of fair: {np.mean(abs(shares - 1) <= 0.1):.0%}")
 
 
 def main():
