@@ -22,6 +22,7 @@ from livehist.transport.socket_options import get_round_trip_seconds
 MAX_STRIPE_COUNT = 4
 MIN_STRIPE_BYTES = 2 << 20
 MIN_STRIPING_ROUND_TRIP_SECONDS = 0.010
+BULK_IDLE_TIMEOUT_SECONDS = 3600.0
 
 T = TypeVar("T")
 
@@ -31,7 +32,7 @@ class Caller:
         self._is_node = credentials.token is None
         self._pool = ConnectionPool(credentials)
         # Large payloads reuse the connections whose congestion windows and buffers have already grown.
-        self._bulk_pool = ConnectionPool(credentials)
+        self._bulk_pool = ConnectionPool(credentials, BULK_IDLE_TIMEOUT_SECONDS)
 
     async def call(self, address: str, message: Message, payload: Sequence[Buffer], timeout: float) -> Response:
         size = count_bytes(payload)

@@ -19,30 +19,40 @@ _CONNECT_ATTEMPT_SECONDS = 2.0
 
 
 class ConnectionPool:
-    def __init__(self, credentials: Credentials) -> None:
+    """An idle connection is closed after `idle_timeout` seconds, since its keepalive probes cost CPU time."""
+
+    def __init__(self, credentials: Credentials, idle_timeout: float = 15.0) -> None:
+        self._idle_timeout = idle_timeout
         self._credentials = credentials
         self._threads = create_transfer_threads()
-        self._idle_by_address: dict[str, list[Connection]] = {}  # Least recently used first.
+        self._idle_by_address: dict[str, dict[Connection, asyncio.TimerHandle]] = {}  # Least recently used first.
         self._is_closed = False
 
     async def acquire(self, address: str, timeout: float) -> Connection:
         idle_connections = self._idle_by_address.get(address)
         while idle_connections:
-            connection = idle_connections.pop()
+            connection, timer = idle_connections.popitem()
+            timer.cancel()
             if connection.stream.is_open:
                 return connection
         return await self.open_connection(address, timeout)
 
     def release(self, address: str, connection: Connection) -> None:
-        idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, [])
-        idle_connections.append(connection)
+        idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, {})
+        loop = asyncio.get_running_loop()
+        idle_connections[connection] = loop.call_later(
+            self._idle_timeout, connection.stream.close
+        )
         if self._is_closed or len(idle_connections) > MAX_IDLE_CONNECTIONS_PER_ADDRESS:
-            idle_connections.pop(0).stream.close()
+            oldest = next(iter(idle_connections))
+            idle_connections.pop(oldest).cancel()
+            oldest.stream.close()
         if len(self._idle_by_address) > MAX_POOLED_ADDRESSES:
             self.close_idle_connections(next(iter(self._idle_by_address)))
 
     def close_idle_connections(self, address: str) -> None:
-        for connection in self._idle_by_address.pop(address, ()):
+        for connection, timer in self._idle_by_address.pop(address, {}).items():
+            timer.cancel()
             connection.stream.close()
 
     def close(self) -> None:
