@@ -36,7 +36,7 @@ class Node:
     def __init__(self, root, stack):
         self.artifacts = {}
         self.pool = ExecutorPool(
-            self.fetch_artifact,
+            self.fetch_artifacts,
             node_name="node",
             slot_count=1,
             storage_roots=[root],
@@ -47,8 +47,8 @@ class Node:
         )
         stack.push_async_callback(self.pool.close)
 
-    async def fetch_artifact(self, digest):
-        return self.artifacts[digest]
+    async def fetch_artifacts(self, digests):
+        return {digest: self.artifacts[digest] for digest in digests}
 
     def build_job(self, analysis, user="user"):
         code, artifacts = build_bundle(analysis)

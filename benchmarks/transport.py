@@ -20,15 +20,15 @@ import xxhash
 
 from benchmarks.packet_link import REMOTE_HOST, start_packet_link
 from livehist.deploy.certificates import CertificateAuthority
-from livehist.model.node_messages import GetArtifact
+from livehist.model.node_messages import GetArtifacts
 from livehist.transport import caller
 from livehist.transport.credentials import TlsFiles, load_node_credentials
 from livehist.transport.interface import Reply
 from livehist.transport.tcp import TcpNetwork
 
 PAYLOAD = random.Random(1).randbytes(24_000_000)
-PAYLOAD_MESSAGE = GetArtifact(xxhash.xxh3_64_hexdigest(PAYLOAD))
-SMALL_MESSAGE = GetArtifact("x" * 300)
+PAYLOAD_MESSAGE = GetArtifacts([xxhash.xxh3_64_hexdigest(PAYLOAD)])
+SMALL_MESSAGE = GetArtifacts(["x" * 300])
 SENDER_COUNT, PAYLOADS_PER_SENDER = 16, 7
 SENDER_CORE_COUNT, RECEIVER_CORE_COUNT = 4, 8
 REPEAT_COUNT = 3
@@ -43,7 +43,7 @@ class Receiver:
 
     async def handle_request(self, request):
         if request.payload:
-            assert await asyncio.to_thread(xxhash.xxh3_64_hexdigest, request.payload) == request.message.digest
+            assert await asyncio.to_thread(xxhash.xxh3_64_hexdigest, request.payload) == request.message.digests[0]
         return Reply()
 
 

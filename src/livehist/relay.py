@@ -8,8 +8,9 @@ from cachetools import LRUCache
 from livehist import metrics
 from livehist.errors import OutputError, VersionMismatchError
 from livehist.execution.profile import check_profile
+from livehist.model.codec import decode
 from livehist.model.control_messages import Directive
-from livehist.model.node_messages import GetArtifact
+from livehist.model.node_messages import GetArtifacts
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.scheduling.commands import Merge
@@ -47,9 +48,10 @@ def accept_profile(directive: Directive, profile: dict[str, str], tasks: TaskSet
     return True
 
 
-async def fetch_artifact(network: Network, uplink: Uplink, digest: str) -> bytes:
-    response = await network.call(uplink.parent_address, GetArtifact(digest), timeout=CALL_TIMEOUT_SECONDS)
-    return bytes(response.payload)
+async def fetch_artifacts(network: Network, uplink: Uplink, digests: list[str]) -> dict[str, bytes]:
+    """One call fetches them all: a call for each would make every worker open many connections at once."""
+    response = await network.call(uplink.parent_address, GetArtifacts(digests), timeout=CALL_TIMEOUT_SECONDS)
+    return await run_sized(len(response.payload), decode, response.payload, dict[str, bytes])
 
 
 class ArtifactCache:
@@ -59,18 +61,20 @@ class ArtifactCache:
         self._network = network
         self._uplink = uplink
         self._artifacts: LRUCache[str, bytes] = LRUCache(ARTIFACT_CACHE_BYTES, getsizeof=len)
-        self._fetches: dict[str, asyncio.Task[bytes]] = {}
+        self._fetches: dict[tuple[str, ...], asyncio.Task[dict[str, bytes]]] = {}
 
-    async def get_artifact(self, digest: str) -> bytes:
-        if digest in self._artifacts:
-            return self._artifacts[digest]
-        if digest not in self._fetches:
-            self._fetches[digest] = asyncio.create_task(self._fetch_artifact(digest))
-        return await asyncio.shield(self._fetches[digest])
+    async def get_artifacts(self, digests: list[str]) -> dict[str, bytes]:
+        artifacts = {digest: self._artifacts[digest] for digest in digests if digest in self._artifacts}
+        if missing := tuple(digest for digest in digests if digest not in artifacts):
+            if missing not in self._fetches:
+                self._fetches[missing] = asyncio.create_task(self._fetch_artifacts(missing))
+            artifacts |= await asyncio.shield(self._fetches[missing])
+        return artifacts
 
-    async def _fetch_artifact(self, digest: str) -> bytes:
+    async def _fetch_artifacts(self, digests: tuple[str, ...]) -> dict[str, bytes]:
         try:
-            artifact = self._artifacts[digest] = await fetch_artifact(self._network, self._uplink, digest)
-            return artifact
+            artifacts = await fetch_artifacts(self._network, self._uplink, list(digests))
+            self._artifacts.update(artifacts)
+            return artifacts
         finally:
-            del self._fetches[digest]
+            del self._fetches[digests]

@@ -31,13 +31,13 @@ class SimulatedFileService:
 
 
 class SimulatedExecutors:
-    def __init__(self, world, host, network, checker, fetch_artifact):
+    def __init__(self, world, host, network, checker, fetch_artifacts):
         self._world = world
         self._host = host
         self._process = host.process
         self._network = network
         self._checker = checker
-        self._fetch_artifact = fetch_artifact
+        self._fetch_artifacts = fetch_artifacts
         self._lease_deadline = math.inf
         self._fetched_digests = set()
 
@@ -75,7 +75,7 @@ class SimulatedExecutors:
         if self._host.name in query.unstartable_workers:
             raise OSError("no space for the code")
         if digest not in self._fetched_digests:
-            if await self._fetch_artifact(digest) != query.artifact:
+            if (await self._fetch_artifacts([digest]))[digest] != query.artifact:
                 raise Violation("P4", f"{self._host} received the wrong code for job {job.id}")
             self._fetched_digests.add(digest)
 

@@ -63,7 +63,7 @@ class Node:
         self.file = describe_file(str(directory / "data/a.root"), "a.root", "Events", root.index_directory)
         self.network = ServiceNetwork(FileService([msgspec.structs.replace(root, name="remote")], 1))
         self.pool = ExecutorPool(
-            self.fetch_artifact,
+            self.fetch_artifacts,
             node_name="node",
             slot_count=1,
             storage_roots=[root],
@@ -75,10 +75,10 @@ class Node:
             idle_executors_per_slot=MAX_IDLE_COUNT,
         )
 
-    async def fetch_artifact(self, digest):
-        if digest not in self.artifacts:
+    async def fetch_artifacts(self, digests):
+        if not self.artifacts.keys() >= set(digests):
             raise UnavailableError("the sub-master is down")
-        return self.artifacts[digest]
+        return {digest: self.artifacts[digest] for digest in digests}
 
     def build_job(self, analysis, user="alice", job_id="job", **options):
         code, artifacts = build_bundle(analysis)

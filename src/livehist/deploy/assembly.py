@@ -1,7 +1,7 @@
 """Builds the server of each role, with its stores and subprocesses, from a node's configuration."""
 
 import os
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -12,6 +12,7 @@ from livehist.catalog.file_service import FileService
 from livehist.client.settings import get_settings_path
 from livehist.deploy.config import EtcdConfig, MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.errors import InvalidRequestError
+from livehist.execution.interface import FetchArtifacts
 from livehist.execution.pool import ExecutorPool
 from livehist.execution.profile import get_profile
 from livehist.master.server import MasterServer
@@ -91,9 +92,9 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     slot_count = config.slot_count or _count_cores()
     pools: list[ExecutorPool] = []
 
-    def create_executors(fetch_artifact: Callable[[str], Awaitable[bytes]]) -> ExecutorPool:
+    def create_executors(fetch_artifacts: FetchArtifacts) -> ExecutorPool:
         pool = ExecutorPool(
-            fetch_artifact,
+            fetch_artifacts,
             node_name=config.name,
             slot_count=slot_count,
             storage_roots=config.storage_roots,

@@ -6,21 +6,20 @@ import hashlib
 import shutil
 import tempfile
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Container, Mapping
+from collections.abc import Container, Mapping
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError
 from livehist.execution import protocol
+from livehist.execution.interface import FetchArtifacts
 from livehist.model.codec import Buffer, decode
 from livehist.model.queries import Code
 
-FetchArtifact = Callable[[str], Awaitable[Buffer]]
 CodeKey = tuple[str, Code]
 
 MAX_DIRECTORY_COUNT = 256
 MAX_STORED_BYTES = 2 << 30
-_MAX_CONCURRENT_FETCHES = 16
 
 
 class CodeDirectory(NamedTuple):
@@ -30,10 +29,9 @@ class CodeDirectory(NamedTuple):
 
 
 class CodeStore:
-    def __init__(self, directory: Path, fetch_artifact: FetchArtifact) -> None:
+    def __init__(self, directory: Path, fetch_artifacts: FetchArtifacts) -> None:
         self._directory = directory
-        self._fetch_artifact = fetch_artifact
-        self._fetch_limit = asyncio.Semaphore(_MAX_CONCURRENT_FETCHES)
+        self._fetch_artifacts = fetch_artifacts
         self._tasks: OrderedDict[CodeKey, asyncio.Task[CodeDirectory]] = OrderedDict()
 
     async def get_directory(self, key: CodeKey) -> CodeDirectory:
@@ -67,11 +65,7 @@ class CodeStore:
             self._tasks.pop(key, None)
 
     async def _create_directory(self, code: Code) -> CodeDirectory:
-        async def fetch_artifact(digest: str) -> tuple[str, Buffer]:
-            async with self._fetch_limit:
-                return digest, await self._fetch_artifact(digest)
-
-        artifacts = dict(await asyncio.gather(*map(fetch_artifact, code.digests)))
+        artifacts = await self._fetch_artifacts(code.digests)
         return await asyncio.to_thread(self._write_directory, code, artifacts)
 
     def _write_directory(self, code: Code, artifacts: Mapping[str, Buffer]) -> CodeDirectory:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
@@ -11,6 +11,8 @@ from livehist.model.queries import ChunkFailure, Job, Usage
 
 if TYPE_CHECKING:
     from livehist.outputs.partial import Partial
+
+FetchArtifacts = Callable[[list[str]], Awaitable[Mapping[str, bytes]]]
 
 
 @dataclass

@@ -48,7 +48,7 @@ class _LocalPool:
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, name="livehist-local", daemon=True).start()
         self._pool = ExecutorPool(
-            self._fetch_artifact,
+            self._fetch_artifacts,
             node_name=LOCAL_NAME,
             slot_count=1,
             storage_roots=[],
@@ -71,8 +71,8 @@ class _LocalPool:
         finally:
             future.cancel()  # After Ctrl-C, this kills the executor.
 
-    async def _fetch_artifact(self, digest: str) -> bytes:
-        return next(artifacts[digest] for artifacts in list(self.artifacts_by_run.values()) if digest in artifacts)
+    async def _fetch_artifacts(self, digests: list[str]) -> Mapping[str, bytes]:
+        return next(artifacts for artifacts in list(self.artifacts_by_run.values()) if artifacts.keys() >= set(digests))
 
     def _close(self, owner_pid: int) -> None:
         if os.getpid() == owner_pid:

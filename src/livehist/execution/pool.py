@@ -17,8 +17,8 @@ from livehist.catalog.remote import read_remote_index, read_remote_ranges
 from livehist.errors import InvalidRequestError, LivehistError, ReadError
 from livehist.events.sources import join_location
 from livehist.execution import failures
-from livehist.execution.code_store import CodeKey, CodeStore, FetchArtifact
-from livehist.execution.interface import PacketResult
+from livehist.execution.code_store import CodeKey, CodeStore
+from livehist.execution.interface import FetchArtifacts, PacketResult
 from livehist.execution.processes import ExecutorProcess, ReadHandler, TemplateProcess
 from livehist.execution.protocol import FileLocation, ReadRemote, RunPacket, TemplateSettings
 from livehist.execution.supervision import PacketSupervisor
@@ -46,7 +46,7 @@ class ExecutorPool:
 
     def __init__(
         self,
-        fetch_artifact: FetchArtifact,
+        fetch_artifacts: FetchArtifacts,
         *,
         node_name: str,
         slot_count: int,
@@ -65,7 +65,7 @@ class ExecutorPool:
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
         self._network = network
         code_root = Path(scratch_directory).resolve() / "code"
-        self._code_store = CodeStore(code_root, fetch_artifact)
+        self._code_store = CodeStore(code_root, fetch_artifacts)
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
         self._settings = TemplateSettings(
             node_name,

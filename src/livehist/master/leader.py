@@ -15,9 +15,9 @@ from livehist.master.query_table import QueryTable
 from livehist.master.tokens import TokenTable
 from livehist.master.views import ViewPublisher
 from livehist.model import client_messages as messages
-from livehist.model.codec import Buffer, decode
+from livehist.model.codec import Buffer, decode, encode
 from livehist.model.control_messages import Report
-from livehist.model.node_messages import DeliverPartial, GetArtifact, Receipt
+from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
 from livehist.scheduling.commands import Send
@@ -96,8 +96,9 @@ class Leader:
                 return Reply(
                     Receipt(self._machine.incarnation, await self._receive_batch(job_id, sender, request.payload))
                 )
-            case GetArtifact(digest):
-                return Reply(payload=[await self._table.get_artifact(digest)])
+            case GetArtifacts(digests):
+                artifacts = await asyncio.gather(*map(self._table.get_artifact, digests))
+                return Reply(payload=[encode(dict(zip(digests, artifacts, strict=True)))])
         raise InvalidRequestError(f"a master does not serve {type(request.message).__name__} to nodes")
 
     async def _handle_user_request(self, request: Request, user: str) -> Reply:

@@ -26,7 +26,7 @@ class TakePartial(Message):
     chunks: BitMap
 
 
-class GetArtifact(Message):
-    """From a child to its parent. The response's payload is the artifact."""
+class GetArtifacts(Message):
+    """From a child to its parent. The response's payload is an encoded `dict[str, bytes]` of artifacts by digest."""
 
-    digest: str
+    digests: list[str]

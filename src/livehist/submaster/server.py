@@ -9,10 +9,10 @@ from livehist.catalog.file_service import FileService
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
 from livehist.model.catalog_messages import ScanSite
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetArtifact, Receipt
+from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
 from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
 from livehist.scheduling.commands import Merge, Send
@@ -79,8 +79,8 @@ class SubmasterServer:
                 if is_accepted:
                     self._execute_commands()
                 return Reply(Receipt(self._machine.packetizer.incarnation, is_accepted))
-            case GetArtifact(digest):
-                return Reply(payload=[await self._artifacts.get_artifact(digest)])
+            case GetArtifacts(digests):
+                return Reply(payload=[encode(await self._artifacts.get_artifacts(digests))])
             case ScanSite():
                 return await handle_site_request(request, self._network, self._machine.list_servers_by_root())
         return await self._file_service.handle_request(request)

@@ -5,20 +5,20 @@ import functools
 import logging
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from pyroaring import BitMap
 
 from livehist import metrics
 from livehist.catalog.file_service import FileService
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError
-from livehist.execution.interface import Executors, PacketResult
+from livehist.execution.interface import Executors, FetchArtifacts, PacketResult
 from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Notice, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import Partial, warm_up
-from livehist.relay import CALL_TIMEOUT_SECONDS, accept_profile, fetch_artifact, perform_merge
+from livehist.relay import CALL_TIMEOUT_SECONDS, accept_profile, fetch_artifacts, perform_merge
 from livehist.scheduling.commands import Merge, Send
 from livehist.scheduling.parent import MAX_TICK_GAP_SECONDS
 from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
@@ -46,7 +46,7 @@ class WorkerServer:
         profile: dict[str, str],
         network: Network,
         file_service: FileService,
-        create_executors: Callable[[Callable[[str], Awaitable[bytes]]], Executors],
+        create_executors: Callable[[FetchArtifacts], Executors],
     ) -> None:
         capacity = Capacity(site, {name: slot_count}, {root: [address] for root in file_service.root_names})
         self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
@@ -54,7 +54,7 @@ class WorkerServer:
         self._profile = profile
         self._network = network
         self._file_service = file_service
-        self._executors = create_executors(functools.partial(fetch_artifact, network, self._machine.uplink))
+        self._executors = create_executors(functools.partial(fetch_artifacts, network, self._machine.uplink))
         self._tasks = TaskSet()
         self._work_tasks: dict[Work, asyncio.Task[WorkResult]] = {}
         self._unanswered_report: Report | None = None
