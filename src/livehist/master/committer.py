@@ -14,6 +14,8 @@ from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.tasks import get_time, run_sized
 
+MAX_COMMITS_PER_SECOND = 40  # Of live views, shared by all jobs.
+
 
 class Committer:
     """While it runs, it is the only writer of its query's state."""
@@ -78,7 +80,8 @@ class Committer:
         event_count_by_site, self._event_count_by_site = self._event_count_by_site, Counter()
         byte_count = self.backlog_bytes
         is_first = not self.query.state.coverage
-        self._next_commit_at = get_time() + self.job.spec.options.view_interval
+        interval = max(self.job.spec.options.view_interval, len(self._machine.jobs) / MAX_COMMITS_PER_SECOND)
+        self._next_commit_at = get_time() + interval
         try:
             with metrics.COMMIT_SECONDS.time():
                 delta = await run_sized(byte_count, merge_partials, batches)

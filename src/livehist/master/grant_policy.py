@@ -44,6 +44,8 @@ def select_remote_grant(job: ClusterJob, site: Child, now: float) -> BitMap:
 def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now: float) -> str | None:
     """Reserve for `site`, whose queue is empty, part of the queue that would drain last. Return that queue's site."""
     progress = job.sites[site.name]
+    if not any(holder.reported.backlog and holder.reported.backlog.queued for holder in job.ledger.holders.values()):
+        return None
     rates = _estimate_rates(job, sites, now)
     queues = {name: job.compute_queued(name) - job.compute_reserved_for_others(name) for name in rates}
     overhead_seconds = site.slot_count / rates[site.name]

@@ -17,6 +17,7 @@ BATCH_BUDGET_BYTES = 600_000_000
 PERIODIC_BYTES_PER_SECOND = 20e6
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the holdings of every site before it grants chunks.
 MAX_REPORT_AGE_SECONDS = 1.0
+MAX_JOBS_WITH_URGENT_CREDITS = 4  # A directive lists every job, so with more jobs a credit waits for a heartbeat.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
 
 
@@ -71,7 +72,8 @@ class MasterMachine(Parent[ClusterJob]):
             if self._prepare_job(job, now):
                 self._end_if_blocked(job, now)
                 self._fail_if_unstartable(job)
-        self._send_credits(self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now))
+        keys = self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now)
+        self._send_credits(keys, is_urgent=len(self.jobs) <= MAX_JOBS_WITH_URGENT_CREDITS)
 
     def take_commands(self, now: float) -> list[Command]:
         self._send_credits(self.credits.grant_final(self.backlog_bytes))
@@ -147,7 +149,7 @@ class MasterMachine(Parent[ClusterJob]):
         if job.sites[site.name].reserved or job.compute_queued(site.name):
             return
         if victim := grant_policy.reserve_chunks(job, site, self.children, now):
-            self._orders.setdefault(victim, {})
+            self._schedule_directive(victim)
         else:
             self._send_grant(job, site, grant_policy.select_duplicates(job, site, now), now, is_speculative=True)
 

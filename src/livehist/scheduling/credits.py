@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from livehist.model.queries import QueryOptions
 
 SMALL_PARTIAL_BYTES = 256 * 1024  # Smaller partials do not count against the byte budget.
-MIN_FLUSH_SPACING_SECONDS = 0.01
-MAX_FLUSH_SPACING_SECONDS = 3.0  # Keeps the gap between views under 5 s, whatever the rate budget.
+MAX_FLUSHES_PER_SECOND = 100  # Of growing partials, shared by all jobs.
+MAX_FLUSH_SPACING_SECONDS = 2.5  # Keeps the gap between views under 5 s, whatever the rate budget.
 MAX_JOB_BYTES_PER_SECOND = 40e6
 BURST_SECONDS = 0.1
 
@@ -88,6 +88,7 @@ class Credits:
                 if not (is_within_budget and _is_flush_due(queue, ready, now)):
                     break
                 spacing = _compute_spacing(ready.byte_count, bytes_per_second / max(1, large_count))
+                spacing = max(spacing, len(queues) / MAX_FLUSHES_PER_SECOND)
                 queue.next_flush_at = max(queue.next_flush_at or 0.0, now - BURST_SECONDS) + spacing
                 granted.append(self._grant((job_id, name)))
         return granted
@@ -118,4 +119,4 @@ def _is_flush_due(queue: _JobQueue, ready: _ReadyPartial, now: float) -> bool:
 
 def _compute_spacing(byte_count: int, bytes_per_second: float) -> float:
     spacing = min(byte_count / bytes_per_second, MAX_FLUSH_SPACING_SECONDS)
-    return max(spacing, byte_count / MAX_JOB_BYTES_PER_SECOND, MIN_FLUSH_SPACING_SECONDS)
+    return max(spacing, byte_count / MAX_JOB_BYTES_PER_SECOND)

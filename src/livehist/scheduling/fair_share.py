@@ -10,7 +10,7 @@ MAX_CREDIT_SECONDS = 4.0  # What a user can save up while idle, as between two q
 LOCALITY_SECONDS = 1.0  # A worker reads from another node only for a user who is this far behind.
 AFFINITY_SECONDS = 4.0  # A worker gives up a large partial, which costs a flush, only once its user is this far ahead.
 SHORT_JOB_BONUS_SECONDS = 8.0
-STARVED_JOB_BONUS_SECONDS = 7.0
+STARVED_JOB_BONUS_SECONDS = 14.0
 
 
 class FairShare:

@@ -37,7 +37,7 @@ class Child:
     slot_count: int = 0
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
-    credit_sequences: dict[str, int] = field(default_factory=dict)
+    credit_sequences: dict[str, float] = field(default_factory=dict)
 
     @property
     def name(self) -> str:
@@ -58,6 +58,7 @@ class Parent(ABC, Generic[J]):
         self._sequence = 1  # The number of the directives being prepared.
         self._removal_sequence = 0  # The value of `_sequence` when a silent child was last removed.
         self._orders: dict[str, dict[str, Orders]] = {}  # By child name, then job ID.
+        self._due_children: dict[str, None] = {}  # Those that get a directive now.
         self._unattached: list[Report] = []
         self._ticked_at = math.inf
 
@@ -75,7 +76,7 @@ class Parent(ABC, Generic[J]):
         child.report, child.heard_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
         if report.capacity is not None and report.capacity != child.capacity:
             self._set_capacity(child, report.capacity)
-        self._orders.setdefault(child.name, {})
+        self._schedule_directive(child.name)
         for job_id in {**child.job_ids, **report.holdings}:
             if job := self.jobs.get(job_id):
                 self._reconcile(child, job, report.holdings.get(job_id) or Holding(), now)
@@ -100,23 +101,28 @@ class Parent(ABC, Generic[J]):
             self.credits.remove_job(job_id)
             for name in job.ledger.holders:
                 self._detach_job(self.children[name], job_id)
-                self._orders.setdefault(name, {}).pop(job_id, None)
+                self._orders.get(name, {}).pop(job_id, None)
+                if job.ledger.owned:
+                    self._schedule_directive(name)
 
     def take_directives(self, lease_seconds: float, now: float) -> list[Send]:
         """Return a directive for every child that reported or has new orders."""
         commands = [Send(report.address, self._build_handshake(report)) for report in self._unattached]
-        for name, orders in self._orders.items():
+        for name in self._due_children:
             child = self.children[name]
             for job_id in child.job_ids:
                 self._complete_orders(child, self.jobs[job_id], self._get_orders(name, job_id))
             lease = min(LEASE_SECONDS, now - child.heard_at + lease_seconds)
             directive = self._build_directive(child.report, lease)
-            directive.orders = orders
+            directive.orders = self._orders.pop(name, {})
+            for job_id, orders in directive.orders.items():
+                if orders.has_credit and job_id in child.job_ids:
+                    child.credit_sequences[job_id] = self._sequence
             directive.ended_job_ids = [job_id for job_id in child.report.holdings if job_id not in self.jobs]
             commands.append(Send(child.report.address, directive))
         if commands:
             self._sequence += 1
-            self._orders, self._unattached = {}, []
+            self._due_children, self._unattached = {}, []
         return commands
 
     @abstractmethod
@@ -148,6 +154,7 @@ class Parent(ABC, Generic[J]):
             self.credits.release((job_id, child.name))
         self._set_capacity(child, Capacity("", {}, {}))
         self._orders.pop(child.name, None)
+        self._due_children.pop(child.name, None)
         del self.children[child.name]
 
     def _remove_silent_children(self, now: float) -> None:
@@ -165,13 +172,20 @@ class Parent(ABC, Generic[J]):
         self.credits.revoke_final((job.spec.id, child.name))
         orders = self._get_orders(child.name, job.spec.id)
         orders.assignments.append(assignment)
+        self._schedule_directive(child.name)
         if job.spec.id not in child.report.holdings:
             orders.job = job.spec
 
-    def _send_credits(self, keys: list[Key]) -> None:
+    def _send_credits(self, keys: list[Key], is_urgent: bool = True) -> None:
+        """A credit that is not urgent waits for the child's next directive."""
         for job_id, name in keys:
             self._get_orders(name, job_id).has_credit = True
-            self.children[name].credit_sequences[job_id] = self._sequence
+            self.children[name].credit_sequences[job_id] = math.inf
+            if is_urgent:
+                self._schedule_directive(name)
+
+    def _schedule_directive(self, name: str) -> None:
+        self._due_children[name] = None
 
     def _get_orders(self, name: str, job_id: str) -> Orders:
         orders = self._orders.setdefault(name, {})
@@ -210,7 +224,7 @@ class Parent(ABC, Generic[J]):
 
     def _notify_holders(self, job: J) -> None:
         for name in job.ledger.take_holders_to_notify():
-            self._orders.setdefault(name, {})
+            self._schedule_directive(name)
 
     def _build_directive(self, report: Report, lease_seconds: float) -> Directive:
         deadline = report.sent_at + lease_seconds

@@ -48,6 +48,9 @@ class FencedStore:
         self._queue: deque[_Commit] = deque()  # includes the group in flight
         self._writer: asyncio.Task[None] | None = None
         self._ended = asyncio.Event()
+        self._confirmation_lock = asyncio.Lock()
+        self._confirmation_count = 0  # reads of the fence that have started
+        self._confirmed_count = 0  # the number of the last one that has ended
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return a snapshot that contains no write of a later term."""
@@ -56,11 +59,19 @@ class FencedStore:
         return entries
 
     async def confirm_leadership(self) -> None:
-        """Raise `NotLeaderError` if a later term began before this call."""
+        """Raise `NotLeaderError` if a later term began before this call. Concurrent calls share one read."""
+        started_count = self._confirmation_count
+        async with self._confirmation_lock:
+            if self._confirmed_count <= started_count:
+                self._confirmation_count += 1
+                await self._verify_fence()
+                self._confirmed_count = self._confirmation_count
+        self._check_term()
+
+    async def _verify_fence(self) -> None:
         fence = await self._read_fence()
         if fence is None or not fence.startswith(f"{self.term}:".encode()):
             self.end_term("another term has begun")
-        self._check_term()
 
     async def commit(self, writes: Entries, conditions: Entries = MappingProxyType({})) -> None:
         """Apply `writes` atomically, after every commit that was called earlier. Cancellation does not withdraw them.

@@ -4,7 +4,6 @@ import math
 
 from livehist.scheduling import fair_share
 from livehist.scheduling.parent import Child
-from livehist.submaster.locality import Locality
 from livehist.submaster.site_job import SiteJob
 
 SHORT_JOB_SLOT_SECONDS = 5.0
@@ -13,23 +12,24 @@ SIZE_CLASS_RATIO = 4.0  # A job waits for those of its user that are this many t
 
 
 def order_jobs(
-    jobs: list[SiteJob], worker: Child, shares: fair_share.FairShare, locality: Locality, now: float
+    jobs: list[SiteJob], worker: Child, shares: fair_share.FairShare, local_jobs: set[SiteJob], now: float
 ) -> list[SiteJob]:
     smallest_by_user: dict[str, float] = {}
-    for job in jobs:
-        smallest_by_user[job.spec.user] = min(job.slot_seconds, smallest_by_user.get(job.spec.user, math.inf))
+    sizes = {job: job.slot_seconds for job in jobs}
+    for job, size in sizes.items():
+        smallest_by_user[job.spec.user] = min(size, smallest_by_user.get(job.spec.user, math.inf))
 
     def compute_key(job: SiteJob) -> tuple[float, float]:
-        if job.slot_seconds < SHORT_JOB_SLOT_SECONDS:
+        if sizes[job] < SHORT_JOB_SLOT_SECONDS:
             bonus = fair_share.SHORT_JOB_BONUS_SECONDS
         elif is_starved(job, now):
             bonus = fair_share.STARVED_JOB_BONUS_SECONDS
-        elif job.slot_seconds > SIZE_CLASS_RATIO * smallest_by_user[job.spec.user]:
+        elif sizes[job] > SIZE_CLASS_RATIO * smallest_by_user[job.spec.user]:
             bonus = -fair_share.LOCALITY_SECONDS
         else:
             bonus = fair_share.AFFINITY_SECONDS * job.has_large_partial(worker.name)
-        bonus += fair_share.LOCALITY_SECONDS * locality.has_local_chunks(job, worker)
-        return shares.compute_priority(job.spec.user, bonus), job.slot_seconds
+        bonus += fair_share.LOCALITY_SECONDS * (job in local_jobs)
+        return shares.compute_priority(job.spec.user, bonus), sizes[job]
 
     return sorted(jobs, key=compute_key)
 

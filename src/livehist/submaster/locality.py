@@ -52,12 +52,18 @@ class Locality:
                 unreadable -= job.chunks_by_root[root]
         return unreadable
 
-    def has_local_chunks(self, job: SiteJob, worker: Child) -> bool:
-        return any(job.ledger.pending.intersect(chunks) for _, chunks in self._list_local_sources(job, worker))
+    def find_local_jobs(self, jobs: list[SiteJob], worker: Child) -> set[SiteJob]:
+        """Return the jobs for which `select_local_chunks` would return chunks."""
+        local_jobs = {job for job in jobs if job.ledger.pending.intersect(job.unplaced)}
+        for root in self._list_local_roots(worker):
+            candidates = (job for job in jobs if root in job.chunks_by_root)
+            local_jobs.update(job for job in candidates if job.ledger.pending.intersect(job.chunks_by_root[root]))
+        return local_jobs
 
     def select_local_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
         """Return the pending chunks of the first source that `worker` reads without another worker's help."""
-        for root, chunks in self._list_local_sources(job, worker):
+        roots = filter(job.chunks_by_root.__contains__, self._list_local_roots(worker))
+        for root, chunks in [*((root, job.chunks_by_root[root]) for root in roots), ("", job.unplaced)]:
             if pending := chunks & job.ledger.pending:
                 job.issued_at_by_root[root] = now
                 return pending
@@ -131,7 +137,6 @@ class Locality:
     def _is_served_by_submaster(self, root: str) -> bool:
         return root in self._own_capacity.servers_by_root and root not in self.workers_by_root
 
-    def _list_local_sources(self, job: SiteJob, worker: Child) -> list[tuple[str, BitMap]]:
+    def _list_local_roots(self, worker: Child) -> list[str]:
         own_roots = filter(self._is_served_by_submaster, self._own_capacity.servers_by_root)
-        roots = [root for root in (*worker.capacity.servers_by_root, *own_roots) if root in job.chunks_by_root]
-        return [*((root, job.chunks_by_root[root]) for root in roots), ("", job.unplaced)]
+        return [*worker.capacity.servers_by_root, *own_roots]

@@ -18,7 +18,7 @@ from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_jo
 from livehist.submaster.packetizer import Packetizer
 
 HEARTBEAT_SECONDS = 0.2
-REPORT_SPACING_SECONDS_PER_JOB = 0.002  # Bounds the master's time per site, since a report lists every job.
+REPORT_SPACING_SECONDS_PER_JOB = 0.004  # Bounds the master's time per site, since a report lists every job.
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
 MAX_SERVERS_PER_ROOT = 8

@@ -159,8 +159,9 @@ class Packetizer(Parent[SiteJob]):
         jobs = [job for job in self.jobs.values() if job.ledger.pending and job.can_use_worker(worker.name, now)]
         if free_slot_count <= 0 and not self._should_prefetch(jobs):
             return False
-        is_contended = len(jobs) > 1
-        for job in order_jobs(jobs, worker, self._fair_share, self.locality, now) if is_contended else jobs:
+        if is_contended := len(jobs) > 1:
+            jobs = order_jobs(jobs, worker, self._fair_share, self.locality.find_local_jobs(jobs, worker), now)
+        for job in jobs:
             chunks = self.locality.select_local_chunks(job, worker, now)
             if not chunks and is_contended and job.has_large_partial(worker.name):
                 chunks = job.ledger.pending  # Reading from other workers costs less than a flush.
@@ -256,6 +257,7 @@ class Packetizer(Parent[SiteJob]):
             chunks = job.ledger.yield_claims(name)
             job.ledger.assign_chunks(collector, chunks, self._sequence)
             self._get_orders(collector, job_id).collection = Collection(self.children[name].report.address, chunks)
+            self._schedule_directive(collector)
             self._collection_deadlines[job_id, name] = now + COLLECTION_TIMEOUT_SECONDS
             self.credits.release((job_id, name))
             self.credits.revoke_final((job_id, collector))

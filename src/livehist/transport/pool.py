@@ -40,9 +40,7 @@ class ConnectionPool:
     def release(self, address: str, connection: Connection) -> None:
         idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, {})
         loop = asyncio.get_running_loop()
-        idle_connections[connection] = loop.call_later(
-            self._idle_timeout, connection.stream.close
-        )
+        idle_connections[connection] = loop.call_later(self._idle_timeout, connection.stream.close)
         if self._is_closed or len(idle_connections) > MAX_IDLE_CONNECTIONS_PER_ADDRESS:
             oldest = next(iter(idle_connections))
             idle_connections.pop(oldest).cancel()

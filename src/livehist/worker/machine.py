@@ -9,6 +9,7 @@ from livehist.model.control_messages import Assignment, Capacity, Collection, Di
 from livehist.model.queries import ChunkFailure, Job
 from livehist.outputs.partial import Partial
 from livehist.scheduling.commands import Merge, Send
+from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
 from livehist.scheduling.merge_buffer import MergeBuffer
 from livehist.scheduling.parent import SILENCE_TIMEOUT_SECONDS
 from livehist.scheduling.uplink import Uplink
@@ -138,8 +139,10 @@ class WorkerMachine:
             self.uplink.add_notice(Notice(merge.job_id, failures=[failure]))
 
     def finish_delivery(self, merge: Merge) -> None:
-        self._jobs[merge.job_id].deliveries.remove(merge)
-        self._is_report_due = True
+        job = self._jobs[merge.job_id]
+        job.deliveries.remove(merge)
+        # The sub-master needs to know at once only if it can then give another credit.
+        self._is_report_due |= merge.byte_count >= SMALL_PARTIAL_BYTES or bool(job.buffer.coverage or job.unclaimed)
 
     def has_partial(self, job_id: str, chunks: BitMap) -> bool:
         job = self._jobs.get(job_id)
