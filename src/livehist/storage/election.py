@@ -159,12 +159,12 @@ class Election:
     async def _send_renewals(self, fenced: FencedStore) -> None:
         """Renewals overlap, because etcd does not answer a request that it forwarded to a failed etcd leader."""
         loop = asyncio.get_running_loop()
-        self._lease_expiry_time = loop.time() + LEASE_SECONDS
+        first_deadline = loop.time() + LEASE_SECONDS  # The lease of the takeover may have expired already.
         async with asyncio.TaskGroup() as renewals:
             for renewal_index in itertools.count():
                 renewals.create_task(self._renew_lease(fenced, renewal_index))
                 await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
-                if loop.time() >= self._lease_expiry_time:
+                if loop.time() >= max(first_deadline, self._lease_expiry_time):
                     fenced.end_term(f"the lease was not renewed for {LEASE_SECONDS:g} s")
 
     async def _renew_lease(self, fenced: FencedStore, renewal_index: int) -> None:
