@@ -6,7 +6,7 @@ import math
 from collections import Counter
 
 from livehist import metrics
-from livehist.errors import OutputError
+from livehist.errors import OutputError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.stored_query import StoredQuery
@@ -14,6 +14,7 @@ from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.tasks import get_time, run_sized
 
+LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 40  # Of live views, shared by all jobs.
 
 
@@ -24,6 +25,7 @@ class Committer:
         self.query = query
         self.job = job
         self.backlog_bytes = 0
+        self.is_suspended = False
         self._machine = machine
         self._batches: list[Partial] = []
         self._event_count_by_site: Counter[str] = Counter()
@@ -48,19 +50,34 @@ class Committer:
 
     async def run(self) -> None:
         """Return once a final status is committed."""
-        async with self.query.lock:
-            await self.query.load_total()
+        await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
             async with self.query.lock:
                 if self._end_command is not None:
                     self._machine.end_job(self.job.spec.id)
-                if self._batches:
+                if self._batches and not self.is_suspended:
                     await self._commit_batches()
                 elif self._end_command is not None:
                     await self._commit_end(self._end_command)
                 else:
                     await self.query.commit_status(Status.COMPLETE)
+
+    async def _load_total(self) -> None:
+        """While no master has one of its blobs, this query alone waits. It can still be stopped or cancelled."""
+        while True:
+            try:
+                async with self.query.lock:
+                    await self.query.load_total()
+                self.is_suspended = False
+                return
+            except UnavailableError as error:
+                if not self.is_suspended:
+                    self.query.record_event(f"waiting for saved outputs: {error}")
+                self.is_suspended = True
+            if self._end_command is not None:
+                return
+            await asyncio.sleep(LOAD_RETRY_SECONDS)
 
     def _has_all_batches(self) -> bool:
         return len(self.job.ledger.received) == len(self.job.ledger.owned)

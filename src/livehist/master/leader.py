@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from livehist import metrics
 from livehist.catalog import catalog
-from livehist.errors import InvalidRequestError
+from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.execution.profile import check_client_profile
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.query_runner import QueryRunner
@@ -148,6 +148,8 @@ class Leader:
 
     async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:
         batch = await run_sized(len(payload), Partial.decode, payload)
+        if (job := self._machine.jobs.get(job_id)) and self._runner.committers[job.spec.query_id].is_suspended:
+            raise UnavailableError(f"the saved outputs of job {job_id} are unavailable")
         is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
         metrics.record_delivery(len(payload), is_accepted)
         if is_accepted:

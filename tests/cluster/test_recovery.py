@@ -1,0 +1,95 @@
+"""Recovery and sharing, with real processes."""
+
+import time
+
+import pytest
+
+import livehist
+from livehist.events.generator import generate_dataset
+
+EVENT_COUNT = 1200
+
+
+def build_analysis(delay_seconds):
+    def list_event_numbers(events):
+        time.sleep(delay_seconds)
+        return {"event_numbers": events.event.to_list()}
+
+    return list_event_numbers
+
+
+def submit_and_wait_for_events(client, delay_seconds=0.05, **options):
+    query = client.submit(build_analysis(delay_seconds), "dy", chunk_size=10, view_interval=0.2, **options)
+    next(view for view in query.iter_views() if view.event_count)
+    return query
+
+
+def check_result(query):
+    event_numbers = query.result(timeout=120).outputs["event_numbers"]
+    assert len(event_numbers) == len(set(event_numbers)) == EVENT_COUNT
+
+
+def find_node(cluster, role, site=None):
+    return next(node for node in cluster.nodes if node.role == role and site in (None, node.site))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    roots = {site: tmp_path / site for site in ("cern", "fnal")}
+    generate_dataset(roots, "dy", file_count=6, event_count=EVENT_COUNT // 6)
+    with livehist.LocalCluster(roots, workers_per_site=1) as cluster:
+        cluster.connect().register_dataset("dy", "dy/*.root")
+        yield cluster
+
+
+@pytest.mark.parametrize("role", ["worker", "submaster"])
+def test_query_ends_without_a_node_of_the_only_site_that_has_the_data(cluster, role):
+    query = submit_and_wait_for_events(cluster.connect())
+    cluster.kill_node(find_node(cluster, role, "fnal").name)
+    check_result(query)
+
+
+def test_partition_gives_an_incomplete_result_that_resumes(cluster):
+    cluster.partition_site("fnal")
+    query = cluster.connect().submit(build_analysis(0), "dy", unavailable_timeout=5)
+    with pytest.raises(livehist.IncompleteResultError) as error:
+        query.result(timeout=120)
+    view = error.value.view
+    assert view.event_count == sum(item.stop - item.start for item in view.missing) == EVENT_COUNT // 2
+    cluster.heal_network()
+    query.resume()
+    check_result(query)
+
+
+def test_query_with_lost_blobs_does_not_block_other_queries(cluster):
+    client = cluster.connect()
+    client.submit(build_analysis(0.5), "dy").cancel()  # This query owns the blobs of the shared code.
+    query = submit_and_wait_for_events(client, delay_seconds=0.5)
+    master = find_node(cluster, "master")
+    cluster.kill_node(master.name)
+    lost_paths = list(master.state_directory.rglob(f"*{query.id}*"))
+    assert lost_paths
+    for path in lost_paths:
+        path.unlink()
+    cluster.restart_node(master.name)
+    check_result(client.submit(build_analysis(0), "dy"))
+    assert "waiting for saved outputs" in str(query.get_timeline())
+    assert query.cancel().status == "cancelled"
+
+
+@pytest.mark.parametrize("user", ["alice", "bob"])
+def test_short_query_passes_a_long_one(cluster, user):
+    long_query = submit_and_wait_for_events(cluster.connect("alice"), delay_seconds=1.0)
+    check_result(cluster.connect(user).submit(build_analysis(0), "dy"))
+    assert long_query.get_info().status == "running"
+
+
+def test_queries_beyond_the_memory_limit_are_queued(tmp_path):
+    generate_dataset({"cern": tmp_path}, "dy", file_count=1, event_count=EVENT_COUNT)
+    with livehist.LocalCluster({"cern": tmp_path}, node_settings={"master": {"memory_limit_bytes": 1}}) as cluster:
+        client = cluster.connect()
+        client.register_dataset("dy", "dy/*.root")
+        first, second = (client.submit(build_analysis(delay), "dy", chunk_size=10) for delay in (5, 0))
+        assert [info.status for info in client.get_cluster_status().queries] == ["running", "queued"]
+        first.cancel()
+        check_result(second)
