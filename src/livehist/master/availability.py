@@ -38,6 +38,8 @@ class Availability:
         self._plan = plan
         self._failed_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)
         self._excluded_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)  # Failed, and not being retried.
+        self._slow_roots_by_site: dict[str, list[str]] = {}
+        self._avoided_by_replica: dict[str, BitMap] = {}  # The chunks of a slow root that a faster one can serve.
         self._crash_counts: Counter[int] = Counter()
         self._messages: dict[int, str] = {}
         self._topology_version: int | None = None
@@ -58,6 +60,11 @@ class Availability:
             self._crash_counts[index] += 1
             if self._crash_counts[index] >= MAX_CRASH_COUNT:
                 self.abandoned.add(index)
+
+    def set_slow_roots(self, site: str, roots: list[str]) -> None:
+        if roots != self._slow_roots_by_site.get(site, []):
+            self._slow_roots_by_site[site] = roots
+            self._topology_version = None
 
     def refresh(self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float) -> None:
         if now >= self._retry_at and not self._is_in_final_retry(remaining):
@@ -90,9 +97,14 @@ class Availability:
         return False
 
     def list_usable_replicas(self, chunk: Chunk) -> tuple[str, ...]:
-        if chunk.index not in self._messages:
+        if chunk.index not in self._messages and not self._avoided_by_replica:
             return chunk.file.replicas
-        return tuple(item for item in chunk.file.replicas if chunk.index not in self._excluded_by_replica[item])
+        return tuple(
+            item
+            for item in chunk.file.replicas
+            if chunk.index not in self._excluded_by_replica[item]
+            if chunk.index not in self._avoided_by_replica.get(item, ())
+        )
 
     def explain_missing(self, chunks: BitMap) -> dict[str, BitMap]:
         chunks_by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
@@ -119,7 +131,9 @@ class Availability:
         self.local_by_site = {name: BitMap() for name, site in sites.items() if site.slot_count}
         self.readable, healthy = BitMap(), BitMap()
         self._reachable_replicas = set()
-        for replica, chunks in self._plan.chunks_by_replica.items():
+        self._avoided_by_replica, fast = {}, BitMap()
+        slow_roots = {root for roots in self._slow_roots_by_site.values() for root in roots}
+        for replica, chunks in sorted(self._plan.chunks_by_replica.items(), key=lambda item: item[0] in slow_roots):
             names = [
                 name for name, site in sites.items() if replica in site.capacity.servers_by_root or is_url(replica)
             ]
@@ -129,6 +143,11 @@ class Availability:
             usable = chunks - self.abandoned - self._excluded_by_replica.get(replica, BitMap())
             healthy |= usable - self._failed_by_replica.get(replica, BitMap())
             self.readable |= usable
+            if replica in slow_roots:
+                self._avoided_by_replica[replica] = usable & fast
+                usable -= fast
+            else:
+                fast |= usable
             for name in self.local_by_site.keys() & names:
                 self.local_by_site[name] |= usable
         self.replicated, local_anywhere = BitMap(), BitMap()

@@ -121,6 +121,7 @@ class MasterMachine(Parent[ClusterJob]):
                 self._commands.append(RecordEvent(job.spec.query_id, f"first packet finished at {site.name}"))
             progress.chunk_seconds = holding.backlog.chunk_seconds or progress.chunk_seconds
             progress.remote_chunk_seconds = holding.backlog.remote_chunk_seconds
+            job.availability.set_slow_roots(site.name, holding.backlog.slow_roots)
         progress.startup_error = holding.backlog.startup_error if holding.backlog else None
         if not holding.is_sending:
             progress.waiting_since = None

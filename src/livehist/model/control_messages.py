@@ -32,6 +32,7 @@ class Backlog(Struct, array_like=True):
     chunk_seconds: float | None = None
     remote_chunk_seconds: float | None = None
     startup_error: str | None = None
+    slow_roots: list[str] = []
 
 
 class Holding(Struct, array_like=True):

@@ -246,4 +246,5 @@ class SubmasterMachine:
             overdue = job.overdue & holding.working
             holding.backlog = Backlog(job.ledger.pending.copy(), overdue, job.times.median, job.remote_times.median)
             holding.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children)
+            holding.backlog.slow_roots = list(job.slow_roots)
         return holding

@@ -19,6 +19,7 @@ from livehist.submaster.site_job import Packet, SiteJob
 FLUSH_BUDGET_BYTES = 300_000_000
 PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 COLLECTION_TIMEOUT_SECONDS = 3.0
+SLOW_ROOT_RETRY_SECONDS = 60.0
 MAX_REPORT_AGE_SECONDS = 1.0  # A worker that has missed a heartbeat gets no packets.
 
 
@@ -77,6 +78,9 @@ class Packetizer(Parent[SiteJob]):
                 is_cross_site = any(packet.job is job and packet.assignment.is_cross_site for packet in ended_packets)
                 for times in (job.times, job.remote_times) if is_cross_site else (job.times,):
                     times.add_sample(child.name, (usage.slot_seconds - usage.startup_seconds) / usage.chunk_count)
+                roots = {packet.find_site_root() for packet in ended_packets if packet.job is job}
+                if len(roots) == 1 and (root := roots.pop()):
+                    self._classify_root(job, root, speculation.is_slow_read(job, usage), now)
             if notice.failures:  # The master decides what happens to a failed chunk.
                 failed = BitMap(failure.chunk_index for failure in notice.failures)
                 self.remove_chunks(notice.job_id, failed & job.ledger.pending)
@@ -146,6 +150,15 @@ class Packetizer(Parent[SiteJob]):
             if chunks := job.unreadable & job.ledger.pending:
                 self.remove_chunks(job_id, chunks)
 
+    def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:
+        """Give up the pending chunks of a slow root that have other replicas. The master grants them without it."""
+        if not is_slow:
+            job.slow_roots.pop(root, None)
+        elif root not in job.slow_roots:
+            job.slow_roots[root] = now + SLOW_ROOT_RETRY_SECONDS
+            pending = job.chunks_by_root[root] & job.ledger.pending
+            self.remove_chunks(job.spec.id, BitMap(item for item in pending if len(job.chunks[item].file.replicas) > 1))
+
     def _fill_idle_slots(self, now: float) -> None:
         """Issue one packet per worker and round, so that a small job spreads over the site."""
         workers = list(self._idle_workers.values())
@@ -207,6 +220,7 @@ class Packetizer(Parent[SiteJob]):
         """Duplicate overdue packets on idle workers, and mark the others for the master to duplicate elsewhere."""
         for job in self.jobs.values():
             job.overdue = BitMap()
+            job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
         if not self._idle_workers and all(job.ledger.pending for job in self.jobs.values()):
             return
         packets = [packet for worker_packets in self._packets.values() for packet in worker_packets]
@@ -222,6 +236,8 @@ class Packetizer(Parent[SiteJob]):
                 budget -= 1
             elif speculation.is_overdue_in_cluster(timed, now):
                 job.overdue |= packet.chunks
+        for job, root in speculation.find_stalled_roots((packet for packet in packets if packet.job.overdue), now):
+            self._classify_root(job, root, True, now)
 
     def _duplicate_packet(self, packet: Packet, now: float) -> bool:
         job = packet.job

@@ -40,6 +40,7 @@ class SiteJob:
         self.partial_bytes = 0
         self.fastest_site_chunk_seconds: float | None = None
         self.overdue = BitMap()
+        self.slow_roots: dict[str, float] = {}  # The time until which each storage root is avoided.
 
     @property
     def slot_seconds(self) -> float:
@@ -87,3 +88,8 @@ class Packet:
     charged_seconds: float
     started_at: float | None = None
     is_duplicated: bool = False
+
+    def find_site_root(self) -> str | None:
+        """Return the storage root of this site from which every chunk is read, if there is one."""
+        root, *others = {chunk.file.replicas[0] for chunk in self.assignment.chunks}
+        return None if others or self.assignment.is_cross_site or is_url(root) else root
