@@ -185,6 +185,11 @@ class MasterMachine(Parent[ClusterJob]):
                 for site in self.children.values()
                 for address in site.capacity.servers_by_root.get(replica, ())
             ]
+            if grant.is_speculative:  # The straggler's own replica may be what delays it.
+                holders = [self.children[name] for name, holder in job.ledger.holders.items() if index in holder.held]
+                sources = [
+                    item for item in sources if not any(item[0] in site.capacity.servers_by_root for site in holders)
+                ] or sources
             replica, address = sources[index % len(sources)]
             grant.servers.setdefault(replica, address)
             replicas = (replica,)

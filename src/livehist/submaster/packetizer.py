@@ -228,7 +228,7 @@ class Packetizer(Parent[SiteJob]):
         budget -= sum(packet.assignment.is_speculative for packet in packets)
         for packet in packets:
             job = packet.job
-            if packet.is_duplicated or job.spec.id not in self.jobs or not job.spec.options.speculation:
+            if packet.has_independent_duplicate or job.spec.id not in self.jobs or not job.spec.options.speculation:
                 continue
             # A packet that waits for a slot is as late as the oldest packet ahead of it.
             timed = packet if packet.started_at is not None else self._packets[packet.worker][0]
@@ -242,7 +242,7 @@ class Packetizer(Parent[SiteJob]):
     def _duplicate_packet(self, packet: Packet, now: float) -> bool:
         job = packet.job
         chunks = (packet.chunks & job.ledger.owned) - job.ledger.claimed - job.ledger.received
-        if not chunks or packet.assignment.is_speculative:
+        if not chunks or packet.is_duplicated or packet.assignment.is_speculative:
             return False
         replicas = {chunk.file.replicas[0] for chunk in packet.assignment.chunks}
         workers = [
@@ -255,7 +255,11 @@ class Packetizer(Parent[SiteJob]):
         worker = min(workers, key=lambda item: other_replicas.isdisjoint(item.capacity.servers_by_root), default=None)
         if worker is None or (assignment := self.locality.build_assignment(job, worker, chunks, replicas)) is None:
             return False
+        sources = {chunk.file.replicas[0] for chunk in assignment.chunks}
+        if not sources.isdisjoint(job.slow_roots):
+            return False
         assignment.is_speculative = packet.is_duplicated = True
+        packet.has_independent_duplicate = sources.isdisjoint(replicas)
         self._add_packet(worker, job, chunks, assignment, now)
         return True
 

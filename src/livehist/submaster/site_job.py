@@ -88,6 +88,7 @@ class Packet:
     charged_seconds: float
     started_at: float | None = None
     is_duplicated: bool = False
+    has_independent_duplicate: bool = False  # One that reads another replica.
 
     def find_site_root(self) -> str | None:
         """Return the storage root of this site from which every chunk is read, if there is one."""
