@@ -51,8 +51,14 @@ def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now
     overhead_seconds = site.slot_count / rates[site.name]
     if not job.compute_unfinished(site.name):  # More work would cost the site another batch.
         overhead_seconds += progress.partial_bytes / LINK_BYTES_PER_SECOND
-    for victim in sorted(rates, key=lambda name: -len(queues[name]) / rates[name]):
-        gain_seconds = len(queues[victim]) / rates[victim] - overhead_seconds
+    chunk_seconds = {name: sites[name].slot_count / rate for name, rate in rates.items()}
+    drain_seconds = {  # At a slower site, the last chunk also ends later after its start.
+        name: len(queue) / rates[name] + max(0.0, chunk_seconds[name] - chunk_seconds[site.name])
+        for name, queue in queues.items()
+        if queue
+    }
+    for victim in sorted(drain_seconds, key=lambda name: -drain_seconds[name]):
+        gain_seconds = drain_seconds[victim] - overhead_seconds
         if gain_seconds < MIN_RECALL_SECONDS:
             break
         idle_rate = sum(rate for name, rate in rates.items() if not queues[name])
