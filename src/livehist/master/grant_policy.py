@@ -11,9 +11,11 @@ from livehist.scheduling.parent import Child
 MAX_QUEUED_CHUNKS = 10_000
 MIN_QUEUED_SECONDS = 0.25  # Hides the round trip to the master.
 MIN_RECALL_SECONDS = 0.4  # A queue that drains sooner is left alone.
-MIN_REMOTE_SECONDS = 1.5
+MIN_REMOTE_SECONDS = 0.3
+REMOTE_QUEUED_SECONDS = 1.0  # Several times a refill, which takes a heartbeat, a recall and a grant.
+MAX_REMOTE_BYTES = 60e6  # Of one site's unfinished remote chunks.
 RESERVATION_SECONDS = 0.5
-LINK_BYTES_PER_SECOND = 30e6  # What event data or one batch may expect of a link between sites.
+LINK_BYTES_PER_SECOND = 30e6  # What one batch may expect of a link between sites.
 MIN_STALL_SECONDS = 2.5
 
 
@@ -38,7 +40,7 @@ def select_remote_grant(job: ClusterJob, site: Child, now: float) -> BitMap:
     reserved = job.sites[site.name].reserved & job.availability.readable
     available = job.ledger.pending & (job.availability.orphaned | reserved)
     available -= job.compute_reserved_for_others(site.name)
-    return available[: _count_remote_capacity(job, site, now)] if available else available
+    return available[: _count_remote_capacity(job, site)] if available else available
 
 
 def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now: float) -> str | None:
@@ -68,7 +70,7 @@ def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now
             is_unstartable = job.sites[victim].startup_error is not None
             movable = job.availability.readable if is_unstartable else job.availability.local_by_site[victim]
             chunks = queues[victim] & movable
-            count = min(count, _count_remote_capacity(job, site, now))
+            count = min(count, _count_remote_capacity(job, site))
         if chunks and count:
             progress.reserved = chunks[max(0, len(chunks) - count) :]
             progress.reserved_until = now + RESERVATION_SECONDS
@@ -115,14 +117,15 @@ def _compute_queue_target(job: ClusterJob, site: Child, sites: Mapping[str, Chil
     return math.ceil(max(share / 2, min(share, max(2 * site.slot_count, MIN_QUEUED_SECONDS * rates[site.name]))))
 
 
-def _count_remote_capacity(job: ClusterJob, site: Child, now: float) -> int:
+def _count_remote_capacity(job: ClusterJob, site: Child) -> int:
     """Return how many more chunks `site` may read remotely, which caps the bytes in flight on its links."""
     usage = job.usage
-    chunk_seconds = job.fastest_chunk_seconds or job.estimate_chunk_seconds(site.name, now)
-    chunks_per_second = site.slot_count / chunk_seconds
+    limit = site.slot_count
+    if chunk_seconds := job.sites[site.name].remote_chunk_seconds or job.fastest_chunk_seconds:
+        limit += math.ceil(site.slot_count * REMOTE_QUEUED_SECONDS / chunk_seconds)
     if byte_count := usage.node_bytes + usage.site_bytes + usage.remote_bytes:
-        chunks_per_second = min(chunks_per_second, LINK_BYTES_PER_SECOND * usage.chunk_count / byte_count)
-    limit = (
-        math.ceil(chunks_per_second * (chunk_seconds + MIN_QUEUED_SECONDS)) if usage.chunk_count else site.slot_count
-    )
+        # A job that consumes bytes faster than a link delivers them mostly adds load to the source's disks.
+        slot_bytes_per_second = byte_count / max(usage.slot_seconds - usage.read_seconds, 1e-3)
+        max_bytes = MAX_REMOTE_BYTES * min(1.0, LINK_BYTES_PER_SECOND / slot_bytes_per_second)
+        limit = min(limit, math.ceil(max_bytes * usage.chunk_count / byte_count))
     return max(0, limit - job.compute_unfinished(site.name).intersection_cardinality(job.sites[site.name].remote))
