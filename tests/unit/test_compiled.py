@@ -165,3 +165,31 @@ def test_equal_code_and_equal_used_branches_are_compiled_once():
         assert define_function()(ak.with_field(EVENTS, 1, "HLT_new")) == -2
         assert pickle.loads(cloudpickle.dumps(define_function()))(EVENTS[EVENTS.HLT_mu]) == -2
     assert not recorder.buffer
+
+
+def test_record_is_compared_with_a_variable_that_may_be_none():
+    @livehist.jit
+    def compare_muons(events):
+        results = []
+        for event in events:
+            selected = None
+            for muon in event.Muon:
+                if muon.charge > 0:
+                    selected = muon
+            for muon in event.Muon:
+                results.append((muon is selected, selected == muon, selected is not muon, muon != selected))
+        return results
+
+    expected = [True, False, False, False, True, False]
+    assert compare_muons(EVENTS) == [(value, value, not value, not value) for value in expected]
+
+
+def test_difference_of_unsigned_counters_is_signed():
+    @livehist.jit
+    def subtract_counts(events):
+        return [event.nJet - event.nMuon for event in events]
+
+    assert subtract_counts(ak.Array({"nJet": np.uint32([1, 2**32 - 1]), "nMuon": np.uint8([255, 0])})) == [
+        -254,
+        2**32 - 1,
+    ]

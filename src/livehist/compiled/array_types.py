@@ -5,6 +5,7 @@ reference counting. It cannot be returned to Python, so it does not outlive the 
 """
 
 import hashlib
+import itertools
 import operator
 from typing import Any
 
@@ -17,6 +18,7 @@ from numba.core.inline_closurecall import length_of_iterator
 from numba.core.types.common import SimpleIteratorType
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, infer_global
 from numba.cpython import slicing
+from numba.cpython.builtins import generic_is
 from numba.extending import (
     NativeValue,
     infer_getattr,
@@ -62,9 +64,14 @@ class ListIteratorType(SimpleIteratorType):
         super().__init__(f"iterator of {list_type.name}", list_type.dtype)
 
 
+def _get_stored_type(node: Node) -> Any:
+    return numba.from_dtype(np.dtype(node.primitive)) if isinstance(node, NumberNode) else types.int64
+
+
 def _get_item_type(node: Node) -> Any:
     if isinstance(node, NumberNode):
-        return numba.from_dtype(np.dtype(node.primitive))
+        # As unsigned integers, `event.nJet - event.nMuon` would wrap around to 2**64 - 1.
+        return types.int64 if node.primitive in ("uint8", "uint16", "uint32") else _get_stored_type(node)
     if isinstance(node, OptionNode):
         return types.Optional(_get_item_type(node.content))
     return ListType(node.content) if isinstance(node, ListNode) else RecordType(node)
@@ -110,7 +117,7 @@ def _load_element(context: Any, builder: Any, node: NumberNode | ListNode | Opti
         marker.linkage, marker.initializer = "weak", cgutils.int8_t(0)
     address = builder.load(cgutils.gep(builder, table, node.slot))
     address.set_metadata("invariant.load", builder.module.add_metadata([]))
-    element_type = _get_item_type(node) if isinstance(node, NumberNode) else types.int64
+    element_type = _get_stored_type(node)
     buffer = builder.inttoptr(address, context.get_data_type(element_type).as_pointer())
     return context.unpack_value(builder, element_type, builder.gep(buffer, [index], inbounds=True), align=1)
 
@@ -120,7 +127,7 @@ def _load_item(context: Any, builder: Any, node: Node, table: Any, index: Any) -
         return cgutils.pack_struct(builder, [table, index])
     element = _load_element(context, builder, node, table, index)
     if isinstance(node, NumberNode):
-        return element
+        return context.cast(builder, element, _get_stored_type(node), _get_item_type(node))
     if isinstance(node, ListNode):
         stop = _load_element(context, builder, node, table, cgutils.increment_index(builder, index))
         return cgutils.pack_struct(builder, [table, element, stop])
@@ -250,17 +257,37 @@ def _lower_next(context: Any, builder: Any, signature: Any, arguments: Any, resu
         builder.store(cgutils.increment_index(builder, index), index_pointer)
 
 
-def _register_comparison(function: Any, symbol: str) -> None:
-    """Two records are equal, and identical for `is`, if they are the same item of the same array."""
-
-    @type_callable(function)
-    def type_comparison(_: Any) -> Any:
-        return lambda left, right: types.boolean if isinstance(left, RecordType) and left == right else None
-
-    @lower_builtin(function, RecordType, RecordType)
-    def lower_comparison(context: Any, builder: Any, signature: Any, records: Any) -> Any:
-        return builder.icmp_signed(symbol, *(builder.extract_value(record, 1) for record in records))
+def _are_records_of_one_array(*value_types: Any) -> bool:
+    left, right = (item.type if isinstance(item, types.Optional) else item for item in value_types)
+    return isinstance(left, RecordType) and bool(left == right)
 
 
-_register_comparison(operator.eq, "==")
-_register_comparison(operator.ne, "!=")
+def _get_record_index(context: Any, builder: Any, record_type: Any, record: Any) -> Any:
+    """Return the index of `record` in its array, or -1 for None."""
+    if isinstance(record_type, RecordType):
+        return builder.extract_value(record, 1)
+    optional = context.make_helper(builder, record_type, record)
+    index = builder.extract_value(optional.data, 1)
+    return builder.select(cgutils.as_bool_bit(builder, optional.valid), index, index.type(-1))
+
+
+def _lower_identity(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    """Two records are identical if they are the same item. numba's own `is` is false if only one may be None."""
+    if not _are_records_of_one_array(*signature.args):
+        return generic_is(context, builder, signature, values)
+    indexes = (_get_record_index(context, builder, *pair) for pair in zip(signature.args, values, strict=True))
+    return builder.icmp_signed("==", *indexes)
+
+
+for _operand_types in itertools.product((RecordType, types.Optional), repeat=2):
+    lower_builtin(operator.is_, *_operand_types)(_lower_identity)
+
+
+@overload(operator.eq)
+def _overload_equal(left, right):  # type: ignore[no-untyped-def]
+    return (lambda left, right: left is right) if _are_records_of_one_array(left, right) else None
+
+
+@overload(operator.ne)
+def _overload_not_equal(left, right):  # type: ignore[no-untyped-def]
+    return (lambda left, right: left is not right) if _are_records_of_one_array(left, right) else None
