@@ -1,6 +1,8 @@
 """Every column of every public sample file, against uproot and pyarrow."""
 
 import contextlib
+import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,6 +13,7 @@ from livehist.events.files import describe_file
 from livehist.events.reader import EventReader
 from livehist.events.schema import Layout
 from livehist.events.sources import open_source
+from tests.event_files import invert_byte
 from tests.public_samples import RNTUPLE_NAME, TREE_BY_FILE, read_reference
 
 
@@ -71,3 +74,13 @@ def test_only_the_highest_cycle_is_read_unless_one_is_named(public_files):
 def test_missing_tree_error_lists_the_trees(public_files, tree):
     with pytest.raises(ReadError, match=r"pduneana\.root has no tree .*: pduneana/beamana"):
         describe_file(str(public_files / "pduneana.root"), "a.root", tree, None)
+
+
+def test_rntuple_page_with_an_incorrect_checksum_is_a_read_error(public_files, tmp_path):
+    path = Path(shutil.copyfile(public_files / RNTUPLE_NAME, tmp_path / RNTUPLE_NAME))
+    with uproot.open(path) as file:
+        locators = [page.locator for column in file["Events"].page_link_list[0][1:] for page in column.pages]
+    for locator in locators:
+        invert_byte(path, locator.offset + locator.num_bytes // 2)
+    with open_file(path, tmp_path) as (record, open_chunk), pytest.raises(ReadError, match="incorrect checksum"):
+        open_chunk(0, record.entry_count).read_column("Muon_pt")

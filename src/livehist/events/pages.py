@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from livehist.events.compression import decompress_into
@@ -11,6 +12,16 @@ from livehist.events.index import Block
 from livehist.events.kernels import join_byte_planes
 from livehist.events.schema import Stream
 from livehist.model.codec import Buffer
+
+PAGE_CHECKSUM_SIZE = 8
+
+
+def _verify_page(block: memoryview) -> memoryview:
+    """Return `block` without its checksum."""
+    page, checksum = block[:-PAGE_CHECKSUM_SIZE], block[-PAGE_CHECKSUM_SIZE:]
+    if xxhash.xxh3_64_intdigest(page) != int.from_bytes(checksum, "little"):
+        raise ValueError("a page has an incorrect checksum")
+    return page
 
 
 def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
@@ -20,6 +31,8 @@ def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
 
 
 def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> None:
+    if stream.has_checksums:
+        payload = _verify_page(payload)
     value_bytes, unsigned = values.view(np.uint8), values.view(f"u{values.itemsize}")
     if values.dtype == np.bool_:
         bits = _decompress_page(payload, (len(values) + 7) // 8)

@@ -47,6 +47,7 @@ class Stream(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_split: bool = False
     is_zigzag: bool = False
     is_delta: bool = False
+    has_checksums: bool = False  # Each block ends with the XXH3-64 of its page.
 
 
 class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):

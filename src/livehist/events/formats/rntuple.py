@@ -9,6 +9,7 @@ import awkward as ak
 
 from livehist.events.formats.interface import UnsupportedTypeError
 from livehist.events.index import IndexBuilder
+from livehist.events.pages import PAGE_CHECKSUM_SIZE
 from livehist.events.schema import Branch, Layout, Stream
 
 _COLUMN_KEY = re.compile(r"column-(\d+)(-cardinality)?")  # uproot's form key for a physical column
@@ -82,12 +83,15 @@ class ParsedRNTuple:
         if column not in self._stream_by_column:
             pages = [page for pages in self._list_pages(column) for page in pages if page.num_elements]
             stops = itertools.accumulate(page.num_elements for page in pages)
+            has_checksums = all(page.has_checksum for page in pages)
+            checksum_size = PAGE_CHECKSUM_SIZE * has_checksums  # It follows the page; the locator does not count it.
             stream_id = builder.add_stream(
-                (page.locator.offset, page.locator.num_bytes, stop) for page, stop in zip(pages, stops, strict=True)
+                (page.locator.offset, page.locator.num_bytes + checksum_size, stop)
+                for page, stop in zip(pages, stops, strict=True)
             )
             metadata = self._ntuple.get_field_metadata(column)
             self._stream_by_column[column] = Stream(
-                stream_id, metadata.dtype.name, metadata.split, metadata.zigzag, metadata.delta
+                stream_id, metadata.dtype.name, metadata.split, metadata.zigzag, metadata.delta, has_checksums
             )
         return self._stream_by_column[column]
 
