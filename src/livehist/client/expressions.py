@@ -29,7 +29,6 @@ _OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
     ast.UAdd: np.positive,
     ast.USub: np.negative,
     ast.Not: np.logical_not,
-    ast.Invert: np.logical_not,
     ast.And: np.logical_and,
     ast.Or: np.logical_or,
     ast.Eq: np.equal,
@@ -102,6 +101,11 @@ def _compile_node(node: ast.expr) -> Evaluate:
             return lambda _: name == "true"
         case ast.Name() | ast.Attribute():
             return lambda events: events[ast.unparse(node)]
+        case ast.UnaryOp(ast.UAdd(), ast.UnaryOp(ast.Invert(), operand)):  # The translation of "!".
+            return _compile_call(np.logical_not, [operand])
+        case ast.UnaryOp(ast.Invert(), operand):  # Logical for booleans and bitwise for integers, as in numpy.
+            evaluate = _compile_node(operand)
+            return lambda events: np.invert(evaluate(events))
         case ast.UnaryOp(operator, operand):
             return _compile_call(_OPERATORS[type(operator)], [operand])
         case ast.BinOp(left, binary_operator, right) if type(binary_operator) in _OPERATORS:
@@ -126,7 +130,7 @@ def compile_expression(text: str) -> Evaluate:
     """Return the function that evaluates `text` on a chunk's events. Raises `InvalidRequestError`."""
     if len(text) > MAX_EXPRESSION_LENGTH:
         raise InvalidRequestError(f"an expression is limited to {MAX_EXPRESSION_LENGTH} characters, not {len(text)}")
-    source = re.sub("!(?!=)", "~", text.replace("&&", " and ").replace("||", " or "))
+    source = re.sub("!(?!=)", "+~", text.replace("&&", " and ").replace("||", " or "))
     try:
         return _compile_node(ast.parse(" ".join(source.split()), mode="eval").body)
     except (SyntaxError, ValueError, RecursionError, MemoryError) as error:
