@@ -5,48 +5,15 @@ vary in size, a trailer: a 32-bit count and the position of each entry, measured
 """
 
 import math
-import struct
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from livehist.events.basket_keys import POSITION_DTYPE, Basket
 from livehist.events.compression import decompress_into
-from livehist.events.index import Block
 from livehist.events.kernels import COPY_SIZE, accumulate_counts, extract_lists
-from livehist.model.codec import Buffer
-
-_KEY_START = struct.Struct(">i2xi4xh")  # fNbytes, fObjlen, fKeylen
-_KEY_END = struct.Struct(">iix")  # fNevBuf, fLast
-_POSITION = np.dtype(">i4")
-
-
-class Basket(NamedTuple):
-    payload: memoryview
-    key_size: int
-    uncompressed_size: int
-    data_size: int
-    entry_count: int
-
-
-def parse_basket(block: Block, content: Buffer) -> Basket:
-    record_size, uncompressed_size, key_size = _KEY_START.unpack_from(content)
-    entry_count, data_end = _KEY_END.unpack_from(content, key_size - _KEY_END.size)
-    data_size = data_end - key_size
-    if record_size != block.size or entry_count != block.stop - block.start or not 0 <= data_size <= uncompressed_size:
-        raise ValueError(f"the basket at offset {block.offset} has an invalid key")
-    return Basket(memoryview(content)[key_size:], key_size, uncompressed_size, data_size, entry_count)
-
-
-def encode_basket(data: bytes, entry_count: int, entry_positions: NDArray[Any] | None) -> bytes:
-    """Return an uncompressed basket with a minimal key. `entry_positions` are relative to `data`."""
-    key_size = _KEY_START.size + _KEY_END.size
-    payload = data
-    if entry_positions is not None:
-        payload += np.append(entry_count, entry_positions + key_size).astype(_POSITION).tobytes()
-    key_start = _KEY_START.pack(key_size + len(payload), len(payload), key_size)
-    return key_start + _KEY_END.pack(entry_count, key_size + len(data)) + payload
 
 
 def compute_item_size(dtype: str, item_shape: tuple[int, ...]) -> int:
@@ -81,7 +48,9 @@ def decode_values(baskets: Sequence[Basket], dtype: str, item_shape: tuple[int, 
 def _read_entry_positions(basket: Basket, content: memoryview) -> NDArray[np.int64]:
     """Return the boundaries of the entries in `content`."""
     positions = np.empty(basket.entry_count + 1, np.int64)
-    positions[:-1] = np.frombuffer(content, _POSITION, basket.entry_count, basket.data_size + _POSITION.itemsize)
+    positions[:-1] = np.frombuffer(
+        content, POSITION_DTYPE, basket.entry_count, basket.data_size + POSITION_DTYPE.itemsize
+    )
     positions[-1] = basket.key_size + basket.data_size
     if positions[0] != basket.key_size:
         raise ValueError(f"a basket's first entry is at position {positions[0]}, expected {basket.key_size}")

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.events import baskets
-from livehist.events.baskets import Basket
+from livehist.events.basket_keys import Basket, parse_basket
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.index import Block, FileIndex
 from livehist.events.pages import decode_pages
@@ -80,7 +80,7 @@ class RangeDecoder:
         """Return the baskets that overlap [start, stop), and their entry boundaries."""
         blocks = self._index.find_blocks(stream.id, start, stop)
         boundaries = [blocks[0].start if blocks else start, *(block.stop for block in blocks)]
-        return list(map(baskets.parse_basket, blocks, self._fetcher.take_payloads(blocks))), boundaries
+        return list(map(parse_basket, blocks, self._fetcher.take_payloads(blocks))), boundaries
 
     def _decode_flat_baskets(self, branch: Branch, start: int, stop: int) -> NDArray[Any]:
         assert branch.values is not None

@@ -9,7 +9,7 @@ from typing import Any
 from XRootD.client.env import EnvPutInt
 from XRootD.client.file import File
 from XRootD.client.filesystem import FileSystem
-from XRootD.client.flags import DirListFlags, StatInfoFlags
+from XRootD.client.flags import DirListFlags, HostTypes, StatInfoFlags
 from XRootD.client.url import URL
 
 from livehist.errors import ReadError
@@ -23,6 +23,8 @@ MAX_SEGMENT_BYTES = 1 << 20
 
 _NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
 _NOT_FOUND = 3011  # kXR_NotFound
+_PARTIAL_SUCCESS = 3  # suPartial
+_PREFER_HOST_NAMES = 256  # kXR_prefname: certificates name hosts, not addresses.
 
 # By default the client waits 2 minutes between connection attempts, and fails all requests to a server for
 # 30 minutes after a connection error. `call_with_retries` replaces both. XRD_* environment variables take precedence.
@@ -38,6 +40,8 @@ class _NotFoundError(ReadError):
 
 def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_count: int = 0) -> Any:
     status, response = method(*arguments, timeout=math.ceil(compute_timeout(byte_count)))
+    if status.ok and status.code == _PARTIAL_SUCCESS:
+        raise TransientError("the response is incomplete")
     if status.ok:
         return response
     message = status.message.strip()
@@ -108,12 +112,17 @@ def open_file(location: str) -> XrootdFile:
     return XrootdFile(location)
 
 
-def _query_file_system(location: str, method_name: str, *arguments: object) -> Any:
+def _open_file_system(url: Any) -> Any:
+    return FileSystem(f"{url.protocol}://{url.hostid}")
+
+
+def _query_file_system(location: str, method_name: str, *arguments: object, prefix: str = "") -> Any:
     """Return the response of a `FileSystem` method for the URL's path, or None if the path does not exist."""
     url = URL(location)
-    method = getattr(FileSystem(f"{url.protocol}://{url.hostid}"), method_name)
+    method = getattr(_open_file_system(url), method_name)
+    path = prefix + url.path_with_params
     try:
-        return call_with_retries(lambda: _call_server(location, method, url.path_with_params, *arguments), location)
+        return call_with_retries(lambda: _call_server(location, method, path, *arguments), location)
     except _NotFoundError:
         return None
 
@@ -127,6 +136,18 @@ def is_file(location: str) -> bool:
     return status is not None and not _is_directory(status)
 
 
+def _locate_directory(location: str) -> list[str]:
+    """Return the URL of `location` at each data server. A redirector's own listing has at most one server's files."""
+    url = URL(location)
+    host_type = call_with_retries(lambda: _call_server(location, _open_file_system(url).protocol), location).hostinfo
+    if not host_type & HostTypes.IS_MANAGER:
+        return [location]
+    # The prefix selects every server that exports the path, without the redirector's cache of file locations.
+    if not (servers := list(_query_file_system(location, "deeplocate", _PREFER_HOST_NAMES, prefix="*") or ())):
+        raise ReadError(f"cannot list {location}: the redirector has no data server for it")
+    return [f"{url.protocol}://{server.address}/{url.path_with_params}" for server in servers]
+
+
 def list_directory(location: str) -> list[DirectoryEntry]:
-    listing = _query_file_system(location, "dirlist", DirListFlags.STAT)
-    return [DirectoryEntry(entry.name, _is_directory(entry.statinfo)) for entry in listing or ()]
+    listings = (_query_file_system(url, "dirlist", DirListFlags.STAT) or () for url in _locate_directory(location))
+    return sorted({DirectoryEntry(entry.name, _is_directory(entry.statinfo)) for entry in itertools.chain(*listings)})

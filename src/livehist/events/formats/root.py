@@ -7,7 +7,7 @@ from livehist.events.formats.interface import ParsedTree, SourceFile
 from livehist.events.formats.rntuple import ParsedRNTuple
 from livehist.events.formats.ttree import ParsedTTree
 
-_TREE_CLASS_NAMES = ["TTree", "TNtuple", "TNtupleD", "ROOT::RNTuple"]
+_TTREE_CLASS_NAMES = ["TTree", "TNtuple", "TNtupleD"]
 
 
 def parse_root_tree(file: SourceFile, tree: str) -> ParsedTree:
@@ -16,10 +16,13 @@ def parse_root_tree(file: SourceFile, tree: str) -> ParsedTree:
     if root_file.fEND > file.size:
         raise ReadError(f"{file.name} is truncated: it has {file.size} of {root_file.fEND} bytes")
     directory = root_file.root_directory
-    found = directory.get(tree)
-    if isinstance(found, uproot.TTree):
-        return ParsedTTree(found)
-    if isinstance(found, uproot.behaviors.RNTuple.RNTuple):
-        return ParsedRNTuple(found)
-    tree_names = directory.keys(filter_classname=_TREE_CLASS_NAMES, cycle=False)
+    parent_path, _, name = tree.strip("/").rpartition("/")
+    parent = directory.get(parent_path) if parent_path else directory
+    if isinstance(parent, uproot.ReadOnlyDirectory) and name in parent:
+        key = parent.key(name)
+        if key.fClassName in _TTREE_CLASS_NAMES:
+            return ParsedTTree(key)
+        if isinstance(found := key.get(), uproot.behaviors.RNTuple.RNTuple):
+            return ParsedRNTuple(found)
+    tree_names = directory.keys(filter_classname=[*_TTREE_CLASS_NAMES, "ROOT::RNTuple"], cycle=False)
     raise ReadError(f"{file.name} has no tree {tree!r}; its trees are: {', '.join(tree_names) or 'none'}")

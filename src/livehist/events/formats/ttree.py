@@ -3,14 +3,15 @@
 import contextlib
 import functools
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import awkward as ak
 import uproot
 
 from livehist.errors import ReadError
-from livehist.events.baskets import encode_basket
+from livehist.events.basket_keys import encode_basket
+from livehist.events.formats.flat_tree import FlatTree, parse_flat_tree
 from livehist.events.formats.interface import UnsupportedTypeError
 from livehist.events.index import IndexBuilder
 from livehist.events.schema import Branch, Layout, Stream
@@ -60,14 +61,46 @@ def _find_counter(branch: Any, name_by_id: dict[int, str]) -> str | None:
     return name_by_id.get(id(counter))
 
 
+def _find_cluster_boundaries(entry_count: int, starts_by_branch: Iterable[list[int]]) -> list[int]:
+    """Return the entries at which every branch that has baskets starts one."""
+    start_sets = [set(starts) for starts in starts_by_branch if starts]
+    common_starts = set.intersection(*start_sets) if start_sets else set()
+    return sorted({0, entry_count, *(entry for entry in common_starts if 0 < entry < entry_count)})
+
+
+def _index_flat_tree(tree: FlatTree, builder: IndexBuilder) -> None:
+    starts_by_branch = []
+    for name, dtype, counter, baskets in tree.branches:
+        form = _encode_numeric_form(dtype, (), counter is not None)
+        layout = Layout.BASKET_FLAT if counter is None else Layout.BASKET_LIST
+        values = Stream(builder.add_stream(baskets), dtype)
+        builder.branches.append(Branch(name, name, form, layout, values, counter=counter))
+        starts_by_branch.append([0, *(stop for _, _, stop in baskets)][:-1])
+    builder.cluster_boundaries = _find_cluster_boundaries(tree.entry_count, starts_by_branch)
+
+
 class ParsedTTree:
-    def __init__(self, tree: Any) -> None:
-        self._tree = tree
-        self._branch_by_path: dict[str, Any] = {}
-        for path, branch in tree.iteritems(recursive=True, full_paths=True):
-            self._branch_by_path.setdefault(path, branch)
+    """The tree under uproot's directory `key`. uproot parses it only if `parse_flat_tree` cannot."""
+
+    def __init__(self, key: Any) -> None:
+        self._key = key
+
+    @functools.cached_property
+    def _tree(self) -> Any:
+        return self._key.get()
+
+    @functools.cached_property
+    def _branch_by_path(self) -> dict[str, Any]:
+        branch_by_path: dict[str, Any] = {}
+        for path, branch in self._tree.iteritems(recursive=True, full_paths=True):
+            branch_by_path.setdefault(path, branch)
+        return branch_by_path
 
     def fill_index(self, builder: IndexBuilder) -> None:
+        record, _ = self._key.get_uncompressed_chunk_cursor()
+        if flat_tree := parse_flat_tree(bytes(record.raw_data), self._key.fKeylen):
+            _index_flat_tree(flat_tree, builder)
+            return
         name_counts = Counter(branch.name for branch in self._branch_by_path.values())
         name_by_id = {
             id(branch): branch.name if name_counts[branch.name] == 1 else path
@@ -75,7 +108,10 @@ class ParsedTTree:
         }
         for path, branch in self._branch_by_path.items():
             builder.branches.append(self._describe_branch(path, branch, name_by_id, builder))
-        builder.cluster_boundaries = self._find_cluster_boundaries()
+        builder.cluster_boundaries = _find_cluster_boundaries(
+            int(self._tree.num_entries),
+            (branch.member("fBasketEntry")[: branch.num_baskets].tolist() for branch in self._branch_by_path.values()),
+        )
 
     def _describe_branch(self, path: str, branch: Any, name_by_id: dict[int, str], builder: IndexBuilder) -> Branch:
         name = name_by_id[id(branch)]
@@ -101,17 +137,6 @@ class ParsedTTree:
             counter=_find_counter(branch, name_by_id) if is_list and not header_size else None,
             header_size=header_size,
         )
-
-    def _find_cluster_boundaries(self) -> list[int]:
-        """Return the entries at which every branch that has baskets starts one."""
-        entry_count = int(self._tree.num_entries)
-        starts = [
-            set(branch.member("fBasketEntry")[: branch.num_baskets].tolist())
-            for branch in self._branch_by_path.values()
-            if branch.num_baskets
-        ]
-        common_starts = set.intersection(*starts) if starts else set()
-        return sorted({0, entry_count, *(entry for entry in common_starts if 0 < entry < entry_count)})
 
     def read_branch(self, path: str, start: int, stop: int) -> ak.Array:
         branch = self._branch_by_path[path]
