@@ -31,3 +31,4 @@ A member on a tmpfs that was filled up exited, and came back with the same ID 0.
 and failed. etcd truncates the log at the stored commit index, which it flushes only with the next entry
 (`raft.MustSync`); the member may also never have received the last write. So the procedure stays manual, the manual
 states the loss, and the test checks every write that the member had applied before one further write.
+An independent check later restored the first test and fixed the recovery instead; see etcd-forced-recovery.md.

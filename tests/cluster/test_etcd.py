@@ -199,8 +199,6 @@ async def test_two_empty_disks_wait_for_the_operator(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
         await cluster.check_saved_entries("a")
-        # A forced start truncates the log at the stored commit index, which etcd flushes only with the next entry.
-        await wait_until(lambda: cluster.create_store("a").transact({}, {"last": b"may be lost"}))
         await cluster.stop_members("abc")
         for name in "bc":
             shutil.rmtree(tmp_path / name)
@@ -211,6 +209,31 @@ async def test_two_empty_disks_wait_for_the_operator(tmp_path):
         cluster.start_members("a")
         await cluster.check_saved_entries("abc")
         assert not (tmp_path / "a" / FORCE_FILE_NAME).exists()
+
+
+@pytest.mark.parametrize("is_leader", [True, False])
+@run_in_event_loop
+async def test_remaining_member_serves_nothing_until_forced_and_keeps_what_it_applied_under_load(tmp_path, is_leader):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        leader = await wait_until(cluster.find_leader)
+        remaining = leader if is_leader else min(set("abc") - {leader})
+        lost_names = sorted(set("abc") - {remaining})
+        await asyncio.gather(*(cluster.save_entry() for _ in range(200)))
+        await cluster.check_saved_entries(remaining)
+        await cluster.stop_members("abc")
+        for name in lost_names:
+            shutil.rmtree(tmp_path / name)
+        cluster.start_members("abc")
+        await asyncio.sleep(ADMISSION_WAIT_SECONDS)
+        assert [cluster.find_process(name) for name in lost_names] == [None, None]
+        with pytest.raises(UnavailableError):
+            await cluster.store.get_prefix("")
+        await cluster.stop_members("abc")
+        (tmp_path / remaining / FORCE_FILE_NAME).touch()
+        cluster.start_members("abc")
+        await cluster.save_entry()
+        await cluster.check_saved_entries("abc")
 
 
 @run_in_event_loop

@@ -129,6 +129,9 @@ class EtcdMember:
         is_forced = (self._directory / FORCE_FILE_NAME).exists() and self._has_log()
         if is_forced:
             logger.warning("etcd member %s removes all other members, as %s exists", self._member.name, FORCE_FILE_NAME)
+            from livehist.storage.etcd_log import commit_logged_entries  # No other start needs it.
+
+            await asyncio.to_thread(commit_logged_entries, self._configuration.data_directory)
             counters = Counter(self._state_file.state.counters)
             counters.update({member.name: _FORCED_COUNTER_INCREMENT for member in self._members})
             await self._state_file.update_state(phase=Phase.VOTER, counters=dict(counters))

@@ -1,0 +1,111 @@
+"""Prepares the write-ahead log of a stopped etcd member for `--force-new-cluster`.
+
+That option discards the entries after the stored commit index. etcd flushes the index only with a later entry, so
+acknowledged writes can be among them. See journal/etcd-forced-recovery.md.
+"""
+
+import io
+import logging
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import google_crc32c
+
+logger = logging.getLogger(__name__)
+
+# Values of `walpb.Record.type`.
+_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD = 2, 3, 4
+# Protocol Buffers field numbers of `walpb.Record`, `raftpb.Entry` and `raftpb.HardState`.
+_RECORD_TYPE, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
+_ENTRY_INDEX = 3
+_STATE_COMMIT_INDEX = 3
+_LENGTH_DELIMITED = 2
+# A frame's header has the record's size in 7 bytes. Its last byte is 0, or this flag plus the size of the padding.
+_HEADER_BYTES, _PADDING_FLAG = 8, 0x80
+
+
+class _Record(NamedTuple):
+    """`checksum` is the CRC-32C of the data of all records up to this one."""
+
+    type: int
+    checksum: int
+    data: bytes
+    end_offset: int
+
+
+def _read_varint(stream: io.BytesIO) -> int:
+    value = 0
+    for shift in range(0, 70, 7):
+        (byte,) = stream.read(1)
+        value |= (byte & 0x7F) << shift
+        if byte < 0x80:
+            return value
+    raise ValueError("a varint exceeds 10 bytes")
+
+
+def _encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
+
+
+def _decode_fields(message: bytes) -> dict[int, Any]:
+    stream, fields = io.BytesIO(message), {}
+    while stream.tell() < len(message):
+        tag, value = _read_varint(stream), _read_varint(stream)
+        fields[tag >> 3] = stream.read(min(value, len(message))) if tag & 7 == _LENGTH_DELIMITED else value
+    return fields
+
+
+def _encode_fields(fields: dict[int, Any]) -> bytes:
+    return b"".join(
+        bytes([number << 3 | _LENGTH_DELIMITED]) + _encode_varint(len(value)) + value
+        if isinstance(value, bytes)
+        else bytes([number << 3]) + _encode_varint(value)
+        for number, value in fields.items()
+    )
+
+
+def _read_records(segment: Path) -> Iterator[_Record]:
+    """Raise `ValueError` or `KeyError` unless `segment` consists of intact records and then only zeros."""
+    checksum = 0
+    with segment.open("rb") as file:
+        while any(header := file.read(_HEADER_BYTES)):
+            if (size := int.from_bytes(header[:-1], "little")) > segment.stat().st_size:
+                raise ValueError(f"the record at offset {file.tell()} is larger than {segment.name}")
+            fields = _decode_fields(file.read(size))
+            record_type, data = fields[_RECORD_TYPE], fields.get(_RECORD_DATA, b"")
+            if record_type != _CHECKSUM_RECORD and fields[_RECORD_CHECKSUM] != google_crc32c.extend(checksum, data):
+                raise ValueError(f"the record before offset {file.tell()} of {segment.name} has a wrong checksum")
+            checksum = fields[_RECORD_CHECKSUM]
+            yield _Record(record_type, checksum, data, file.seek(header[-1] & ~_PADDING_FLAG, os.SEEK_CUR))
+        if file.read().strip(b"\0"):
+            raise ValueError(f"{segment.name} has data after its last record")
+
+
+def _append_state(segment: Path, previous: _Record, state: bytes) -> None:
+    checksum = google_crc32c.extend(previous.checksum, state)
+    record = _encode_fields({_RECORD_TYPE: _STATE_RECORD, _RECORD_CHECKSUM: checksum, _RECORD_DATA: state})
+    padding_size = -len(record) % _HEADER_BYTES
+    header = len(record).to_bytes(_HEADER_BYTES - 1, "little") + bytes([padding_size and _PADDING_FLAG | padding_size])
+    with segment.open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), header + record + bytes(padding_size), previous.end_offset)
+        os.fsync(file)
+
+
+def commit_logged_entries(data_directory: Path) -> None:
+    """Append a record that marks every logged entry as committed. A damaged log is left for etcd to repair."""
+    # A segment starts with the state, so the last entry is in one of the last two.
+    segments = sorted(data_directory.glob("member/wal/*.wal"))[-2:]
+    last_record_by_type = {}
+    try:
+        for segment in segments:
+            for record in _read_records(segment):
+                last_record_by_type[record.type] = record
+        state = _decode_fields(last_record_by_type[_STATE_RECORD].data)
+        last_index = _decode_fields(last_record_by_type[_ENTRY_RECORD].data)[_ENTRY_INDEX]
+    except (ValueError, KeyError, TypeError) as error:
+        logger.warning("cannot read the log in %s, so etcd may discard its last entries: %r", data_directory, error)
+        return
+    if last_index > state[_STATE_COMMIT_INDEX]:
+        _append_state(segments[-1], record, _encode_fields(state | {_STATE_COMMIT_INDEX: last_index}))
