@@ -1,3 +1,4 @@
+import importlib
 import linecache
 import os
 import subprocess
@@ -129,3 +130,25 @@ def test_invalid_bundle_is_refused(project, monkeypatch, arguments, expected):
     monkeypatch.setattr(bundle, "MAX_BUNDLE_BYTES", 1000)
     with pytest.raises(InvalidRequestError, match=expected):
         build_bundle(**arguments)
+
+
+@pytest.mark.parametrize(
+    ("library", "record_name"),
+    [("vector.backends.awkward", "Momentum4D"), ("coffea.nanoevents.methods.vector", "PtEtaPhiMLorentzVector")],
+)
+def test_behaviors_that_a_notebook_registers_are_shipped(project, monkeypatch, library, record_name):
+    monkeypatch.setattr("awkward.behavior", dict(importlib.import_module(library).behavior))
+    analysis = project.load_cell(f"""
+        import awkward as ak
+
+        class Doubled(ak.Array):
+            twice = property(lambda self: self.x * 2)
+
+        ak.behavior["*", "Doubled"] = Doubled
+
+        def process(events):
+            muons = ak.zip(dict(pt=events.x * 1.0, eta=0.0, phi=0.0, mass=0.0), with_name={record_name!r})
+            doubled = ak.zip(dict(x=events.x), with_name="Doubled")
+            return dict(px=ak.sum((muons + muons).px), twice=ak.sum(doubled.twice))
+    """)
+    assert project.compute_outputs(analysis) == {"px": 870, "twice": 870}

@@ -9,6 +9,7 @@ from types import ModuleType
 from typing import Any
 
 from livehist.errors import InvalidRequestError
+from livehist.execution.behaviors import attach_behaviors
 from livehist.execution.local_modules import ModuleCollector, list_directory_files, list_imports
 from livehist.execution.pickling import AnalysisPickler
 from livehist.execution.protocol import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
@@ -35,7 +36,7 @@ def build_bundle(
         raise InvalidRequestError(f"the analysis must be callable, not of type {type(analysis).__name__}")
     pickler = AnalysisPickler()
     try:
-        pickled_analysis = pickler.dump_bytes(analysis)
+        pickled_analysis = pickler.dump_bytes(attach_behaviors(analysis))
     except Exception as error:
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
     try:

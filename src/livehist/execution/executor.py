@@ -44,11 +44,12 @@ def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
     }
 
 
-def _seed_global_generators(chunk: Chunk) -> None:
+def _seed_generators(chunk: Chunk, loader: AnalysisLoader) -> None:
     """Give each chunk its own reproducible stream. Forked executors would otherwise repeat the template's."""
     seed = hashlib.blake2s(b"%b %d" % (chunk.file.fingerprint, chunk.start), digest_size=16).digest()
     random.seed(int.from_bytes(seed))
     np.random.seed(np.frombuffer(seed, np.uint32))
+    loader.seed_generators(int.from_bytes(seed))
 
 
 class Executor:
@@ -137,7 +138,7 @@ class Executor:
     def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: Partial, usage: Usage) -> None:
         load_start = time.monotonic()
         analysis = self._loader.load_analysis()
-        _seed_global_generators(chunk)
+        _seed_generators(chunk, self._loader)
         usage.startup_seconds += time.monotonic() - load_start
         value = analysis(columns.build_events(_build_metadata(job, chunk)))
         if columns.read_error is not None:

@@ -48,6 +48,8 @@ def build_user_failure(chunk: Chunk, error: BaseException, files_directory: str)
             f"Module {error.name!r} is neither installed on the worker nor shipped with the query. "
             f"Install it there or, if it is pure Python, submit with modules=[{error.name!r}]."
         )
+    if isinstance(error, FileNotFoundError) and error.filename:
+        text += "To ship a data file of the client, submit with files=[path] and open it by its relative path."
     return _build_failure(chunk, FailureKind.USER, "the analysis raised an exception", f"\n{text.rstrip()}")
 
 

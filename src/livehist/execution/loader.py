@@ -69,6 +69,10 @@ class AnalysisLoader:
                 analysis = self._import_analysis()
         return analysis
 
+    def seed_generators(self, seed: int) -> None:
+        if self._snapshot is not None:
+            self._snapshot.seed_generators(seed)
+
     def _import_analysis(self) -> Any:
         module_names = list(self._finder.list_modules())
         for name in module_names:

@@ -12,6 +12,7 @@ import itertools
 import logging
 import os
 import pickle
+import random
 import re
 import sys
 import threading
@@ -147,6 +148,7 @@ class _StatePickler(pickle.Pickler):
         self.shared_objects: dict[int, object] = {}
         self.restorers: list[tuple[Callable[[Any], None], object]] = []
         self.cached_functions: list[object] = []
+        self.generators: dict[int, object] = {}
         self._library_objects = library_objects
         self._memory_owners: dict[int, object] = {}
 
@@ -157,6 +159,8 @@ class _StatePickler(pickle.Pickler):
             return id(value)
         if isinstance(value, np.ndarray):
             self._check_unaliased(value)
+        elif isinstance(value, random.Random | np.random.BitGenerator):
+            self.generators[id(value)] = value
         return None
 
     def add_namespace(self, namespace: dict[str, Any]) -> None:
@@ -224,6 +228,17 @@ class _StatePickler(pickle.Pickler):
             raise pickle.PicklingError(f"an array of shape {array.shape} shares memory with another object")
 
 
+class _StateUnpickler(pickle.Unpickler):
+    """A subclass, because Python 3.13.0 refuses to assign `persistent_load` on an instance."""
+
+    def __init__(self, pickles: bytes, shared_objects: Mapping[int, object]) -> None:
+        super().__init__(io.BytesIO(pickles))
+        self._shared_objects = shared_objects
+
+    def persistent_load(self, identifier: int) -> object:
+        return self._shared_objects[identifier]
+
+
 class Snapshot:
     """The state of `analysis` and the shipped `modules`. Construction raises if some of it cannot be pickled."""
 
@@ -236,6 +251,8 @@ class Snapshot:
         pickler.dump(analysis)
         for _, state in pickler.restorers:  # Grows while functions and classes are discovered.
             pickler.dump(state)
+        pickler.dump(list(pickler.generators.values()))
+        self._generators: list[Any] = []
         self._pickles = file.getvalue()
         self._restorers = [restore for restore, _ in pickler.restorers]
         self._shared_objects = pickler.shared_objects
@@ -243,11 +260,19 @@ class Snapshot:
 
     def restore_analysis(self) -> Any:
         """Reset all state, and return a fresh analysis object."""
-        unpickler = pickle.Unpickler(io.BytesIO(self._pickles))
-        unpickler.persistent_load = self._shared_objects.__getitem__  # type: ignore[method-assign]
+        unpickler = _StateUnpickler(self._pickles, self._shared_objects)
         analysis = unpickler.load()
         for restore in self._restorers:
             restore(unpickler.load())
+        self._generators = unpickler.load()
         for function in self._cached_functions:
             _clear_mutable_results(function)
         return analysis
+
+    def seed_generators(self, seed: int) -> None:
+        """Mix `seed` into the restored random generators, which would otherwise give every chunk the same numbers."""
+        for generator in self._generators:
+            if isinstance(generator, random.Random):
+                generator.seed(generator.getrandbits(128) ^ seed)
+            else:
+                generator.state = type(generator)([*generator.random_raw(4).tolist(), seed]).state
