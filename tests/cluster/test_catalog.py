@@ -10,7 +10,7 @@ import uproot
 
 from livehist import AuthenticationError, LocalCluster, NotFoundError, RegistrationError
 from livehist.errors import InvalidRequestError
-from tests.storage_servers import start_xrootd_server
+from tests.storage_servers import start_https_server, start_xrootd_server
 
 
 def write_events(path, values, tree="Events"):
@@ -168,6 +168,36 @@ def test_only_owner_or_administrator_replaces_a_dataset(storage, cluster, client
     assert client.register_dataset("owned", "owned/a.root").owner == "owner"
 
 
+def test_deleted_dataset_keeps_its_queries_and_stays_deleted_after_a_restart(storage, cluster, client):
+    write_events(storage / "cern/deleted/a.root", range(10))
+    owner_client, other_client = cluster.connect("owner"), cluster.connect("other")
+    owner_client.register_dataset("deleted", "deleted/a.root")
+    query = client.submit(lambda events: time.sleep(0.1) or events.x.tolist(), "deleted", chunk_size=1)
+    query.stop()
+    with pytest.raises(AuthenticationError, match="'owner'"):
+        other_client.delete_dataset("deleted")
+    owner_client.delete_dataset("deleted")
+    cluster.restart_node("master-0")
+    with pytest.raises(NotFoundError):
+        owner_client.delete_dataset("deleted")
+    query.resume()
+    assert cluster.connect().get_query(query.id).result(120).outputs == list(range(10))
+    assert other_client.register_dataset("deleted", "deleted/a.root").owner == "other"
+
+
+def test_relative_pattern_is_a_local_path_only_if_it_matches_no_logical_name(storage, client, monkeypatch):
+    write_events(storage / "cern/relative/a.root", [1])
+    write_events(storage / "fnal/relative/b.root", [2])
+    cases = [("cern", "relative/*", 2), ("cern", "../fnal/relative/*", 1), (".", "./cern/relative/*", 1)]
+    for directory, pattern, file_count in cases:
+        monkeypatch.chdir(storage / directory)
+        assert client.register_dataset("relative", pattern).file_count == file_count
+    monkeypatch.chdir(storage / "disk")
+    assert client.refresh_dataset("relative").file_count == 1
+    with pytest.raises(RegistrationError, match=r"for a directory, use 'relative/\*\*/\*.root'"):
+        client.register_dataset("relative", "relative/")
+
+
 def test_catalog_survives_restarts_and_scanners_end_with_their_daemon(storage, cluster, client):
     write_events(storage / "disk/restart/a.root", [1])
     expected = client.register_dataset("restart", "restart/*.root")
@@ -201,3 +231,19 @@ def test_url_is_a_logical_name_under_a_storage_root_and_its_own_replica_elsewher
             assert (list_values(client, "urls"), client.verify_dataset("urls")) == ([1, 2], [])
             with pytest.raises(RegistrationError, match=r"external/absent\.root"):
                 client.register_dataset("urls", f"{server.url}external/absent.root")
+
+
+def test_cluster_without_storage_roots_scans_urls_in_a_confined_process(tmp_path, monkeypatch, require_program):
+    with start_https_server(tmp_path, monkeypatch, require_program) as server:
+        write_events(server.directory / "a.root", [1])
+        with LocalCluster({"cern": None}, workers_per_site=1) as cluster:
+            client = cluster.connect("analyst")
+            client.register_dataset("urls", f"{server.url}/a.root")
+            assert list_values(client, "urls") == [1]
+        # The scan needs the server's certificate, so its failure shows that a hidden path is unreadable.
+        settings = {"submaster": {"hidden_paths": [str(tmp_path / "server.crt")]}}
+        with (
+            LocalCluster({"cern": None}, workers_per_site=0, node_settings=settings) as cluster,
+            pytest.raises(RegistrationError, match="CERTIFICATE_VERIFY_FAILED"),
+        ):
+            cluster.connect().register_dataset("urls", f"{server.url}/a.root")

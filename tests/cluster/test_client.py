@@ -41,7 +41,7 @@ def check_views(views):
     assert [view.event_count for view in views] == sorted(view.event_count for view in views)
     for view in views:
         covered_count = sum(item.stop - item.start for item in view.coverage)
-        assert view.outputs.get("cutflow", {"all": 0})["all"] == covered_count == view.event_count
+        assert view.outputs["cutflow"]["all"] == covered_count == view.event_count
     assert (views[-1].status, views[-1].event_count) == ("complete", EVENT_COUNT)
 
 
@@ -146,6 +146,7 @@ def test_large_artifact_is_sent_on_request(client, tmp_path):
         ("dy", {"chunksize": 5}, "'chunksize'.*chunk_size"),
         ("dy", {"chunk_size": 0}, "chunk_size must be positive"),
         ("dy", {"chunk_size": 2.5}, "chunk_size"),
+        (None, {}, "must be a string, not None"),
         ([], {}, "at least one data set"),
         ({"dy": {"key": object()}}, {}, "metadata of data set 'dy'"),
     ],
@@ -153,6 +154,18 @@ def test_large_artifact_is_sent_on_request(client, tmp_path):
 def test_invalid_submission_names_the_argument(client, datasets, options, message):
     with pytest.raises(InvalidRequestError, match=message):
         client.submit(build_analysis(), datasets, **options)
+
+
+def test_lookup_without_a_name_is_refused(client):
+    for get_item in (client.get_query, client.get_dataset):
+        with pytest.raises(InvalidRequestError, match="must be a string, not None"):
+            get_item(None)
+
+
+def test_numpy_metadata_becomes_python_values(client):
+    metadata = {"dy": {"sums": [np.float32(1.5), np.arange(2)]}}
+    query = client.submit(lambda events: events.metadata["sums"], metadata, max_events=1)
+    assert query.result(120).outputs == [1.5, [0, 1]]
 
 
 def test_threads_share_one_client(client):

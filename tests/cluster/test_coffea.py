@@ -9,7 +9,7 @@ import hist
 import numpy as np
 import pytest
 import uproot
-from coffea import nanoevents, processor
+from coffea import analysis_tools, nanoevents, processor
 
 import livehist
 from livehist.events.generator import write_file
@@ -174,3 +174,48 @@ def test_corrupt_file_fails_by_default_and_is_listed_when_skipped(client, data_d
     with pytest.warns(UserWarning, match=r"bad\.root"):
         event_count, metrics = create_runner(skipbadfiles=True)(*arguments)
     assert (event_count, [item[1:4] for item in metrics["missing"]]) == (1000, [("bad.root", 0, 1000)])
+
+
+def test_unopenable_files_fail_by_default_and_are_listed_when_skipped(client, data_directory):
+    (data_directory / "text.root").write_text("not a ROOT file")
+    fileset = {"dy": ["nano_dy.root", "text.root", "absent.root"], "other tree": ["uproot-HZZ-lz4.root"]}
+    with pytest.raises(livehist.RegistrationError, match=r"absent\.root"):
+        livehist.coffea.Runner(client)(fileset, len)
+    runner = livehist.coffea.Runner(client, savemetrics=True, skipbadfiles=True)
+    with pytest.warns(UserWarning, match=r"(?s)absent\.root.*text\.root.*HZZ-lz4\.root has no tree"):
+        event_count, metrics = runner(fileset, len)
+    assert (event_count, len(metrics["skipped_files"])) == (40, 3)
+    with pytest.raises(livehist.RegistrationError, match="no file of the fileset"):
+        runner({"dy": ["text.root"]}, len)
+
+
+def test_columns_metric_equals_coffea(client, public_files):
+    arguments = {"dy": {"files": {str(public_files / "nano_dy.root"): "Events"}}}, lambda events: ak.sum(events.Muon.pt)
+    _, actual = livehist.coffea.Runner(client, savemetrics=True)(*arguments)
+    assert actual["columns"] == set(run_coffea(*arguments, savemetrics=True)[1]["columns"]) != set()
+
+
+class MaximumAccumulator(processor.AccumulatorABC):
+    def __init__(self, label, values):
+        self.label = label
+        self.maximum = max(values, default=0.0)
+        self.details = {"values": list(values), "histogram": hist.Hist.new.Reg(5, 0, 100).Double().fill(values)}
+
+    def identity(self):
+        return MaximumAccumulator(self.label, [])
+
+    def add(self, other):
+        self.maximum = max(self.maximum, other.maximum)
+        self.details = processor.accumulate([self.details, other.details])
+
+
+def test_custom_accumulators_equal_coffea(client, public_files):
+    def process(events):
+        weights = analysis_tools.Weights(len(events))
+        weights.add("jets", ak.num(events.Jet))
+        return {"met": MaximumAccumulator("MET", events.MET.pt.tolist()), "weights": weights.weightStatistics}
+
+    fileset = {"dy": {"files": {str(public_files / "nano_dy.root"): "Events"}}}
+    actual, expected = livehist.coffea.Runner(client, chunksize=7)(fileset, process), run_coffea(fileset, process)
+    assert (type(actual["met"]), vars(actual["met"])) == (MaximumAccumulator, vars(expected["met"]))
+    assert vars(actual["weights"]["jets"]) == vars(expected["weights"]["jets"])

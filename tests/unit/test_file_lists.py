@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from livehist.client.file_lists import parse_dataset, parse_fileset
+from livehist.catalog.file_lists import parse_dataset, parse_fileset
 from livehist.errors import InvalidRequestError, RegistrationError
 
 

@@ -91,3 +91,22 @@ def test_platform_matters_only_between_nodes():
     check_client_profile(local, remote, "the client")
     with pytest.raises(VersionMismatchError, match="riscv64"):
         check_profile(local, remote, "worker-1")
+
+
+def test_random_generator_objects_get_a_stream_per_chunk(project):
+    analysis = project.load_cell("""
+        import numpy, random
+        generators = [numpy.random.default_rng(1), numpy.random.default_rng(2)]
+        generators += [numpy.random.RandomState(1), random.Random(1)]
+        process = lambda _: [generator.random() for generator in generators]
+    """)
+    values = project.compute_outputs(analysis)
+    assert len(set(values)) == 12
+    assert project.compute_outputs(analysis) == values
+
+
+def test_file_lists_and_filesets_mean_what_they_do_in_a_registration(project):
+    project.write_file("files.txt", "# Run 2\r\nevents.root:Events\r\n")
+    project.write_file("fileset.json", '{"dy": {"files": {"events.root": "Events"}, "metadata": {"year": 2018}}}')
+    assert livehist.run_local(len, "files.txt", tree="Other").outputs == 30
+    assert livehist.run_local(lambda events: events.metadata["year"], "fileset.json", tree="Other").outputs == 2018

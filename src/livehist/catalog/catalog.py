@@ -18,7 +18,10 @@ from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, ProtocolError, RegistrationError
 from livehist.model.catalog_messages import AwaitScan
 from livehist.model.client_messages import (
+    CheckedFiles,
+    CheckFiles,
     Datasets,
+    DeleteDataset,
     ForgetStorageRoot,
     GetManifest,
     ListDatasets,
@@ -39,6 +42,8 @@ REQUEST_TYPES = (
     RegisterDataset,
     RefreshDataset,
     VerifyDataset,
+    DeleteDataset,
+    CheckFiles,
     AwaitScan,
     ListDatasets,
     GetManifest,
@@ -85,11 +90,16 @@ def _check_registration(message: RegisterDataset) -> None:
         raise InvalidRequestError(f"metadata takes {byte_count} bytes; the limit is {MAX_METADATA_BYTES}")
 
 
+def _normalize_item(item: FilePattern) -> FilePattern:
+    local_path = item.local_path and normalize_pattern(item.local_path)
+    return FilePattern(normalize_pattern(item.pattern), item.tree, local_path)
+
+
 def _decode_patterns(content: Buffer) -> list[FilePattern]:
     patterns = decode(content, list[FilePattern])
     if not 0 < len(patterns) <= MAX_FILE_COUNT:
         raise InvalidRequestError(f"a data set needs 1 to {MAX_FILE_COUNT} patterns, not {len(patterns)}")
-    return list(dict.fromkeys(FilePattern(normalize_pattern(item.pattern), item.tree) for item in patterns))
+    return list(dict.fromkeys(map(_normalize_item, patterns)))
 
 
 class Catalog:
@@ -124,6 +134,9 @@ class Catalog:
             case GetManifest(blob):
                 # Decoding proves that the blob is a manifest, and not another user's code or result.
                 return Reply(payload=[(await self._load_manifest(blob)).content])
+            case DeleteDataset() as message:
+                await self._delete_dataset(message, request.user)
+                return Reply()
             case ForgetStorageRoot(root):
                 await self._forget_root(root, request.user)
                 return Reply()
@@ -158,7 +171,8 @@ class Catalog:
             )
             entry = _Entry(info, blobs[1], allow_duplicates)
             await self._store.commit({DATASET_PREFIX + name: encode(entry)})
-            self._replace_entry(entry)
+            self._remove_entry(name)
+            self._entries[name] = entry
         finally:
             for blob in blobs:
                 self._blobs.release(blob)
@@ -178,17 +192,27 @@ class Catalog:
 
     def _get_entry(self, name: str) -> _Entry:
         if name not in self._entries:
-            matches = difflib.get_close_matches(name[:MAX_NAME_LENGTH], self._entries)
-            suggestion = f"; close matches: {', '.join(map(repr, matches))}" if matches else ""
+            name_by_key = {known_name.lower(): known_name for known_name in self._entries}
+            matches = [
+                name_by_key[key] for key in difflib.get_close_matches(name[:MAX_NAME_LENGTH].lower(), name_by_key)
+            ]
+            suggestion = f"; close matches: {', '.join(map(repr, matches))}" if matches else "; register it first"
             raise NotFoundError(f"no data set is called {name!r}{suggestion}")
         return self._entries[name]
 
-    def _replace_entry(self, entry: _Entry) -> None:
-        if previous := self._entries.get(entry.info.name):
+    def _remove_entry(self, name: str) -> None:
+        if previous := self._entries.pop(name, None):
             blob = previous.info.manifest_blob
             self._superseded_blobs.add(blob)
             asyncio.get_running_loop().call_later(SUPERSEDED_RETENTION_SECONDS, self._superseded_blobs.discard, blob)
-        self._entries[entry.info.name] = entry
+
+    async def _delete_dataset(self, message: DeleteDataset, user: str | None) -> None:
+        name = message.name
+        async with self._get_lock(DATASET_PREFIX + name):
+            if name in self._entries and self._entries[name].info.manifest_blob == message.manifest_blob:
+                self._authorize_change(name, user)
+                await self._store.commit({DATASET_PREFIX + name: None})
+                self._remove_entry(name)
 
     def _get_lock(self, key: str) -> asyncio.Lock:
         return self._locks.setdefault(key, asyncio.Lock())
@@ -213,7 +237,7 @@ class Catalog:
         """Return the owner that data set `name` has after `user` registers it."""
         owner = self._entries[name].info.owner if name in self._entries else user
         if owner is None or user not in (owner, ADMIN_USER):
-            raise AuthenticationError(f"only its owner {owner!r} or the administrator may replace data set {name!r}")
+            raise AuthenticationError(f"only its owner {owner!r} or the administrator may change data set {name!r}")
         return owner
 
     def _prepare_scan(self, request: Request) -> RunScan:
@@ -226,6 +250,8 @@ class Catalog:
             case RefreshDataset(name):
                 self._authorize_change(name, request.user)
                 return functools.partial(self._refresh_dataset, self._get_entry(name), request.user)
+            case CheckFiles():
+                return functools.partial(self._check_files, request.payload)
             case VerifyDataset(name):
                 return functools.partial(self._verify_dataset, self.get_dataset(name))
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
@@ -238,14 +264,17 @@ class Catalog:
         patterns = await asyncio.to_thread(_decode_patterns, payload)
         files = await scan.find_files(patterns, self._known_roots, allow_duplicates)
         async with self._get_lock(DATASET_PREFIX + name):
-            if expected is not None and self._entries[name] is not expected:
-                raise RegistrationError(f"data set {name!r} was registered again during the refresh")
+            if expected is not None and self._entries.get(name) is not expected:
+                raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
             owner = self._authorize_change(name, user)
             return Datasets([await self.add_dataset(name, owner, files, message.metadata, patterns, allow_duplicates)])
 
     async def _refresh_dataset(self, entry: _Entry, user: str | None, scan: ClusterScan) -> Datasets:
         message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
         return await self._register_dataset(message, await self._blobs.get(entry.patterns_blob), user, entry, scan)
+
+    async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:
+        return await scan.check_files(await asyncio.to_thread(_decode_patterns, payload), self._known_roots)
 
     async def _verify_dataset(self, info: DatasetInfo, scan: ClusterScan) -> Verification:
         manifest = await self.get_manifest(info.manifest_blob)

@@ -6,12 +6,23 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from livehist.catalog.concurrency import run_all
-from livehist.catalog.manifests import assign_trees, combine_replicas, find_changes, raise_problems
+from livehist.catalog.manifests import (
+    assign_trees,
+    combine_replicas,
+    find_changes,
+    list_read_problems,
+    list_unmatched_patterns,
+    raise_problems,
+    select_readable_files,
+)
 from livehist.catalog.patterns import is_absolute
 from livehist.catalog.remote import call_with_probes
 from livehist.errors import RegistrationError, UnavailableError
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing, ScanSite
+from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.transport.interface import Network
@@ -40,6 +51,13 @@ def _list_matches(listings: Mapping[str, Listing]) -> list[tuple[int, str]]:
     return [match for listing in listings.values() for match in listing.matches]
 
 
+def _group_files(patterns: Sequence[FilePattern], listings: Mapping[str, Listing]) -> FilesByRoot:
+    tree_by_name = assign_trees(patterns, _list_matches(listings))
+    return {
+        root: sorted({(name, tree_by_name[name]) for _, name in listing.matches}) for root, listing in listings.items()
+    }
+
+
 class ClusterScan:
     """One registration or verification. `described_count` and `total_count` report its progress in replicas."""
 
@@ -55,17 +73,21 @@ class ClusterScan:
     ) -> list[FileRecord]:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
-        listings = await self._match_patterns([item.pattern for item in patterns])
-        tree_by_name = await asyncio.to_thread(assign_trees, patterns, _list_matches(listings))
-
-        def group_files() -> FilesByRoot:
-            return {
-                root: sorted({(name, tree_by_name[name]) for _, name in listing.matches})
-                for root, listing in listings.items()
-            }
-
-        descriptions = await self._describe_files(await asyncio.to_thread(group_files), listings, refresh=False)
+        listings = await self._match_patterns(patterns)
+        raise_problems(await asyncio.to_thread(list_unmatched_patterns, patterns, _list_matches(listings)))
+        files_by_root = await asyncio.to_thread(_group_files, patterns, listings)
+        descriptions = await self._describe_files(files_by_root, listings, refresh=False)
         return await asyncio.to_thread(combine_replicas, descriptions, allow_duplicates)
+
+    async def check_files(self, patterns: Sequence[FilePattern], known_roots: Collection[str]) -> CheckedFiles:
+        """Separate the readable matches of `patterns` from the others. An unreachable root is a `RegistrationError`."""
+        raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
+        listings = await self._match_patterns(patterns)
+        problems = await asyncio.to_thread(list_unmatched_patterns, patterns, _list_matches(listings))
+        files_by_root = await asyncio.to_thread(_group_files, patterns, listings)
+        descriptions = await self._describe_files(files_by_root, listings, refresh=False)
+        readable_patterns = await asyncio.to_thread(select_readable_files, files_by_root, descriptions)
+        return CheckedFiles(readable_patterns, problems + sorted(list_read_problems(descriptions)))
 
     async def verify_files(self, files: Sequence[FileRecord]) -> list[str]:
         """Return a message for each replica of `files` that is unreachable, unreadable or changed."""
@@ -90,21 +112,34 @@ class ClusterScan:
                 if location is not None and location.root_names
                 for root in sorted({EXTERNAL_ROOT, *location.root_names})
             }
+            for site, location in sites:
+                if location is not None:
+                    self._site_by_root.setdefault(EXTERNAL_ROOT, site)
             problems = [f"site {site} is unreachable" for site, location in sites if location is None]
             if missing_roots := sorted(set(required_roots) - self._site_by_root.keys()):
                 problems += [f"storage root {root} is unreachable" for root in missing_roots]
             elif not self._site_by_root:
-                problems.append("no reachable site has a storage root")
+                problems.append("no site is reachable")
             elif not require_all_sites:
                 return []
             if not problems or loop.time() >= deadline:
                 return problems
             await asyncio.sleep(RETRY_INTERVAL)
 
-    async def _match_patterns(self, patterns: list[str]) -> dict[str, Listing]:
+    async def _match_patterns(self, items: Sequence[FilePattern]) -> dict[str, Listing]:
+        patterns = [item.pattern for item in items]
         roots = sorted(self._site_by_root.keys() - {EXTERNAL_ROOT})
         listings = await self._list_files(patterns, roots)
-        absolute_indexes = {index for index, pattern in enumerate(patterns) if is_absolute(pattern)}
+        matched_indexes = {index for index, _ in _list_matches(listings)}
+        local_paths = {
+            index: item.local_path
+            for index, item in enumerate(items)
+            if item.local_path and index not in matched_indexes
+        }
+        await self._add_matches(listings, list(local_paths.items()), roots)
+        absolute_indexes = local_paths.keys() | {
+            index for index, pattern in enumerate(patterns) if is_absolute(pattern)
+        }
         matches = sorted({match for match in _list_matches(listings) if match[0] in absolute_indexes})
         unmatched_indexes = sorted(absolute_indexes - {index for index, _ in matches})
         # An absolute pattern names one replica, and the logical name finds the others.
@@ -170,6 +205,7 @@ class ClusterScan:
         while True:
             problem = f"site {site} is unreachable"
             if (location := self._get_sites().get(site)) is not None:
+                message = replace(message, submaster_address=location.address)
                 try:
                     return await call_with_probes(self._network, location.address, message, payload, _PROBE)
                 except UnavailableError as error:

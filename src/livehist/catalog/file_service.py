@@ -1,13 +1,16 @@
 """The service through which other nodes list, describe and read the files under one node's storage roots."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
 
 from livehist.catalog.concurrency import run_all
 from livehist.catalog.patterns import normalize_pattern
 from livehist.catalog.read_queue import ReadQueue
 from livehist.catalog.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
-from livehist.catalog.scanner_pool import DescribeTask, ListTask, ScannerPool
+from livehist.catalog.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
+from livehist.catalog.url_scanner import UrlScanner
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError
 from livehist.events.sources import Source, join_location, open_source
 from livehist.model.catalog_messages import (
@@ -34,13 +37,18 @@ def _check_ranges(file: FileRecord, ranges: list[tuple[int, int]]) -> None:
 
 
 class FileService:
-    """Serves `storage_roots` to the cluster's nodes, with at most `process_count` scanner subprocesses."""
+    """Serves `storage_roots` to the cluster's nodes, with at most `process_count` scanner subprocesses.
 
-    def __init__(self, storage_roots: list[StorageRoot], process_count: int) -> None:
+    URLs under no storage root are scanned by as many further subprocesses, which cannot read `hidden_paths`.
+    """
+
+    def __init__(self, storage_roots: list[StorageRoot], process_count: int, hidden_paths: Sequence[str] = ()) -> None:
         self._roots = {root.name: root for root in storage_roots}
         self.root_names = list(self._roots)
         self._process_count = process_count
         self._scanners = ScannerPool(process_count)
+        root_paths = [path for root in storage_roots for path in (root.location, root.index_directory) if path]
+        self._url_scanner = UrlScanner(process_count, hidden_paths, [path for path in root_paths if not is_url(path)])
         self._read_queues = {name: ReadQueue() for name in self._roots}
 
     async def handle_request(self, request: Request) -> Reply:
@@ -79,7 +87,13 @@ class FileService:
         return self._get_root(root_name)
 
     async def _list_files(self, root_name: str, patterns: list[str]) -> Listing:
-        result = await self._scanners.run_task(ListTask(self._get_scan_root(root_name, patterns), patterns))
+        task = ListTask(self._get_scan_root(root_name, patterns), patterns)
+        if task.root is not None:
+            result = await self._scanners.run_task(task)
+        elif any("*" in url for url in patterns):
+            (result,) = await self._url_scanner.run_tasks([task])
+        else:
+            result = TaskResult(matches=list(enumerate(patterns)))
         if result.error is not None:
             raise ReadError(result.error)
         return Listing(result.matches, self._process_count)
@@ -88,18 +102,28 @@ class FileService:
         root = self._get_scan_root(root_name, [name for name, _ in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions = Descriptions()
-        remaining_files = iter(files)
+        tasks = [DescribeTask(root, name, tree, refresh) for name, tree in files]
+        remaining_tasks = iter(tasks)
+
+        def add_result(task: DescribeTask, result: TaskResult) -> None:
+            if result.file is None:
+                descriptions.problems.append(f"{task.name}{origin}: {result.error}")
+            else:
+                descriptions.files.append(replace(result.file, name=task.name))
 
         # A request queues only one task per process, so that concurrent registrations alternate.
         async def describe_remaining_files() -> None:
-            for name, tree in remaining_files:
-                result = await self._scanners.run_task(DescribeTask(root, name, tree, refresh))
-                if result.file is None:
-                    descriptions.problems.append(f"{name}{origin}: {result.error}")
-                else:
-                    descriptions.files.append(result.file)
+            for task in remaining_tasks:
+                add_result(task, await self._scanners.run_task(task))
 
-        await run_all(describe_remaining_files() for _ in range(self._process_count))
+        async def describe_urls(shard: list[DescribeTask]) -> None:
+            for task, result in zip(shard, await self._url_scanner.run_tasks(shard), strict=True):
+                add_result(task, result)
+
+        count = self._process_count
+        await run_all(
+            describe_remaining_files() if root else describe_urls(tasks[index::count]) for index in range(count)
+        )
         return descriptions
 
     async def _read_file(

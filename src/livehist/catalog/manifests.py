@@ -1,5 +1,6 @@
 """The rules that turn what the storage roots report into a data set's file list."""
 
+import glob
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 from livehist.errors import RegistrationError
 from livehist.events.identity import have_conflict
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
-from livehist.model.files import FilePattern, FileRecord
+from livehist.model.files import FilePattern, FileRecord, is_url
 
 MAX_FILE_COUNT = 1_000_000
 MAX_REPORTED_PROBLEMS = 50
@@ -23,20 +24,25 @@ def raise_problems(problems: list[str]) -> None:
         raise RegistrationError("\n".join(truncate_problems(problems, MAX_REPORTED_PROBLEMS)))
 
 
+def list_unmatched_patterns(patterns: Sequence[FilePattern], matches: Sequence[tuple[int, str]]) -> list[str]:
+    matched_indexes = {index for index, _ in matches}
+    return [
+        f"pattern {item.pattern!r} matches no file under any storage root"
+        + ("" if "." in item.pattern or "*" in item.pattern else f"; for a directory, use '{item.pattern}/**/*.root'")
+        for index, item in enumerate(patterns)
+        if index not in matched_indexes
+    ]
+
+
 def assign_trees(patterns: Sequence[FilePattern], matches: Sequence[tuple[int, str]]) -> dict[str, str]:
-    """Return the tree of each logical name in `matches`. Every pattern must match, and a file has one tree."""
+    """Return the tree of each logical name in `matches`. A file must have one tree."""
     tree_by_name: dict[str, str] = {}
     conflicts = {}
     for index, name in matches:
         tree = patterns[index].tree
         if tree_by_name.setdefault(name, tree) != tree:
             conflicts[name] = f"{name} is listed with two trees, {tree_by_name[name]!r} and {tree!r}"
-    matched_indexes = {index for index, _ in matches}
-    problems = [
-        f"pattern {item.pattern!r} matches no file under any storage root"
-        for index, item in enumerate(patterns)
-        if index not in matched_indexes
-    ]
+    problems = []
     if len(tree_by_name) > MAX_FILE_COUNT:
         problems.append(f"the patterns match {len(tree_by_name)} files; the limit is {MAX_FILE_COUNT} per data set")
     raise_problems([*problems, *conflicts.values()])
@@ -52,8 +58,18 @@ def _format_size(file: FileRecord) -> str:
     return f"{file.size} bytes, {file.entry_count} entries"
 
 
-def _list_read_problems(descriptions_by_root: Mapping[str, Descriptions]) -> list[str]:
+def list_read_problems(descriptions_by_root: Mapping[str, Descriptions]) -> list[str]:
     return [problem for descriptions in descriptions_by_root.values() for problem in descriptions.problems]
+
+
+def select_readable_files(
+    files_by_root: Mapping[str, list[tuple[str, str]]], descriptions_by_root: Mapping[str, Descriptions]
+) -> list[FilePattern]:
+    """Return a literal pattern for each (logical name, tree) that has a description from every root that lists it."""
+    files = set().union(*files_by_root.values())
+    for root, descriptions in descriptions_by_root.items():
+        files -= set(files_by_root[root]) - {(file.name, file.tree) for file in descriptions.files}
+    return [FilePattern(name if is_url(name) else glob.escape(name), tree) for name, tree in sorted(files)]
 
 
 def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
@@ -70,7 +86,7 @@ def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
 
 def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_duplicates: bool) -> list[FileRecord]:
     """Return one record per logical name, sorted, with its replicas. Raises `RegistrationError`."""
-    problems = _list_read_problems(descriptions_by_root)
+    problems = list_read_problems(descriptions_by_root)
     file_by_name: dict[str, FileRecord] = {}
     for root in sorted(descriptions_by_root):
         for file in descriptions_by_root[root].files:
@@ -93,7 +109,7 @@ def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_dup
 def find_changes(files: Sequence[FileRecord], descriptions_by_root: Mapping[str, Descriptions]) -> list[str]:
     """Return a message for each described replica that is unreadable or differs from its record in `files`."""
     expected_by_name = {file.name: file for file in files}
-    problems = _list_read_problems(descriptions_by_root)
+    problems = list_read_problems(descriptions_by_root)
     for root, descriptions in descriptions_by_root.items():
         origin = "" if root == EXTERNAL_ROOT else f" in storage root {root}"
         problems += [

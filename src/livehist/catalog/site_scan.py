@@ -55,13 +55,17 @@ async def _describe_root(
 
 async def handle_site_request(request: Request, network: Network, servers_by_root: Mapping[str, list[str]]) -> Reply:
     """Answer `ScanSite`. `servers_by_root` has the addresses of the site's reachable file services."""
+    message = request.message
+    assert isinstance(message, ScanSite)
 
     def get_servers(root: str) -> list[str]:
         if root == EXTERNAL_ROOT:
-            return sorted({address for servers in servers_by_root.values() for address in servers})
+            return sorted(
+                {address for servers in servers_by_root.values() for address in servers} or [message.submaster_address]
+            )
         return list(servers_by_root.get(root, ()))
 
-    match request.message:
+    match message:
         case ScanSite("probe"):
             return Reply()
         case ScanSite("list", roots):

@@ -62,7 +62,7 @@ def register_dataset(
     ] = False,
 ) -> None:
     """Find files and their replicas at every site, and store them as a data set."""
-    from livehist.client.file_lists import parse_dataset, parse_fileset
+    from livehist.catalog.file_lists import parse_dataset, parse_fileset
 
     overrides = dict(map(_parse_metadata_item, metadata or []))
     if patterns:
@@ -101,6 +101,15 @@ def verify_dataset(client: "Client", name: str) -> None:
     if problems:
         raise ReadError("\n".join([f"data set {name} differs from its registration:", *problems]))
     print_line(f"Every replica of {name} matches its registration")
+
+
+@dataset_app.command("delete")
+@pass_client
+def delete_datasets(client: "Client", names: list[str]) -> None:
+    """Remove data sets from the catalog. Their files and queries are kept."""
+    for name in names:
+        client.delete_dataset(name)
+        print_line(f"Deleted {name} from the catalog")
 
 
 @dataset_app.command("list")

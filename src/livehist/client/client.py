@@ -10,8 +10,8 @@ from typing import Any, Self
 import msgspec
 import numpy as np
 
+from livehist.catalog.file_lists import add_local_path, check_metadata, parse_dataset
 from livehist.client.connection import LeaderConnection
-from livehist.client.file_lists import parse_dataset
 from livehist.client.plans import PlanCache
 from livehist.client.query import Query
 from livehist.client.settings import ClientSettings, resolve_settings
@@ -19,7 +19,7 @@ from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
 from livehist.model.codec import Buffer, encode
-from livehist.model.files import DatasetInfo, FileRecord
+from livehist.model.files import DatasetInfo, FilePattern, FileRecord
 from livehist.model.message import Done, Message
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.transport.interface import Response
@@ -33,25 +33,23 @@ ReportProgress = Callable[[int, int], None]
 DatasetNames = str | DatasetInfo | Iterable[str | DatasetInfo] | Mapping[str, Mapping[str, Any] | None]
 
 
-def _check_metadata(dataset: object, metadata: Mapping[str, Any] | None) -> dict[str, Any]:
-    if not isinstance(dataset, str):
-        raise InvalidRequestError(f"the name of a data set must be a string, not {dataset!r}")
-    try:
-        return msgspec.msgpack.decode(encode(metadata or {}), type=dict[str, Any])
-    except (TypeError, OverflowError, RecursionError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(
-            f"the metadata of data set {dataset!r} must be a dict with string keys that holds only Python "
-            f"numbers, strings, lists and dicts: {error}"
-        ) from error
+def _check_string(parameter: str, value: object) -> str:
+    if not isinstance(value, str):
+        raise InvalidRequestError(f"{parameter} must be a string, not {value!r}")
+    return str(value)
+
+
+def _encode_patterns(patterns: Iterable[FilePattern]) -> bytes:
+    return encode(list(map(add_local_path, patterns)))
 
 
 def _build_metadata_by_dataset(datasets: DatasetNames) -> dict[str, dict[str, Any]]:
     if not isinstance(datasets, Mapping):
-        items = [datasets] if isinstance(datasets, str | DatasetInfo) else datasets
+        items = datasets if isinstance(datasets, Iterable) and not isinstance(datasets, str) else [datasets]
         datasets = dict.fromkeys(item.name if isinstance(item, DatasetInfo) else item for item in items)
     if not datasets:
         raise InvalidRequestError("datasets must name at least one data set")
-    return {str(name): _check_metadata(name, metadata) for name, metadata in datasets.items()}
+    return {str(name): check_metadata(name, metadata) for name, metadata in datasets.items()}
 
 
 def _build_options(options: Mapping[str, Any]) -> QueryOptions:
@@ -104,9 +102,9 @@ class Client:
         fileset or the path of its JSON file. `report_progress` receives (replicas scanned, total replicas).
         """
         specification = parse_dataset(name, patterns, tree)
-        metadata = _check_metadata(name, specification.metadata) | _check_metadata(name, metadata)
+        metadata = check_metadata(name, specification.metadata) | check_metadata(name, metadata)
         request = messages.RegisterDataset(name, metadata, bool(allow_duplicates))
-        response = self._run_scan(request, [encode(specification.patterns)], report_progress)
+        response = self._run_scan(request, [_encode_patterns(specification.patterns)], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
 
     def refresh_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> DatasetInfo:
@@ -119,11 +117,21 @@ class Client:
         response = self._run_scan(messages.VerifyDataset(name), [], report_progress)
         return response.get_message(messages.Verification).problems
 
+    def delete_dataset(self, name: str) -> None:
+        """Remove `name` from the catalog. Its files, and the queries that were submitted with it, are not affected."""
+        self._connection.call(messages.DeleteDataset(name, self.get_dataset(name).manifest_blob))
+
+    def check_files(self, patterns: Any, tree: str = "Events") -> messages.CheckedFiles:
+        """Scan without registering. Return the readable files as `patterns`, and a message per other in `problems`."""
+        payload = _encode_patterns(parse_dataset("patterns", patterns, tree).patterns)
+        return self._run_scan(messages.CheckFiles(), [payload], None).get_message(messages.CheckedFiles)
+
     def list_datasets(self) -> list[DatasetInfo]:
         return self._connection.call(messages.ListDatasets()).get_message(messages.Datasets).datasets
 
     def get_dataset(self, name: str) -> DatasetInfo:
-        return self._connection.call(messages.ListDatasets(name)).get_message(messages.Datasets).datasets[0]
+        request = messages.ListDatasets(_check_string("name", name))
+        return self._connection.call(request).get_message(messages.Datasets).datasets[0]
 
     def list_files(self, name: str) -> list[FileRecord]:
         """Return the files of data set `name`, with their replicas, in sequential order."""
@@ -161,7 +169,8 @@ class Client:
 
     def get_query(self, query_id: str) -> Query:
         """Attach to a running or finished query."""
-        info = self._connection.call(messages.ListQueries(query_id)).get_message(messages.Queries).queries[0]
+        request = messages.ListQueries(_check_string("query_id", query_id).strip())
+        info = self._connection.call(request).get_message(messages.Queries).queries[0]
         return Query(self._connection, self._plans, info)
 
     def list_queries(self, limit: int = 100) -> list[QueryInfo]:

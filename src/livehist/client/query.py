@@ -76,15 +76,17 @@ class Query:
     def iter_views(self, outputs: OutputKeys | None = None) -> Iterator[View]:
         """Yield views with ascending sequence numbers, ending with the final one. A slow consumer skips views.
 
+        Unless `outputs` is `[]`, it starts at the first view that has events or is final: earlier ones have no outputs.
         Raises `QueryFailedError` in place of the final view of a failed query.
         """
         selections = _build_selections(outputs)
-        sequence = -1
+        sequence, is_visible = -1, selections == ()
         while True:
             view = self.wait_for_view(sequence, selections)
             if view.status is Status.FAILED:
                 check_result(view)
-            yield view
+            if is_visible := is_visible or view.event_count > 0 or view.status.is_final:
+                yield view
             if view.status.is_final:
                 return
             sequence = view.sequence

@@ -7,7 +7,9 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 from coffea.nanoevents import NanoAODSchema
+from coffea.nanoevents.util import key_to_tuple
 
+from livehist.coffea.accumulators import pack_accumulators
 from livehist.coffea.nanoevents import build_nanoevents
 from livehist.errors import InvalidRequestError
 from livehist.events.reader import get_chunk_columns
@@ -56,10 +58,18 @@ class _SchemaSettings:
 
 
 class ProcessorAnalysis:
-    """Calls `processor`, a `ProcessorABC` or a function, with NanoEvents. `run_local` and `Client.submit` accept it."""
+    """Calls `processor`, a `ProcessorABC` or a function, with NanoEvents. `run_local` and `Client.submit` accept it.
+
+    With `lists_columns`, it returns {"output": the processor's output, "columns": coffea's names of the buffers read}.
+    """
 
     def __init__(
-        self, processor: Any, schema: Any = NanoAODSchema, entries: Mapping[str, FilesetEntry] | None = None
+        self,
+        processor: Any,
+        schema: Any = NanoAODSchema,
+        entries: Mapping[str, FilesetEntry] | None = None,
+        *,
+        lists_columns: bool = False,
     ) -> None:
         if isinstance(processor, type) or not callable(getattr(processor, "process", processor)):
             raise InvalidRequestError(f"expected a processor instance or a function, not {processor!r}")
@@ -70,6 +80,7 @@ class ProcessorAnalysis:
         self._schema = schema
         self._schema_settings = _SchemaSettings(schema)
         self._entries = entries or {}
+        self._lists_columns = lists_columns
 
     def __call__(self, events: Any) -> Any:
         if (columns := get_chunk_columns(events)) is None:
@@ -78,7 +89,15 @@ class ProcessorAnalysis:
         if (entry := self._entries.get(metadata["dataset"])) is not None:
             metadata |= entry.build_metadata(metadata["filename"])
         self._schema_settings.apply_attributes()
-        nanoevents = build_nanoevents(columns, self._schema, metadata)
+        access_log: list[Any] = []
+        nanoevents = build_nanoevents(columns, self._schema, metadata, access_log)
         if (output := getattr(self._processor, "process", self._processor)(nanoevents)) is None:
             raise ValueError("the processor returned None instead of an accumulator")
-        return output
+        if entry is not None:  # Only `Runner` has entries, and only it adds the packed accumulators.
+            output = pack_accumulators(output, (entry.name, columns.file.name, columns.start))
+        if not self._lists_columns:
+            return output
+        return {
+            "output": output,
+            "columns": {f"{item.branch}-{key_to_tuple(item.buffer_key)[3]}" for item in access_log},
+        }

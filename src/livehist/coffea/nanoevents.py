@@ -59,8 +59,8 @@ def _apply_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSchema:
 class _ColumnMapping(BaseSourceMapping):
     """Evaluates coffea's form keys, such as "nMuon,!load,!counts2offsets", on a chunk's columns."""
 
-    def __init__(self, columns: ChunkColumns) -> None:
-        super().__init__(None, columns.start, columns.stop, cache={}, virtual=True)
+    def __init__(self, columns: ChunkColumns, access_log: list[Any]) -> None:
+        super().__init__(None, columns.start, columns.stop, cache={}, access_log=access_log, virtual=True)
         self._columns = columns
 
     @classmethod
@@ -97,10 +97,12 @@ class _NanoRecord(LazyRecord):
 class _Factory(NanoEventsFactory):
     """coffea resolves cross-references, such as `muon.matched_jet`, through `events.attrs["@events_factory"]`."""
 
-    def __init__(self, columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any]) -> None:
+    def __init__(
+        self, columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any], access_log: list[Any]
+    ) -> None:
         schema, self._form_by_field = _apply_schema(columns, schema_class)
         key = tuple_to_key((columns.file.fingerprint.hex(), columns.file.tree, f"{columns.start}-{columns.stop}"))
-        super().__init__(schema, _ColumnMapping(columns), key, mode="virtual")
+        super().__init__(schema, _ColumnMapping(columns, access_log), key, mode="virtual")
         self._file_name = columns.file.name
         parameters = schema.form["parameters"]
         self._parameters = parameters | {"metadata": {**metadata, **copy.deepcopy(parameters.get("metadata", {}))}}
@@ -124,5 +126,8 @@ class _Factory(NanoEventsFactory):
         return events
 
 
-def build_nanoevents(columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any]) -> ak.Array:
-    return _Factory(columns, schema_class, metadata).events()
+def build_nanoevents(
+    columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any], access_log: list[Any]
+) -> ak.Array:
+    """coffea appends an item to `access_log` for each buffer that is read."""
+    return _Factory(columns, schema_class, metadata, access_log).events()

@@ -9,9 +9,11 @@ from typing import TYPE_CHECKING, Any
 
 from coffea.nanoevents import NanoAODSchema
 
-from livehist.client.file_lists import parse_fileset
+from livehist.catalog.file_lists import parse_fileset
+from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
+from livehist.coffea.accumulators import add_accumulators
 from livehist.coffea.adapter import FilesetEntry, ProcessorAnalysis
-from livehist.errors import AuthenticationError, IncompleteResultError
+from livehist.errors import AuthenticationError, IncompleteResultError, RegistrationError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
 from livehist.model.codec import encode
 from livehist.model.files import FilePattern
@@ -23,10 +25,16 @@ if TYPE_CHECKING:  # Executors import this package, and need no client.
 
 
 class ProcessorQuery:
-    """A running processor. Its views have been through `postprocess`; those of the underlying `query` have not."""
+    """A running processor. Its views have been through `postprocess`; those of the underlying `query` have not.
 
-    def __init__(self, query: "Query", processor: Any) -> None:
+    `skipped_files` has a message for each file that `skipbadfiles` left out of the query because it cannot be opened.
+    """
+
+    def __init__(self, query: "Query", processor: Any, skipped_files: list[str], lists_columns: bool) -> None:
         self.query = query
+        self.skipped_files = skipped_files
+        self._lists_columns = lists_columns
+        self._columns: set[str] = set()
         self._processor = processor
 
     def iter_views(self) -> Iterator[View]:
@@ -38,12 +46,29 @@ class ProcessorQuery:
         except IncompleteResultError as error:
             raise IncompleteResultError(self._postprocess_view(error.view)) from None
 
+    def build_metrics(self, final_view: View) -> dict[str, Any]:
+        usage = final_view.info.usage
+        return {
+            "bytesread": usage.node_bytes + usage.site_bytes + usage.remote_bytes,
+            "chunks": usage.chunk_count,
+            "columns": set(self._columns),
+            "entries": final_view.event_count,
+            "processtime": usage.slot_seconds,
+            "missing": final_view.missing,
+            "skipped_files": self.skipped_files,
+        }
+
     def _postprocess_view(self, view: View) -> View:
-        if not view.event_count or not hasattr(self._processor, "postprocess"):
+        if not view.event_count:
             return view
+        view = copy.copy(view)
+        if self._lists_columns:
+            self._columns |= view.outputs["columns"]
+            view.outputs = view.outputs["output"]
+        view.outputs = add_accumulators(view.outputs)
         # Each view has its own outputs, which `postprocess` may edit in place.
-        if (outputs := self._processor.postprocess(view.outputs)) is not None:
-            view = copy.copy(view)
+        postprocess = getattr(self._processor, "postprocess", None)
+        if postprocess is not None and (outputs := postprocess(view.outputs)) is not None:
             view.outputs = outputs
         return view
 
@@ -75,11 +100,27 @@ class Runner:
     def submit(self, fileset: Any, processor_instance: Any, *, treename: str | None = None) -> ProcessorQuery:
         """Register the files of `fileset`, start the processor, and return without waiting for it."""
         entries = {}
+        skipped_files: list[str] = []
         for name, (patterns, metadata) in parse_fileset(fileset, treename or "Events").items():
             entry = FilesetEntry(name, [item.pattern for item in patterns], metadata)
-            entries[self._register_files(name, [_resolve_pattern(item) for item in patterns])] = entry
-        analysis = ProcessorAnalysis(processor_instance, self._schema, entries)
-        return ProcessorQuery(self._client.submit(analysis, list(entries), **self._options), processor_instance)
+            patterns = [_resolve_pattern(item) for item in patterns]
+            try:
+                entries[self._register_files(name, patterns)] = entry
+            except RegistrationError:
+                if not self._skips_bad_files:
+                    raise
+                checked_files = self._client.check_files(patterns)
+                skipped_files += [f"data set {name}: {problem}" for problem in checked_files.problems]
+                if checked_files.patterns:
+                    entries[self._register_files(name, checked_files.patterns)] = entry
+        if skipped_files:
+            summary = "\n".join(truncate_problems(skipped_files, MAX_REPORTED_PROBLEMS))
+            if not entries:
+                raise RegistrationError(f"no file of the fileset can be opened:\n{summary}")
+            warnings.warn(f"skipbadfiles: the result lacks these files:\n{summary}", stacklevel=2)
+        analysis = ProcessorAnalysis(processor_instance, self._schema, entries, lists_columns=self._saves_metrics)
+        query = self._client.submit(analysis, list(entries), **self._options)
+        return ProcessorQuery(query, processor_instance, skipped_files, self._saves_metrics)
 
     def __call__(
         self,
@@ -104,7 +145,7 @@ class Runner:
         except KeyboardInterrupt:
             query.query.stop()
             raise
-        return (view.outputs, _build_metrics(view)) if self._saves_metrics else view.outputs
+        return (view.outputs, query.build_metrics(view)) if self._saves_metrics else view.outputs
 
     def _register_files(self, name: str, patterns: list[FilePattern]) -> str:
         """Return the catalog name. It depends on the files, so that it never replaces another data set."""
@@ -122,14 +163,3 @@ def _resolve_pattern(item: FilePattern) -> FilePattern:
     """A relative path means what it does in coffea if that file exists here, and is a logical name otherwise."""
     is_local_file = not os.path.isabs(item.pattern) and os.path.isfile(item.pattern)
     return FilePattern(os.path.abspath(item.pattern), item.tree) if is_local_file else item
-
-
-def _build_metrics(view: View) -> dict[str, Any]:
-    usage = view.info.usage
-    return {
-        "bytesread": usage.node_bytes + usage.site_bytes + usage.remote_bytes,
-        "chunks": usage.chunk_count,
-        "entries": view.event_count,
-        "processtime": usage.slot_seconds,
-        "missing": view.missing,
-    }

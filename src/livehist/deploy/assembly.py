@@ -100,7 +100,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             storage_roots=config.storage_roots,
             network=network,
             scratch_directory=Path(config.state_directory) / "scratch",
-            hidden_paths=[*config.hidden_paths, str(get_settings_path()), os.path.expanduser("~/.config/livehist")],
+            hidden_paths=_list_hidden_paths(config),
             memory_limit_bytes=config.executor_memory_limit_bytes,
             execution_log=Path(config.execution_log) if config.execution_log else None,
         )
@@ -125,9 +125,14 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
 
 
 def _create_file_service(config: SiteNodeConfig, resources: AsyncExitStack) -> FileService:
-    file_service = FileService(config.storage_roots, config.scan_process_count or _count_cores())
+    hidden_paths = [*_list_hidden_paths(config), config.state_directory]
+    file_service = FileService(config.storage_roots, config.scan_process_count or _count_cores(), hidden_paths)
     resources.callback(file_service.close)
     return file_service
+
+
+def _list_hidden_paths(config: SiteNodeConfig) -> list[str]:
+    return [*config.hidden_paths, os.path.abspath(get_settings_path()), os.path.expanduser("~/.config/livehist")]
 
 
 def _count_cores() -> int:

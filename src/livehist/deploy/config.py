@@ -109,6 +109,7 @@ class MasterConfig(NodeConfig, kw_only=True, tag="master"):
 class SiteNodeConfig(NodeConfig, kw_only=True):
     storage_roots: list[StorageRoot] = msgspec.field(default_factory=list)
     scan_process_count: PositiveInt | None = None
+    hidden_paths: list[str] = msgspec.field(default_factory=list)
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -116,6 +117,7 @@ class SiteNodeConfig(NodeConfig, kw_only=True):
 
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)
+        self.hidden_paths = list(map(resolve, self.hidden_paths))
         self.storage_roots = [
             StorageRoot(root.name, resolve(root.location), root.index_directory and resolve(root.index_directory))
             for root in self.storage_roots
@@ -139,7 +141,6 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     slot_count: PositiveInt | None = None
     executor_memory_limit_bytes: PositiveInt = 4 << 30
     execution_log: str | None = None
-    hidden_paths: list[str] = msgspec.field(default_factory=list)
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -148,7 +149,6 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)
         self.execution_log = self.execution_log and resolve(self.execution_log)
-        self.hidden_paths = list(map(resolve, self.hidden_paths))
 
 
 def check_unique(description: str, values: list[str]) -> None:
@@ -173,7 +173,7 @@ def read_toml(path: Path, value_type: Any) -> Any:
 def load_config(path: Path) -> NodeConfig:
     """Read and validate a node's configuration. Relative paths are relative to the directory of `path`."""
     config = cast(NodeConfig, read_toml(path, MasterConfig | SubmasterConfig | WorkerConfig))
-    if isinstance(config, WorkerConfig):
+    if isinstance(config, SiteNodeConfig):
         config.hidden_paths += [path.name] if config.tls is None else [path.name, config.tls.key_file]
     config.resolve_paths(lambda location: resolve_location(path.parent, location))
     return config

@@ -240,8 +240,8 @@ class LocalCluster:
 
 
 def _check_arguments(sites: Collection[str], slots_per_worker: int, master_count: int, roles: Iterable[str]) -> None:
-    if not sites:
-        raise InvalidRequestError("sites must name at least one site")
+    if not isinstance(sites, Mapping) or not sites:
+        raise InvalidRequestError(f"sites must map at least one site name to its storage root, not {sites!r}")
     for site in sites:
         if not re.match(NAME_PATTERN, site) or site == CONTROL_SITE:
             raise InvalidRequestError(f"site name {site!r} is reserved or has characters other than A-Z a-z 0-9 _ . -")

@@ -38,6 +38,7 @@ class LocalPlanner:
         self._location_by_site = location_by_site
         self._state_directory = state_directory
         self._config_directory = config_directory
+        self._hidden_paths = [str(config_directory.path), *list_private_directories(state_directory)]
         self._ports = ports
         self._wan = wan
         self._master_addresses: list[str] = []
@@ -68,6 +69,7 @@ class LocalPlanner:
             master_addresses=self._master_addresses,
             storage_roots=self._build_roots({site: self._location_by_site[site]}),
             scan_process_count=1,
+            hidden_paths=self._hidden_paths,
         )
         self._submaster_address_by_site[site] = config.address
         return config
@@ -84,7 +86,7 @@ class LocalPlanner:
             storage_roots=self._build_roots({name: local_location, site: self._location_by_site[site]}),
             scan_process_count=slot_count,
             execution_log=str(execution_log_directory / f"{name}.jsonl") if execution_log_directory else None,
-            hidden_paths=[str(self._config_directory.path), *list_private_directories(self._state_directory)],
+            hidden_paths=self._hidden_paths,
         )
 
     def add_routes(self, configs: Sequence[NodeConfig]) -> None:

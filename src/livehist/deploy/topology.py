@@ -93,16 +93,17 @@ class TopologyPlanner:
 
     def build_configs(self, admin_token: str, hidden_paths: list[str]) -> list[NodeConfig]:
         masters = self._build_masters(admin_token)
+        hidden_paths = [*hidden_paths, *list_private_directories(self._state_directory)]
         submasters = [
             SubmasterConfig(
                 **self._allocate_node("submaster", name, site.submaster),
                 master_addresses=masters[0].master_addresses,
                 storage_roots=self._build_shared_roots(name),
+                hidden_paths=hidden_paths,
             )
             for name, site in self._topology.sites.items()
         ]
         address_by_site = {submaster.site: submaster.address for submaster in submasters}
-        hidden_paths = [*hidden_paths, *list_private_directories(self._state_directory)]
         configs: list[NodeConfig] = [*masters, *submasters]
         for submaster in submasters:
             configs += self._build_workers(submaster, address_by_site, hidden_paths)

@@ -14,14 +14,14 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, TypeVar
 
-import msgspec
 import psutil
 from pyroaring import BitMap
 
-from livehist.errors import IncompleteResultError, InvalidRequestError, OutputError, QueryFailedError, UnavailableError
+from livehist.catalog.file_lists import DatasetSpec, check_metadata
+from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
 from livehist.execution.bundle import PathArgument, build_bundle
 from livehist.execution.interface import PacketResult
-from livehist.execution.local_files import Patterns, describe_datasets, locate_file
+from livehist.execution.local_files import Patterns, describe_datasets, locate_file, parse_paths
 from livehist.execution.pool import ExecutorPool
 from livehist.execution.protocol import FileLocation, RunPacket
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, Chunk, ChunkPlan
@@ -126,13 +126,12 @@ class _LocalRun:
                 del self._pending[failure.chunk_index]
 
 
-def _assign_metadata(metadata: Mapping[str, Any], datasets: Iterable[str]) -> dict[str, dict[str, Any]]:
+def _assign_metadata(metadata: Mapping[str, Any], datasets: Mapping[str, DatasetSpec]) -> dict[str, dict[str, Any]]:
     is_per_dataset = all(key in datasets and isinstance(value, Mapping) for key, value in metadata.items())
-    metadata_by_dataset = {dataset: metadata.get(dataset, {}) if is_per_dataset else metadata for dataset in datasets}
-    try:
-        return msgspec.msgpack.decode(msgspec.msgpack.encode(metadata_by_dataset), type=dict[str, dict[str, Any]])
-    except (TypeError, OverflowError, RecursionError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(f"metadata may hold only Python numbers, strings, lists and dicts: {error}") from None
+    return {
+        name: check_metadata(name, {**dataset.metadata, **(metadata.get(name, {}) if is_per_dataset else metadata)})
+        for name, dataset in datasets.items()
+    }
 
 
 def run_local(
@@ -152,7 +151,7 @@ def run_local(
 ) -> View:
     """Run `analysis` on every chunk in sequential order, in one executor process, and return the final view.
 
-    `paths` is a path, glob or URL, a list of them, or {data set: paths}. Logical names are relative to `root`.
+    `paths` is a path, glob, URL or file list, a list of them, or a fileset. Logical names are relative to `root`.
     `metadata` is {data set: dict}, or one dict for all data sets. The other arguments are those of `Client.submit`
     and `Client.register_dataset`, and the errors are theirs and those of `Query.result`.
     """
@@ -163,9 +162,10 @@ def run_local(
     location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))
     with _POOL_LOCK:
         pool = _get_local_pool(os.getpid())
-    files_by_dataset = describe_datasets(paths, tree, location, pool.index_directory, allow_duplicates)
+    datasets = parse_paths(paths, tree)
+    files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
     plan = ChunkPlan(files_by_dataset, options.chunk_size, options.max_events, options.fraction)
-    job = Job(LOCAL_NAME, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, files_by_dataset))
+    job = Job(LOCAL_NAME, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
     run = _LocalRun(pool, job, plan, location)
     pool.artifacts_by_run[id(run)] = artifacts
     try:

@@ -5,12 +5,13 @@ import os
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from livehist.catalog.manifests import combine_replicas
+from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, parse_fileset
+from livehist.catalog.manifests import assign_trees, combine_replicas
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file, list_files
 from livehist.events.sources import join_location
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
-from livehist.model.files import FileRecord, is_url
+from livehist.model.files import FilePattern, FileRecord, is_url
 
 DEFAULT_DATASET = "local"
 
@@ -40,29 +41,35 @@ def _expand_pattern(pattern: str, root: str | None) -> list[str]:
     return names
 
 
-def _list_names(patterns: Patterns, root: str | None) -> list[str]:
+def _find_files(patterns: list[FilePattern], root: str | None) -> dict[str, str]:
+    """Return the tree of each logical name."""
     name_by_location: dict[str, str] = {}
-    for pattern in map(os.fsdecode, [patterns] if isinstance(patterns, str | os.PathLike) else patterns):
-        if not (names := _expand_pattern(pattern, root)):
-            raise RegistrationError(f"pattern {pattern!r} matches no file")
-        for name in names:
-            name_by_location.setdefault(locate_file(name, root), name)
-    return list(name_by_location.values())
+    matches = []
+    for index, item in enumerate(patterns):
+        if not (names := _expand_pattern(item.pattern, root)):
+            raise RegistrationError(f"pattern {item.pattern!r} matches no file")
+        matches += [(index, name_by_location.setdefault(locate_file(name, root), name)) for name in names]
+    return assign_trees(patterns, matches)
+
+
+def parse_paths(paths: Patterns | Mapping[str, Any], tree: str) -> dict[str, DatasetSpec]:
+    """A mapping, or the path of a JSON file, has one entry per data set."""
+    if isinstance(paths, Mapping) or has_suffix(paths, ".json"):
+        return parse_fileset(paths, tree)
+    return {DEFAULT_DATASET: parse_dataset(DEFAULT_DATASET, paths, tree)}
 
 
 def describe_datasets(
-    paths: Patterns | Mapping[str, Patterns], tree: str, root: str | None, index_directory: str, allow_duplicates: bool
+    datasets: Mapping[str, DatasetSpec], root: str | None, index_directory: str, allow_duplicates: bool
 ) -> dict[str, list[FileRecord]]:
     """Return each data set's files. A logical name is relative to `root` or, without one, the path as given."""
-    patterns_by_dataset: Mapping[Any, Any] = paths if isinstance(paths, Mapping) else {DEFAULT_DATASET: paths}
-    if not patterns_by_dataset:
-        raise InvalidRequestError("paths must name at least one data set")
     files_by_dataset = {}
-    for dataset, patterns in patterns_by_dataset.items():
-        if not (names := _list_names(patterns, root)):
-            raise RegistrationError(f"data set {dataset!r} names no file")
+    for dataset, specification in datasets.items():
+        trees = _find_files(specification.patterns, root)
         try:
-            files = [describe_file(locate_file(name, root), name, tree, index_directory) for name in names]
+            files = [
+                describe_file(locate_file(name, root), name, tree, index_directory) for name, tree in trees.items()
+            ]
         except ReadError as error:
             raise RegistrationError(str(error)) from error
         files_by_dataset[dataset] = combine_replicas({EXTERNAL_ROOT: Descriptions(files, [])}, allow_duplicates)

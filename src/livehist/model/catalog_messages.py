@@ -70,11 +70,14 @@ class ScanSite(Message):
     | probe    | none                                 | none                   |
     | list     | as for `ListFiles`                   | `Listing` by root      |
     | describe | as for `DescribeFiles`, but by root  | `Descriptions` by root |
+
+    `submaster_address` is the file service that scans URLs at a site without storage roots.
     """
 
     step: Literal["probe", "list", "describe"]
     roots: list[str]
     refresh: bool = False
+    submaster_address: str = ""
 
 
 class ScanProgress(Message):

@@ -5,7 +5,7 @@ from typing import Any, Literal
 from msgspec import Struct
 from pyroaring import BitMap
 
-from livehist.model.files import DatasetInfo
+from livehist.model.files import DatasetInfo, FilePattern
 from livehist.model.message import Message
 from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions
 
@@ -31,6 +31,24 @@ class RefreshDataset(Message):
     """Repeat the registration with its original patterns. Answered with `Datasets`."""
 
     name: str
+
+
+class DeleteDataset(Message):
+    """Has no effect unless `manifest_blob` is the data set's, so a repeated request spares a later registration."""
+
+    name: str
+    manifest_blob: str
+
+
+class CheckFiles(Message):
+    """Scan like `RegisterDataset`, with the same payload, but store nothing. Answered with `CheckedFiles`."""
+
+
+class CheckedFiles(Message):
+    """`problems` names each unmatched pattern and unreadable replica; `patterns` match exactly the other files."""
+
+    patterns: list[FilePattern]
+    problems: list[str]
 
 
 class VerifyDataset(Message):

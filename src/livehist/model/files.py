@@ -44,11 +44,15 @@ class Manifest(Struct, frozen=True):
     format_version: int = MANIFEST_FORMAT_VERSION
 
 
-class FilePattern(Struct, frozen=True):
-    """A glob or logical name relative to the storage roots, an absolute path under one, or a URL."""
+class FilePattern(Struct, frozen=True, omit_defaults=True):
+    """A glob or logical name relative to the storage roots, an absolute path under one, or a URL.
+
+    `local_path` is `pattern` under the client's working directory. It applies only if `pattern` matches nothing.
+    """
 
     pattern: str
     tree: str
+    local_path: str | None = None
 
 
 class DatasetInfo(Struct, frozen=True):

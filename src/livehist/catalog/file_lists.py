@@ -1,5 +1,6 @@
 """The ways to name a data set's files: globs, lists, {path: tree}, text file lists and coffea filesets."""
 
+import glob
 import json
 import os
 import re
@@ -7,6 +8,9 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
+
+from livehist.catalog.patterns import is_absolute
 from livehist.errors import InvalidRequestError, RegistrationError
 from livehist.model.files import FilePattern
 
@@ -22,7 +26,38 @@ class DatasetSpec(NamedTuple):
     metadata: dict[str, Any]
 
 
-def _has_suffix(source: object, suffixes: str | tuple[str, ...]) -> bool:
+def _convert_numpy_value(value: Any) -> Any:
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"cannot encode a value of type {type(value).__name__}")
+    return value.tolist()
+
+
+def check_metadata(dataset: object, metadata: Mapping[str, Any] | None) -> dict[str, Any]:
+    if not isinstance(dataset, str):
+        raise InvalidRequestError(f"the name of a data set must be a string, not {dataset!r}")
+    try:
+        return msgspec.msgpack.decode(
+            msgspec.msgpack.encode(metadata or {}, enc_hook=_convert_numpy_value), type=dict[str, Any]
+        )
+    except (TypeError, OverflowError, RecursionError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(
+            f"the metadata of data set {dataset!r} must be a dict with string keys that holds only Python "
+            f"numbers, strings, lists and dicts: {error}"
+        ) from error
+
+
+def add_local_path(item: FilePattern) -> FilePattern:
+    """Add the absolute form of a relative pattern whose first component exists in the working directory."""
+    pattern = os.path.normpath(item.pattern)
+    if is_absolute(item.pattern) or not glob.glob(pattern.partition("/")[0]):
+        return item
+    path = os.path.normpath(os.path.join(glob.escape(os.getcwd()), pattern))
+    if pattern.startswith("../") and any(glob.iglob(path, recursive=True)):  # It cannot be a logical name.
+        return FilePattern(path, item.tree)
+    return FilePattern(item.pattern, item.tree, path)
+
+
+def has_suffix(source: object, suffixes: str | tuple[str, ...]) -> bool:
     return isinstance(source, str | os.PathLike) and os.fspath(source).lower().endswith(suffixes)
 
 
@@ -55,7 +90,7 @@ def _build_json_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
 
 def _load_source(source: Any) -> Any:
     """Replace the path of a JSON file, or one of coffea's pydantic models, by plain containers."""
-    if _has_suffix(source, ".json"):
+    if has_suffix(source, ".json"):
         text = _read_text(source)
         try:
             return json.loads(text, object_pairs_hook=_build_json_object)
@@ -95,7 +130,7 @@ def _parse_item(item: Any, tree: str) -> list[FilePattern]:
         return [_parse_file_entry(str(path), value, tree) for path, value in item.items()]
     if not isinstance(item, str | os.PathLike):
         raise InvalidRequestError(f"a file pattern must be a string or a path, not {type(item).__name__}")
-    paths = _read_text_list(item) if _has_suffix(item, TEXT_LIST_SUFFIXES) else [os.fspath(item)]
+    paths = _read_text_list(item) if has_suffix(item, TEXT_LIST_SUFFIXES) else [os.fspath(item)]
     return [_parse_path(path, tree) for path in paths]
 
 

@@ -1,0 +1,74 @@
+"""Scans of URLs that are under no storage root.
+
+Any user can name such a URL and choose its content, and uproot generates and runs code from a file's class
+descriptions. So each request gets new processes that are confined like executors: the scan can do only what that
+user's analysis could do.
+"""
+
+import asyncio
+import contextlib
+import os
+import sys
+from asyncio.subprocess import PIPE
+from collections.abc import Sequence
+
+import msgspec
+from msgspec import Struct
+
+from livehist.catalog.scanner_pool import DESCRIBE_TIMEOUT, MAX_RESULT_BYTES, DescribeTask, ListTask, TaskResult
+
+
+class UrlScan(Struct):
+    """The standard input of `url_scanner_process`, which writes one line with a `TaskResult` per task."""
+
+    parent_pid: int
+    hidden_paths: Sequence[str]
+    readable_paths: Sequence[str]
+    tasks: Sequence[ListTask | DescribeTask]
+
+
+class UrlScanner:
+    """Runs at most `process_count` processes, which cannot read `hidden_paths` or modify `readable_paths`."""
+
+    def __init__(self, process_count: int, hidden_paths: Sequence[str], readable_paths: Sequence[str]) -> None:
+        self._free_slots = asyncio.Semaphore(process_count)
+        self._hidden_paths = hidden_paths
+        self._readable_paths = readable_paths
+
+    async def run_tasks(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
+        """Return one result per task. A crash or timeout fails only its own task."""
+        results: list[TaskResult] = []
+        async with self._free_slots:
+            while remaining_tasks := tasks[len(results) :]:
+                results += await self._run_process(remaining_tasks)
+        return results
+
+    async def _run_process(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-P", "-m", "livehist.catalog.url_scanner_process"),
+            stdin=PIPE,
+            stdout=PIPE,
+            limit=MAX_RESULT_BYTES,
+            cwd="/",  # A working directory inside a hidden path would stay readable.
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            start_new_session=True,
+        )
+        assert process.stdin is not None and process.stdout is not None
+        results = []
+        try:
+            process.stdin.write(
+                msgspec.json.encode(UrlScan(os.getpid(), self._hidden_paths, self._readable_paths, tasks))
+            )
+            process.stdin.close()
+            for _ in tasks:
+                line = await asyncio.wait_for(process.stdout.readuntil(b"\n"), DESCRIBE_TIMEOUT)
+                results.append(msgspec.json.decode(line, type=TaskResult))
+        except TimeoutError:
+            results.append(TaskResult(error=f"the scanner process gave no result within {DESCRIBE_TIMEOUT:g} s"))
+        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError, msgspec.DecodeError):
+            results.append(TaskResult(error="the scanner process crashed or gave a malformed result"))
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+        await process.wait()
+        return results

@@ -1,0 +1,30 @@
+"""The confined subprocess of `UrlScanner`."""
+
+import os
+import signal
+import sys
+
+import msgspec
+
+from livehist.catalog.url_scanner import UrlScan
+from livehist.execution import isolation
+from livehist.execution.linux import set_parent_death_signal
+
+
+def main() -> None:
+    scan = msgspec.json.decode(sys.stdin.buffer.read(), type=UrlScan)
+    mechanism = next(filter(isolation.is_mechanism_available, isolation.MECHANISMS), None)
+    isolation.isolate_process(mechanism, isolation.build_rules(scan.hidden_paths, scan.readable_paths, []))
+    set_parent_death_signal(signal.SIGKILL, scan.parent_pid)
+    results = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    # Imported here because its libraries start threads, and only a single-threaded process can be confined.
+    from livehist.catalog.scanner import run_task
+
+    for task in scan.tasks:
+        results.write(msgspec.json.encode(run_task(task)) + b"\n")
+        results.flush()
+
+
+if __name__ == "__main__":
+    main()
