@@ -161,3 +161,17 @@ def test_cached_numba_closures_keep_their_own_constants(project):
         outputs = project.compute_outputs(analysis, metadata={"factors": factors}, max_events=1)
         assert outputs["values"] == factors
         os.kill(outputs["pid"].pop(), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("factor", ["FACTOR", "config.FACTOR"])
+def test_cached_numba_function_keeps_the_globals_that_it_was_compiled_with(project, factor):
+    project.write_file("config.py")
+    analysis = project.load_module(f"""
+        import config, numba
+        def scale(value): return value * {factor}
+        def process(events):
+            global FACTOR
+            FACTOR = config.FACTOR = events.metadata["entrystop"]
+            return [numba.njit(scale)(1)]
+    """)
+    assert project.compute_outputs(analysis) == [10, 20, 30]

@@ -19,6 +19,7 @@ import numba
 from numba.core import bytecode, caching, errors, registry, target_extension
 from numba.core.compiler_lock import global_compiler_lock
 
+from livehist.compiled.program import Program
 from livehist.execution.pickling import AnalysisPickler
 
 
@@ -99,7 +100,9 @@ class SharingDispatcher(registry.CPUDispatcher):
         if Path(self._cache.cache_path or "/").is_relative_to(directory):
             return self._cache
         try:
-            definition = AnalysisPickler().dump_bytes((self.py_func, self.locals, self.targetoptions))
+            # A pickle has only the name of an importable function or module; the program's key has their values.
+            parts = (self.py_func, Program(self.py_func).key, self.locals, self.targetoptions)
+            definition = AnalysisPickler().dump_bytes(parts)
         except Exception:
             return caching.NullCache()  # It refers to an object that cannot be hashed by value.
         return _open_cache(self.py_func, directory / hashlib.sha256(definition).hexdigest())
