@@ -75,27 +75,35 @@ class HttpsServer(http.server.ThreadingHTTPServer):
         self.server_close()
 
 
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
 class XrootdServer:
     """Exports `base_directory`/data. xrootd refuses to run as root, so the user "nobody" must be able to reach it."""
 
-    def __init__(self, program, base_directory):
+    def __init__(self, program, base_directory, cluster_config=""):
         self.directory = base_directory / "data"
         self.directory.mkdir()
         base_directory.chmod(0o777)
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self._port = listener.getsockname()[1]
+        self._port = find_free_port()
         self.url = f"root://127.0.0.1:{self._port}//"
         config_path = base_directory / "xrootd.cfg"
         config_path.write_text(
             f"all.export / r/o\noss.localroot {self.directory}\nall.adminpath {base_directory}\n"
-            f"all.pidpath {base_directory}\nxrd.allow host localhost\nxrd.allow host 127.0.0.1\n"
+            f"all.pidpath {base_directory}\nxrd.allow host localhost\nxrd.allow host 127.0.0.1\n{cluster_config}"
         )
-        self._command = [program, "-I", "v4", "-p", str(self._port), "-c", config_path, "-l", base_directory / "log"]
+        self._program = program
+        self._options = ["-I", "v4", "-c", config_path, *(["-R", "nobody"] if os.geteuid() == 0 else [])]
         self.start()
 
+    def start_daemon(self, program, port, log_name):
+        command = [program, *self._options, "-p", str(port), "-l", self.directory.parent / log_name]
+        return subprocess.Popen(command, cwd=self.directory.parent)
+
     def start(self):
-        user_options = ["-R", "nobody"] if os.geteuid() == 0 else []
-        self.process = subprocess.Popen([*self._command, *user_options], cwd=self.directory.parent)
+        self.process = self.start_daemon(self._program, self._port, "log")
         deadline = time.monotonic() + 30
         while self.process.poll() is None and time.monotonic() < deadline:
             with contextlib.suppress(ConnectionError), socket.create_connection(("127.0.0.1", self._port)):
@@ -121,10 +129,24 @@ def start_https_server(base_directory, monkeypatch, require_program):
 
 
 @contextlib.contextmanager
-def start_xrootd_server(require_program):
+def start_xrootd_server(require_program, cluster_config=""):
     pytest.importorskip("XRootD")
     with (
         tempfile.TemporaryDirectory() as directory,
-        contextlib.closing(XrootdServer(require_program("xrootd"), Path(directory))) as server,
+        contextlib.closing(XrootdServer(require_program("xrootd"), Path(directory), cluster_config)) as server,
     ):
         yield server
+
+
+@contextlib.contextmanager
+def start_xrootd_cluster(require_program):
+    """Yield a redirector and its two data servers."""
+    manager_port = find_free_port()
+    config = f"all.manager 127.0.0.1:{manager_port}\ncms.delay startup 1 lookup 1 qdl 2 servers 2\ncms.space 1m 2m\n"
+    with contextlib.ExitStack() as stack:
+        servers = []
+        for role, port in [("manager", manager_port), ("server", find_free_port()), ("server", find_free_port())]:
+            servers.append(stack.enter_context(start_xrootd_server(require_program, f"all.role {role}\n{config}")))
+            daemon = stack.enter_context(servers[-1].start_daemon(require_program("cmsd"), port, "cmsd.log"))
+            stack.callback(daemon.kill)
+        yield servers

@@ -22,7 +22,7 @@ from tests.event_files import (
     write_rntuple,
     write_ttree,
 )
-from tests.storage_servers import start_https_server, start_xrootd_server
+from tests.storage_servers import start_https_server, start_xrootd_cluster, start_xrootd_server
 
 COLUMNS = build_columns()
 
@@ -165,3 +165,12 @@ def test_xrootd_read_times_out_on_a_paused_server_and_succeeds_after_a_restart(x
         xrootd_server.close()
         xrootd_server.start()
         assert ak.array_equal(chunk.read_column("Muon_pt"), COLUMNS.Muon_pt)
+
+
+def test_glob_at_a_redirector_finds_the_files_of_every_data_server(require_program):
+    with start_xrootd_cluster(require_program) as (redirector, first, second):
+        for server, name in [(first, "dy/a"), (second, "dy/b"), (first, "dy/c"), (second, "dy/c"), (second, "dy/x/d")]:
+            (server.directory / name).parent.mkdir(exist_ok=True)
+            (server.directory / name).touch()
+        assert list_files(redirector.url, "dy/**") == ["dy/a", "dy/b", "dy/c", "dy/x/d"]
+        assert list_files(redirector.url, "absent/*") == []
