@@ -30,6 +30,16 @@ from benchmarks.workloads import HeavyAnalysis
 WORKER_COUNT_BY_SITE = dict(zip(SITES, (3, 3, 3, 3, 4, 4), strict=True))
 WORKER_COUNT = sum(WORKER_COUNT_BY_SITE.values())
 FAULTY_SITE = SITES[-1]  # It has no master.
+NUMBER_FORMATS = {
+    "seconds": ".1f",
+    "added seconds": "+.1f",
+    "time / ideal": ".2f",
+    "adjusted time / ideal": ".2f",
+    "view gap": ".1f",
+    "extra CPU": "+.1%",
+    "adjusted extra CPU": "+.1%",
+    "repeated chunks": ".1%",
+}
 
 
 class Testbed:
@@ -120,11 +130,15 @@ SCENARIOS = {
 
 
 class Measurement(NamedTuple):
-    """`view_gap_seconds` is the longest wait for a view with more events, from the start of the fault."""
+    """`view_gap_seconds` is the longest wait for a view with more events, from the start of the fault.
+
+    `useful_cpu_seconds` is what the executors spent on one execution of each chunk. It shows the machine's speed.
+    """
 
     seconds: float
     view_gap_seconds: float
     cpu_seconds: float
+    useful_cpu_seconds: float
     chunk_start_count: int
 
 
@@ -155,13 +169,14 @@ def measure_query(testbed, analysis, expected_outputs, scenario, fault_free_seco
     if result.coverage != testbed.ranges:
         raise AssertionError(f"the coverage differs from the data set in {set(result.coverage) ^ set(testbed.ranges)}")
     check_outputs(result.outputs, expected_outputs)
+    usage = result.info.usage
+    useful_cpu_seconds = usage.cpu_seconds * len(testbed.ranges) / usage.chunk_count
     if scenario is FAULT_FREE:
-        usage = result.info.usage
         byte_count = usage.node_bytes + usage.site_bytes + usage.remote_bytes
         testbed.read_bytes_per_slot_second = byte_count / usage.slot_seconds
     times = [fault_started_at, *(item for item in view_times if item > fault_started_at)]
     view_gap_seconds = max((later - earlier for earlier, later in itertools.pairwise(times)), default=float("nan"))
-    return Measurement(ended_at - submitted_at, view_gap_seconds, cpu_seconds, chunk_start_count)
+    return Measurement(ended_at - submitted_at, view_gap_seconds, cpu_seconds, useful_cpu_seconds, chunk_start_count)
 
 
 def place_files(dataset, directory, seed):
@@ -201,18 +216,26 @@ def format_range(values, number_format):
     return median if len(values) == 1 else f"{median} ({low} to {high})"
 
 
-def format_row(name, speculation, runs, chunk_count):
-    """`runs` has pairs of a measurement and the fault-free measurement of the same round."""
-    scenario = SCENARIOS.get(name, FAULT_FREE)
-    cells = [
-        format_range([run.seconds for run, _ in runs], ".1f"),
-        format_range([run.seconds - base.seconds for run, base in runs], "+.1f"),
-        format_range([run.seconds / scenario.compute_ideal_seconds(base.seconds) for run, base in runs], ".2f"),
-        format_range([run.view_gap_seconds for run, _ in runs], ".1f"),
-        format_range([run.cpu_seconds / base.cpu_seconds - 1 for run, base in runs], "+.1%"),
-        format_range([run.chunk_start_count / chunk_count - 1 for run, _ in runs], ".1%"),
-    ]
-    return " | ".join([name, "on" if speculation else "off", *cells])
+def compute_figures(scenario, run, base, chunk_count):
+    """Compare `run` with the fault-free `base`. An adjusted figure removes the change in the machine's speed."""
+    slowdown = run.useful_cpu_seconds / base.useful_cpu_seconds
+    time_ratio = run.seconds / scenario.compute_ideal_seconds(base.seconds)
+    cpu_ratio = run.cpu_seconds / base.cpu_seconds
+    return {
+        "seconds": run.seconds,
+        "added seconds": run.seconds - base.seconds,
+        "time / ideal": time_ratio,
+        "adjusted time / ideal": time_ratio / slowdown,
+        "view gap": run.view_gap_seconds,
+        "extra CPU": cpu_ratio - 1,
+        "adjusted extra CPU": cpu_ratio / slowdown - 1,
+        "repeated chunks": run.chunk_start_count / chunk_count - 1,
+    }
+
+
+def format_row(case, rounds):
+    cells = (format_range([item[name] for item in rounds], NUMBER_FORMATS[name]) for name in NUMBER_FORMATS)
+    return " | ".join([*case, *cells])
 
 
 def parse_arguments():
@@ -235,22 +258,22 @@ def main():
     analysis = HeavyAnalysis(2, has_large_result=not arguments.small_result)
     outputs_per_pass = compute_reference(analysis, dataset.roots.values(), dataset.ranges)
     expected_outputs = functools.reduce(add_outputs, [outputs_per_pass] * arguments.passes)
-    cases = list(itertools.product(["none", *arguments.scenarios], [item == "on" for item in arguments.speculation]))
-    runs_by_case = defaultdict(list)
+    rounds_by_case = defaultdict(list)
     with start_testbed(dataset, arguments) as testbed:
         measure = functools.partial(measure_query, testbed, analysis, expected_outputs)
-        print("fault | speculation | seconds | added seconds | time / ideal | view gap | extra CPU | repeated chunks")
+        print(" | ".join(["fault", "speculation", *NUMBER_FORMATS]))
         for _ in range(arguments.repeats):
             base = measure(FAULT_FREE)
-            for name, speculation in cases:
-                is_base = name == "none" and speculation
-                run = base if is_base else measure(SCENARIOS.get(name, FAULT_FREE), base.seconds, speculation)
-                runs_by_case[name, speculation].append((run, base))
-                print(format_row(name, speculation, [(run, base)], len(testbed.ranges)), flush=True)
+            for case in [("none", "on"), *itertools.product(arguments.scenarios, arguments.speculation)]:
+                name, speculation = case
+                scenario = SCENARIOS.get(name, FAULT_FREE)
+                run = base if scenario is FAULT_FREE else measure(scenario, base.seconds, speculation == "on")
+                rounds_by_case[case].append(compute_figures(scenario, run, base, len(testbed.ranges)))
+                print(format_row(case, rounds_by_case[case][-1:]), flush=True)
     if arguments.repeats > 1:
         print(f"\nmedian (range) of {arguments.repeats} rounds")
-        for (name, speculation), runs in runs_by_case.items():
-            print(format_row(name, speculation, runs, len(testbed.ranges)))
+        for case, rounds in rounds_by_case.items():
+            print(format_row(case, rounds))
     print("answers correct")
 
 

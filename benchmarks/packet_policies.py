@@ -25,6 +25,8 @@ WORKLOADS = {
     "uneven-cost": Workload(cost_sigma=1.0),
     "uneven-speed": Workload(speed_sigma=0.4, slow_worker_count=2),
     "slow-site": Workload(slow_worker_count=10, replica_fraction=1.0),
+    "slow-site-large-result": Workload(slow_worker_count=10, replica_fraction=1.0, result_bytes=20_000_000),
+    "slow-disk": Workload(has_slow_disk=True, replica_fraction=1.0),
     "mixed": Workload(**UNEVEN),
     "mixed-light": Workload(**UNEVEN, file_count=2000, chunk_seconds=0.03),
     "mixed-heavy": Workload(**UNEVEN, file_count=2000, chunk_seconds=2.0),

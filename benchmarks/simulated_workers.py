@@ -166,22 +166,19 @@ async def _sample_loop_lag(samples):
 
 async def _serve_workers(settings, process_index, submasters, connection):
     """Answer each message on `connection` with the samples since the previous one, until it is closed."""
-    samples, is_readable = Samples(), asyncio.Event()
+    samples = Samples()
     Outputs.from_user({"checksum": 0}, 0)  # Imports the libraries before anything is timed.
-    asyncio.get_running_loop().add_reader(connection.fileno(), is_readable.set)
     async with asyncio.TaskGroup() as group:
         for index in range(process_index, settings.worker_count, settings.process_count):
             server = await _create_worker(settings, index, submasters[index % len(submasters)], samples)
             group.create_task(server.run())
         group.create_task(_sample_loop_lag(samples))
         gc.disable()  # A collection would stall every worker of this process at once.
-        while await is_readable.wait():
-            is_readable.clear()
-            if connection.poll():
-                connection.recv()
-                connection.send(samples)
-                for values in vars(samples).values():
-                    values.clear()
+        while True:
+            await asyncio.to_thread(connection.recv)
+            connection.send(samples)
+            for values in vars(samples).values():
+                values.clear()
 
 
 def _run_workers(*arguments):

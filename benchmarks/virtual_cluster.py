@@ -12,6 +12,7 @@ from unittest.mock import Mock, patch
 
 from pyroaring import BitMap
 
+from benchmarks.fault_injection import SLOWDOWN_FACTOR
 from livehist.execution.interface import PacketResult
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import GetView, Submit
@@ -46,7 +47,7 @@ class Workload:
     """`cost_sigma` and `speed_sigma` are of log-normal factors per file and per worker.
 
     The k-th site has a share of the files proportional to `k ** -site_skew`, and likewise the k-th disk of a site.
-    The last `slow_worker_count` workers are 20 times slower.
+    The last `slow_worker_count` workers are 20 times slower. A slow disk has a twentieth of the rate that a slot needs.
     """
 
     workers_per_site: int = 10
@@ -60,6 +61,7 @@ class Workload:
     cost_sigma: float = 0.0
     speed_sigma: float = 0.0
     slow_worker_count: int = 0
+    has_slow_disk: bool = False
 
 
 class Outcome(NamedTuple):
@@ -100,15 +102,19 @@ class Model:
             file.name: workload.chunk_seconds * _draw_factor(rng, workload.cost_sigma) for file in self.files
         }
         self.speed_by_worker = {
-            name: _draw_factor(rng, workload.speed_sigma) / (20 if index < workload.slow_worker_count else 1)
+            name: _draw_factor(rng, workload.speed_sigma)
+            / (SLOWDOWN_FACTOR if index < workload.slow_worker_count else 1)
             for index, name in enumerate(reversed(self.workers))
         }
         self.packet_count = 0
+        self._disk_rates = dict.fromkeys(self.workers, DISK_BYTES_PER_SECOND)
+        if workload.has_slow_disk:
+            self._disk_rates[max(self.workers)] = workload.bytes_per_chunk / workload.chunk_seconds / SLOWDOWN_FACTOR
         self._free_times = defaultdict(float)
 
     async def read_chunk(self, reader, root):
         source = self.workers[root]
-        await self._occupy_resource(("disk", root), DISK_BYTES_PER_SECOND)
+        await self._occupy_resource(("disk", root), self._disk_rates[root])
         if source is not reader:
             await self._occupy_resource(("file service", root), FILE_SERVICE_BYTES_PER_SECOND)
             if is_cross_site := source.site != reader.site:
@@ -160,15 +166,17 @@ class ModelledExecutors:
         model, host, workload = self._model, self._host, self._model.workload
         model.packet_count += 1
         started_at = busy_until = host.process.time()
+        read_seconds = 0.0
         for chunk in chunks:
             await model.read_chunk(host, chunk.file.replicas[0])
+            read_seconds += max(0.0, host.process.time() - busy_until)
             await asyncio.sleep(busy_until - host.process.time())
             busy_until = host.process.time() + model.cost_by_file[chunk.file.name] / model.speed_by_worker[host.name]
         busy_until += PACKET_SECONDS + workload.result_bytes * HANDOVER_SECONDS_PER_BYTE
         await asyncio.sleep(busy_until - host.process.time())
         outputs = Outputs.from_user({"checksum": _sum_checksums(chunks), workload.result_bytes: 0}, 0)
         seconds, byte_count = host.process.time() - started_at, len(chunks) * workload.bytes_per_chunk
-        usage = Usage(len(chunks), slot_seconds=seconds, node_bytes=byte_count)
+        usage = Usage(len(chunks), slot_seconds=seconds, read_seconds=read_seconds, node_bytes=byte_count)
         return PacketResult(Partial(BitMap(chunk.index for chunk in chunks), outputs), usage=usage)
 
 
