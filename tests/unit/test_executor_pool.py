@@ -2,9 +2,11 @@ import asyncio
 import ctypes
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from contextlib import suppress
 
@@ -347,6 +349,15 @@ def test_state_is_hidden_but_the_index_inside_it_is_readable(node):
     key_path = node.directory / "state/key"
     (failure,) = node.run_analysis(lambda events: len(key_path.read_text())).failures
     assert str(key_path) in failure.message
+
+
+def test_home_directory_with_the_cached_kernels_is_read_only(node):
+    if node.pool.isolation is None:
+        pytest.skip("this kernel permits neither mount namespaces nor Landlock")
+    (failure,) = node.run_analysis(
+        lambda events: tempfile.NamedTemporaryFile(dir=os.path.expanduser("~")).close()
+    ).failures
+    assert re.search("Read-only file system|Permission denied", failure.message)
 
 
 def test_executor_and_its_children_die_with_a_killed_daemon(node):
