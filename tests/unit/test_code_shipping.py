@@ -75,6 +75,47 @@ def test_constant_assigned_by_the_client_is_shipped(project):
     assert run_script(project, source) == "2018\n"
 
 
+def test_settings_changed_by_the_client_are_shipped_and_state_is_not(project):
+    module = """
+        CUTS, LUMINOSITY, YEAR, COUNTS = {"jet": {"pt": 20}}, 59.7 * 1000, 2016, {"calls": 0}
+        class Options:
+            triggers = ["a"]
+        def set_year(year):
+            global YEAR
+            YEAR = year
+        def process(events, cuts=CUTS):
+            COUNTS["calls"] += 1
+            return [cuts["jet"]["pt"], LUMINOSITY, YEAR, Options.triggers, COUNTS["calls"]]
+    """
+    project.write_file("analysis.py", module)
+    source = """
+        import analysis, livehist, numpy, pytest
+        analysis.CUTS["jet"]["pt"] = 30
+        analysis.LUMINOSITY = numpy.float64(41.5)
+        analysis.Options.triggers.append("b")
+        analysis.set_year(2018)
+        analysis.process(None)
+        print(livehist.run_local(analysis.process, "events.root").outputs)
+        analysis.YEAR = numpy.arange(3)
+        with pytest.raises(livehist.LivehistError, match="analysis.YEAR was changed"):
+            livehist.run_local(analysis.process, "events.root")
+    """
+    assert run_script(project, source) == "[30, 41.5, 2018, ['a', 'b'], 1]\n"
+
+
+def test_registry_that_another_module_fills_is_not_a_setting(project):
+    project.write_file("registry.py", "NAMES = ['a']\nFUNCTIONS = {}")
+    module = """
+        import registry
+        registry.NAMES.append("b")
+        registry.FUNCTIONS = {"count": len}
+        def process(events): return [*registry.NAMES, *registry.FUNCTIONS]
+    """
+    project.write_file("analysis.py", module)
+    source = "import analysis, livehist\nprint(livehist.run_local(analysis.process, 'events.root').outputs)"
+    assert run_script(project, source) == "['a', 'b', 'count']\n"
+
+
 def test_digest_is_equal_in_different_processes(project):
     source = """
         import dataclasses, hist, livehist, numba

@@ -1,6 +1,5 @@
 """The executor's side of code shipping: a fresh analysis object for each chunk."""
 
-import ast
 import importlib
 import linecache
 import sys
@@ -10,6 +9,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from livehist.execution.module_settings import apply_settings
 from livehist.execution.pickling import AnalysisUnpickler
 from livehist.execution.protocol import ANALYSIS_FILE, FILES_DIRECTORY, AnalysisArtifact
 from livehist.execution.snapshot import LibraryObjects, Snapshot
@@ -78,7 +78,7 @@ class AnalysisLoader:
         for name in module_names:
             del sys.modules[name]
         for name, literals in self._artifact.assigned_constants.items():
-            vars(importlib.import_module(name)).update({key: ast.literal_eval(text) for key, text in literals.items()})
+            apply_settings(importlib.import_module(name), literals)
         analysis = AnalysisUnpickler(self._artifact.pickled_analysis).load()
         for name in module_names:
             importlib.import_module(name)

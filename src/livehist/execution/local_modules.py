@@ -1,6 +1,5 @@
 """Discovery of the modules that an analysis imports and that workers do not have."""
 
-import ast
 import dis
 import functools
 import importlib.util
@@ -8,15 +7,12 @@ import inspect
 import os
 import sys
 import sysconfig
-import time
-import warnings
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from types import CodeType
 
-import psutil
+from livehist.execution.module_settings import find_changed_settings, list_mutated_names
 
 _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
@@ -53,34 +49,6 @@ def _list_source_imports(source: bytes, package: str) -> list[str]:
         return list(list_imports(compile(source, package, "exec", dont_inherit=True), package))
     except (SyntaxError, ValueError):
         return []  # The executor reports the error if the analysis imports this file.
-
-
-@functools.lru_cache(maxsize=4096)
-def _find_constants(source: bytes) -> dict[str, str]:
-    """Return the repr of each global that `source` binds exactly once, to an immutable literal."""
-    try:
-        tree = ast.parse(source)
-    except (SyntaxError, ValueError):
-        return {}
-    names = (node for node in ast.walk(tree) if isinstance(node, ast.Name))
-    binding_counts = Counter(name.id for name in names if not isinstance(name.ctx, ast.Load))
-    constants = {}
-    for statement in tree.body:
-        match statement:
-            case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(ast.Name(name), _, ast.expr() as value):
-                with suppress(ValueError, TypeError):
-                    hash(literal := ast.literal_eval(value))
-                    if binding_counts[name] == 1:
-                        constants[name] = repr(literal)
-    return constants
-
-
-def _get_process_start_time() -> float:
-    """Return the Unix time, rounded up to a clock tick. psutil alone truncates the boot time to seconds."""
-    start_time = psutil.Process().create_time()
-    if sys.platform == "linux":
-        start_time += time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) - psutil.boot_time() + 0.01
-    return float(start_time)
 
 
 def _get_module_name(relative_path: str) -> str:
@@ -147,23 +115,13 @@ class ModuleCollector:
         return sorted(names & self._installed_names)
 
     def find_assigned_constants(self) -> dict[str, dict[str, str]]:
-        """Return the constants of shipped modules that this process has reassigned, as in `config.YEAR = 2018`."""
+        """Return, by module, the settings of shipped modules that this process has changed."""
         assigned: dict[str, dict[str, str]] = {}
-        for relative_path, path in sorted(self.paths.items()):
-            module_name = _get_module_name(relative_path)
-            if path.suffix != ".py" or module_name not in sys.modules:
-                continue
-            namespace = vars(sys.modules[module_name])
-            constants = _find_constants(path.read_bytes())
-            current = {name: repr(namespace[name]) for name in constants if name in namespace}
-            if not (changed := {name: value for name, value in current.items() if value != constants[name]}):
-                continue
-            is_unedited = path.stat().st_ctime < _get_process_start_time()
-            if is_unedited and all(_find_constants(f"_ = {value}".encode()) for value in changed.values()):
-                assigned[module_name] = changed
-            else:
-                message = f"{path} and the imported module differ in {sorted(changed)}; the analysis uses the file"
-                warnings.warn(message, stacklevel=4)
+        sources = {_get_module_name(name): path for name, path in sorted(self.paths.items()) if path.suffix == ".py"}
+        mutated_names = frozenset().union(*(list_mutated_names(path.read_bytes()) for path in sources.values()))
+        for name, path in sources.items():
+            if name in sys.modules and (changed := find_changed_settings(sys.modules[name], path, mutated_names)):
+                assigned[name] = changed
         return assigned
 
     def _visit_module(self, name: str, *, is_forced: bool) -> None:
