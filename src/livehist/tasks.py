@@ -1,7 +1,7 @@
-"""asyncio plumbing that the three servers share."""
+"""asyncio plumbing for threads and groups of tasks."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, ParamSpec, TypeVar
 
 P = ParamSpec("P")
@@ -19,6 +19,16 @@ async def run_sized(byte_count: int, function: Callable[P, T], *args: P.args, **
     if byte_count <= MAX_INLINE_BYTES:
         return function(*args, **kwargs)
     return await asyncio.to_thread(function, *args, **kwargs)
+
+
+async def run_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
+    """Run `coroutines` concurrently. The first exception cancels the others and is raised as it is."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(coroutine) for coroutine in coroutines]
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
+    return [task.result() for task in tasks]
 
 
 async def call_periodically(function: Callable[[], None], interval_seconds: float) -> None:

@@ -4,11 +4,11 @@ import sys
 
 import pytest
 
-from livehist.execution.isolation import MECHANISMS
+from livehist.system.isolation import MECHANISMS
 
 SCRIPT = """
 import json, os, sys
-from livehist.execution import isolation
+from livehist.system import isolation
 
 mechanism, directory = sys.argv[1:]
 if not isolation.is_mechanism_available(mechanism):

@@ -15,7 +15,7 @@ from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
 from livehist.catalog.manifests import MAX_FILE_COUNT, truncate_problems
 from livehist.catalog.patterns import normalize_pattern
 from livehist.catalog.scan_table import RunScan, ScanTable
-from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, ProtocolError, RegistrationError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError
 from livehist.model.catalog_messages import AwaitScan
 from livehist.model.client_messages import (
     CheckedFiles,
@@ -30,7 +30,7 @@ from livehist.model.client_messages import (
     Verification,
     VerifyDataset,
 )
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.files import MANIFEST_FORMAT_VERSION, DatasetInfo, FilePattern, FileRecord, Manifest
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
@@ -78,11 +78,6 @@ class _LoadedManifest(NamedTuple):
     content: Buffer
 
 
-def _check_version(subject: str, actual: int, expected: int) -> None:
-    if actual != expected:
-        raise ProtocolError(f"{subject} has format version {actual}; this release reads version {expected}")
-
-
 def _check_registration(message: RegisterDataset) -> None:
     if not 0 < len(message.name) <= MAX_NAME_LENGTH or not message.name.isprintable():
         raise InvalidRequestError(f"name {message.name[:100]!r} must have 1 to {MAX_NAME_LENGTH} printable characters")
@@ -118,7 +113,7 @@ class Catalog:
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(DATASET_PREFIX)).items():
             entry = decode(value, _Entry)
-            _check_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
+            check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             self._entries[entry.info.name] = entry
         self._known_roots = {key.removeprefix(ROOT_PREFIX) for key in await self._store.get_prefix(ROOT_PREFIX)}
 
@@ -222,7 +217,7 @@ class Catalog:
             if (loaded := self._manifests.get(blob)) is None:
                 content = await self._blobs.get(blob)
                 loaded = _LoadedManifest(await asyncio.to_thread(decode, content, Manifest), content)
-                _check_version(f"manifest {blob}", loaded.manifest.format_version, MANIFEST_FORMAT_VERSION)
+                check_format_version(f"manifest {blob}", loaded.manifest.format_version, MANIFEST_FORMAT_VERSION)
                 if len(content) <= self._manifests.maxsize:
                     self._manifests[blob] = loaded
             return loaded

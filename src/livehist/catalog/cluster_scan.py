@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from livehist.catalog.concurrency import run_all
 from livehist.catalog.manifests import (
     assign_trees,
     combine_replicas,
@@ -25,6 +24,7 @@ from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing
 from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FilePattern, FileRecord, is_url
+from livehist.tasks import run_all
 from livehist.transport.interface import Network
 
 # Long enough for a node to restart, or for the sites to find a new leader.

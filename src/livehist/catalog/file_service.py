@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from livehist.catalog.concurrency import run_all
 from livehist.catalog.patterns import normalize_pattern
 from livehist.catalog.read_queue import ReadQueue
 from livehist.catalog.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
@@ -25,6 +24,7 @@ from livehist.model.catalog_messages import (
 )
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FileRecord, StorageRoot, is_url
+from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 
 

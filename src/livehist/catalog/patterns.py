@@ -20,7 +20,7 @@ def normalize_pattern(pattern: str) -> str:
     if not 0 < len(pattern) <= MAX_PATTERN_LENGTH or "\0" in pattern:
         raise InvalidRequestError(f"pattern {pattern[:100]!r} must have 1 to {MAX_PATTERN_LENGTH} characters, no NUL")
     if is_url(pattern):
-        # fsspec reads "::" as a chain of protocols, which could name a local file.
+        # In uproot and fsspec, "::" chains protocols. No backend implements that.
         if pattern.partition("://")[0] not in URL_SCHEMES or "::" in pattern:
             raise InvalidRequestError(f"URL {pattern!r} must use exactly one of the schemes {', '.join(URL_SCHEMES)}")
         return pattern

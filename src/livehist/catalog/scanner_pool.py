@@ -37,13 +37,14 @@ class TaskResult(Struct):
     error: str | None = None
 
 
-async def _start_process() -> Process:
+async def start_scanner_process(module: str, working_directory: str | None = None) -> Process:
     # A new session keeps a terminal's Ctrl-C from the scanner; it ends when its standard input closes.
     return await asyncio.create_subprocess_exec(
-        *(sys.executable, "-P", "-m", "livehist.catalog.scanner"),
+        *(sys.executable, "-P", "-m", module),
         stdin=PIPE,
         stdout=PIPE,
         limit=MAX_RESULT_BYTES,
+        cwd=working_directory,
         env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         start_new_session=True,
     )
@@ -89,7 +90,7 @@ class ScannerPool:
             if process.returncode is None:
                 return process
             self._kill_process(process)
-        process = await _start_process()
+        process = await start_scanner_process("livehist.catalog.scanner")
         self._processes.add(process)
         return process
 

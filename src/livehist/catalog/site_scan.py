@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 
-from livehist.catalog.concurrency import run_all
 from livehist.catalog.remote import call_with_probes
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError, UnavailableError
 from livehist.model.catalog_messages import (
@@ -15,6 +14,7 @@ from livehist.model.catalog_messages import (
     ScanSite,
 )
 from livehist.model.codec import Buffer, decode, encode
+from livehist.tasks import run_all
 from livehist.transport.interface import Network, Reply, Request
 
 

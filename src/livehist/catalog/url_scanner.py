@@ -8,14 +8,18 @@ user's analysis could do.
 import asyncio
 import contextlib
 import os
-import sys
-from asyncio.subprocess import PIPE
 from collections.abc import Sequence
 
 import msgspec
 from msgspec import Struct
 
-from livehist.catalog.scanner_pool import DESCRIBE_TIMEOUT, MAX_RESULT_BYTES, DescribeTask, ListTask, TaskResult
+from livehist.catalog.scanner_pool import (
+    DESCRIBE_TIMEOUT,
+    DescribeTask,
+    ListTask,
+    TaskResult,
+    start_scanner_process,
+)
 
 
 class UrlScan(Struct):
@@ -44,15 +48,8 @@ class UrlScanner:
         return results
 
     async def _run_process(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-m", "livehist.catalog.url_scanner_process"),
-            stdin=PIPE,
-            stdout=PIPE,
-            limit=MAX_RESULT_BYTES,
-            cwd="/",  # A working directory inside a hidden path would stay readable.
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-            start_new_session=True,
-        )
+        # A working directory inside a hidden path would stay readable.
+        process = await start_scanner_process("livehist.catalog.url_scanner_process", working_directory="/")
         assert process.stdin is not None and process.stdout is not None
         results = []
         try:

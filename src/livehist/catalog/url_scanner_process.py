@@ -7,14 +7,15 @@ import sys
 import msgspec
 
 from livehist.catalog.url_scanner import UrlScan
-from livehist.execution import isolation
-from livehist.execution.linux import set_parent_death_signal
+from livehist.system import isolation
+from livehist.system.linux import set_parent_death_signal
 
 
 def main() -> None:
     scan = msgspec.json.decode(sys.stdin.buffer.read(), type=UrlScan)
     mechanism = next(filter(isolation.is_mechanism_available, isolation.MECHANISMS), None)
-    isolation.isolate_process(mechanism, isolation.build_rules(scan.hidden_paths, scan.readable_paths, []))
+    readable_paths = [*scan.readable_paths, *isolation.list_account_paths()]
+    isolation.isolate_process(mechanism, isolation.build_rules(scan.hidden_paths, readable_paths, []))
     set_parent_death_signal(signal.SIGKILL, scan.parent_pid)
     results = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())

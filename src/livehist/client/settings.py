@@ -2,13 +2,13 @@
 
 import os
 import re
-import tempfile
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from livehist.errors import InvalidRequestError
+from livehist.system.durable_files import write_private_file
 
 URL_PREFIX = "livehist://"
 _ADDRESS_PATTERN = re.compile(r"[^\s/@]+:(\d{1,5})")
@@ -32,10 +32,7 @@ def get_settings_path() -> Path:
 def save_settings(settings: ClientSettings, path: str | os.PathLike[str] | None = None) -> Path:
     """Write `settings` atomically to a file that only its owner can read, and return its path."""
     path = get_settings_path() if path is None else Path(path)
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(msgspec.toml.encode(settings))
-    os.replace(file.name, path)
+    write_private_file(path, msgspec.toml.encode(settings))
     return path
 
 

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, load_pem_private_key
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from livehist.deploy.files import write_private_file
+from livehist.system.durable_files import write_private_file
 from livehist.transport.credentials import TlsFiles
 
 _AUTHORITY_LIFETIME = datetime.timedelta(days=20 * 365)

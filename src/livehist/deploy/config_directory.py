@@ -7,7 +7,7 @@ from pathlib import Path
 from livehist.client.settings import URL_PREFIX, ClientSettings, save_settings
 from livehist.deploy.certificates import CertificateAuthority
 from livehist.deploy.config import MasterConfig, NodeConfig, encode_config
-from livehist.deploy.files import write_private_file
+from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import split_address
 from livehist.transport.credentials import TlsFiles
 

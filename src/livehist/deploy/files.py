@@ -2,9 +2,7 @@
 
 import contextlib
 import fcntl
-import os
 import resource
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import get_args
@@ -24,14 +22,6 @@ def get_index_directory(state_directory: Path, root_name: str) -> str:
 def list_private_directories(state_directory: Path) -> list[str]:
     """Return the directories under `state_directory` that executors must not access."""
     return [get_node_state_directory(state_directory, role, "") for role in get_args(Role)]
-
-
-def write_private_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically with a file that only its owner can read."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(content)
-    os.replace(file.name, path)
 
 
 def read_log_tail(path: Path, byte_count: int = 4000) -> str:

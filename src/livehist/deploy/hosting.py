@@ -16,9 +16,10 @@ import psutil
 from livehist.client.settings import get_settings_path, read_settings
 from livehist.deploy.config import load_config, read_toml
 from livehist.deploy.config_directory import ConfigDirectory
-from livehist.deploy.files import lock_state_directory, read_log_tail, write_private_file
+from livehist.deploy.files import lock_state_directory, read_log_tail
 from livehist.deploy.node_group import Node, NodeGroup
 from livehist.errors import InvalidRequestError, LivehistError
+from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import is_loopback, split_address
 
 _RECORD_NAME = "running_cluster.toml"

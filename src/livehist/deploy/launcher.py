@@ -1,7 +1,6 @@
 """The parent of all nodes on one machine. It imports the servers once, forks each node, and leaves no descendant."""
 
 import contextlib
-import ctypes
 import gc
 import os
 import signal
@@ -18,23 +17,22 @@ from livehist.deploy.daemon import run_node
 from livehist.deploy.service_process import serve_parent
 from livehist.execution.profile import get_profile
 from livehist.outputs.partial import warm_up
+from livehist.system.linux import set_parent_death_signal, set_process_option
 
-_PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
 _EXIT_POLL_SECONDS = 0.005
 
-_prctl = ctypes.CDLL(None).prctl
-
 
 class Launcher:
     def __init__(self) -> None:
+        self._pid = os.getpid()
         self._node_pids: set[int] = set()
 
     def start_node(self, config_path: Path, log_path: Path) -> int:
         with log_path.open("ab") as log_file:
             if (pid := os.fork()) == 0:
-                _run_child(config_path, log_file.fileno())
+                _run_child(config_path, log_file.fileno(), self._pid)
         self._node_pids.add(pid)
         return pid
 
@@ -77,16 +75,16 @@ class Launcher:
             self._collect_exit_statuses()
 
 
-def _run_child(config_path: Path, log_descriptor: int) -> NoReturn:
+def _run_child(config_path: Path, log_descriptor: int, launcher_pid: int) -> NoReturn:
     exit_status = 1
     try:
         os.setsid()
-        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        set_parent_death_signal(signal.SIGKILL, launcher_pid)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         for stream in (sys.stdout, sys.stderr):
             os.dup2(log_descriptor, stream.fileno())
         config = load_config(config_path)
-        _prctl(_PR_SET_NAME, config.name.encode())
+        set_process_option(_PR_SET_NAME, config.name.encode())
         run_node(config)
         exit_status = 0
     except BaseException:
@@ -96,7 +94,7 @@ def _run_child(config_path: Path, log_descriptor: int) -> NoReturn:
 
 
 def main() -> None:
-    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
     warm_up()
     get_profile()
     gc.freeze()

@@ -8,8 +8,8 @@ from typing import Literal
 import msgspec
 
 from livehist.deploy.config import read_toml
-from livehist.deploy.files import write_private_file
 from livehist.errors import LivehistError
+from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import join_address, split_address
 
 

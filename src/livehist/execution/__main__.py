@@ -5,7 +5,7 @@ import signal
 import sys
 from contextlib import suppress
 
-from livehist.execution.linux import set_parent_death_signal
+from livehist.system.linux import set_parent_death_signal
 
 
 def main() -> None:

@@ -21,7 +21,6 @@ from livehist.errors import ReadError
 from livehist.events.reader import ChunkColumns, EventReader
 from livehist.execution import failures
 from livehist.execution.channel import BlockingChannel
-from livehist.execution.linux import libc
 from livehist.execution.loader import AnalysisLoader
 from livehist.execution.protocol import FILES_DIRECTORY, PacketReport, RunPacket, SharedStatus, TemplateSettings
 from livehist.execution.snapshot import LibraryObjects
@@ -30,6 +29,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
+from livehist.system.linux import libc
 
 _IDLE_TRIM_SECONDS = 5.0
 

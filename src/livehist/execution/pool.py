@@ -6,7 +6,6 @@ import logging
 import math
 import os
 import resource
-import tempfile
 import time
 from collections import Counter
 from collections.abc import Coroutine, Mapping, Sequence
@@ -27,6 +26,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
+from livehist.system.isolation import list_account_paths
 from livehist.transport.interface import Network
 
 logger = logging.getLogger(__name__)
@@ -68,9 +68,8 @@ class ExecutorPool:
         code_root = Path(scratch_directory).resolve() / "code"
         self._code_store = CodeStore(code_root, fetch_artifacts)
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
-        # The home directory has code that the daemon loads, such as the cached kernels and the user's site-packages.
-        if hidden_paths and not Path(tempfile.gettempdir()).is_relative_to(home_directory := os.path.expanduser("~")):
-            root_paths.append(home_directory)
+        if hidden_paths:
+            root_paths += list_account_paths()
         self._settings = TemplateSettings(
             node_name,
             hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root)],

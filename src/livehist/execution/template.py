@@ -19,11 +19,12 @@ from typing import Any, NoReturn
 
 import psutil
 
-from livehist.execution import isolation, numba_cache, protocol, warm_up
+from livehist.execution import numba_cache, protocol, warm_up
 from livehist.execution.channel import BlockingChannel
 from livehist.execution.executor import Executor
-from livehist.execution.linux import libc, set_parent_death_signal
 from livehist.execution.snapshot import LibraryObjects
+from livehist.system import isolation
+from livehist.system.linux import libc, set_parent_death_signal
 
 _NICE_INCREMENT = 10
 _MAX_DESCRIPTOR_COUNT = 16

@@ -9,12 +9,12 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
-from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, ProtocolError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.master.records import DEFINITION_PREFIX, RECORD_FORMAT_VERSION, STATE_PREFIX, QueryDefinition, QueryState
 from livehist.master.stored_query import StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import Submit
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.storage.fenced import FencedStore
@@ -43,11 +43,7 @@ class QueryTable:
         entries = await self._store.get_prefix("queries/")
         states = [decode(value, QueryState) for key, value in entries.items() if key.startswith(STATE_PREFIX)]
         for state in sorted(states, key=lambda state: state.info.submitted_at):
-            if state.format_version != RECORD_FORMAT_VERSION:
-                raise ProtocolError(
-                    f"query {state.info.id} has format version {state.format_version}; "
-                    f"this release reads version {RECORD_FORMAT_VERSION}"
-                )
+            check_format_version(f"query {state.info.id}", state.format_version, RECORD_FORMAT_VERSION)
             definition = decode(entries[DEFINITION_PREFIX + state.info.id], QueryDefinition)
             self._add_query(StoredQuery(definition, state, self._store, self._blobs))
 

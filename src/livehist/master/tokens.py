@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from livehist.catalog.catalog import ADMIN_USER
 from livehist.errors import AuthenticationError, InvalidRequestError
-from livehist.model.codec import decode, encode
+from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.fenced import FencedStore
 
 TOKEN_PREFIX = "tokens/"
@@ -38,7 +38,9 @@ class TokenTable:
 
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(TOKEN_PREFIX)).items():
-            self._users_by_key[key] = decode(value, _TokenRecord).user
+            record = decode(value, _TokenRecord)
+            check_format_version(key, record.format_version, TOKEN_FORMAT_VERSION)
+            self._users_by_key[key] = record.user
 
     async def authenticate_user(self, token: str) -> str:
         key = _compute_key(token)

@@ -2,6 +2,7 @@
 
 import functools
 import operator
+from collections.abc import Sequence
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -37,6 +38,15 @@ def _get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
     if value_type is Message:
         value_type = functools.reduce(operator.or_, _MESSAGE_TYPES)
     return msgspec.msgpack.Decoder(value_type, dec_hook=_decode_bitmap)
+
+
+def count_bytes(buffers: Sequence[Buffer]) -> int:
+    return sum(memoryview(buffer).nbytes for buffer in buffers)
+
+
+def check_format_version(subject: object, actual: int, expected: int) -> None:
+    if actual != expected:
+        raise ProtocolError(f"{subject} has format version {actual}; this release reads version {expected}")
 
 
 def encode(value: object) -> bytes:

@@ -15,7 +15,7 @@ from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
 from livehist.model.chunks import MAX_CHUNK_COUNT
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, check_format_version
 from livehist.outputs.compression import compress_buffers, compress_tags, decompress_frame
 from livehist.outputs.exact import ExactArray, ExactScalar, drop_zero_terms, iter_pairs
 from livehist.outputs.kernels import compute_max_packed_size, pack_pairs, unpack_pairs
@@ -187,8 +187,7 @@ def decode_partial(buffer: Buffer) -> tuple[BitMap, AnyNode | None]:
 def _decode_partial(data: memoryview) -> tuple[BitMap, AnyNode | None]:
     magic, version, is_compressed, header_size, body_size = _PREFIX.unpack_from(data)
     check_format(magic == _MAGIC, "magic number")
-    if version != FORMAT_VERSION:
-        raise ProtocolError(f"the partial has format version {version}; this release reads version {FORMAT_VERSION}")
+    check_format_version("the partial", version, FORMAT_VERSION)
     body_start = _PREFIX.size + _pad_size(header_size)
     check_format(is_compressed <= 1 and body_start <= len(data), "prefix")
     reader = _BodyReader()

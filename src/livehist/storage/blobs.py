@@ -14,9 +14,9 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
-from livehist.model.codec import Buffer
-from livehist.storage.durable_files import create_directory, delete_temporary_files, write_file
+from livehist.errors import InvalidRequestError, NotFoundError
+from livehist.model.codec import Buffer, check_format_version, count_bytes
+from livehist.system.durable_files import create_directory, delete_temporary_files, write_file
 
 logger = logging.getLogger(__name__)
 
@@ -35,10 +35,6 @@ def compute_checksum(content: Sequence[Buffer], seed: int = 0) -> int:
     for buffer in content:
         hasher.update(buffer)
     return hasher.intdigest()
-
-
-def count_bytes(content: Sequence[Buffer]) -> int:
-    return sum(memoryview(buffer).nbytes for buffer in content)
 
 
 class DirectoryBlobStore:
@@ -131,6 +127,5 @@ def _read_verified_content(path: Path) -> Buffer | None:
         content = np.empty(byte_count, np.uint8).data
         if file.readinto(content) != byte_count or compute_checksum([content], seed=version) != checksum:
             return None
-    if version != FORMAT_VERSION:
-        raise ProtocolError(f"blob {path.name} has format version {version}; expected {FORMAT_VERSION}")
+    check_format_version(f"blob {path.name}", version, FORMAT_VERSION)
     return content

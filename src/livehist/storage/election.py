@@ -8,8 +8,8 @@ import math
 
 from msgspec import Struct
 
-from livehist.errors import ProtocolError, UnavailableError
-from livehist.model.codec import decode, encode
+from livehist.errors import UnavailableError
+from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.fenced import FENCE_KEY, FencedStore, encode_fence
 from livehist.storage.interface import MetadataStore
 
@@ -38,8 +38,7 @@ def _decode_record(value: bytes | None) -> _LeaderRecord:
     if value is None:
         return _LeaderRecord(RECORD_VERSION, 0, "", None)
     record = decode(value, _LeaderRecord)
-    if record.version != RECORD_VERSION:
-        raise ProtocolError(f"{_LEADER_KEY} has format version {record.version}; expected {RECORD_VERSION}")
+    check_format_version(_LEADER_KEY, record.version, RECORD_VERSION)
     return record
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import ctypes
+import functools
 import ipaddress
 import os
 import shutil
@@ -15,9 +15,8 @@ from typing import NamedTuple
 
 from livehist.errors import LivehistError
 from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from livehist.system.linux import set_parent_death_signal
 from livehist.transport.addresses import join_address
-
-_PR_SET_PDEATHSIG = 1
 
 
 class EtcdPeer(NamedTuple):
@@ -114,17 +113,10 @@ def find_etcd() -> str:
 @contextlib.asynccontextmanager
 async def run_etcd(executable: str, arguments: Sequence[str]) -> AsyncIterator[asyncio.subprocess.Process]:
     """Run etcd until the block ends. The kernel kills it if the calling thread exits, by SIGKILL too."""
-    prctl = ctypes.CDLL(None).prctl
-    parent_id = os.getpid()
-
-    def set_parent_death_signal() -> None:
-        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent_id:
-            os._exit(1)
-
+    prepare_child = functools.partial(set_parent_death_signal, signal.SIGKILL, os.getpid())
     # The environment is empty because etcd reads options from ETCD_* and a proxy from HTTPS_PROXY.
     process = await asyncio.create_subprocess_exec(
-        executable, *arguments, stdin=asyncio.subprocess.DEVNULL, env={}, preexec_fn=set_parent_death_signal
+        executable, *arguments, stdin=asyncio.subprocess.DEVNULL, env={}, preexec_fn=prepare_child
     )
     try:
         yield process

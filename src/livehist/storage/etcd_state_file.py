@@ -10,8 +10,9 @@ from typing import Any
 import msgspec
 
 from livehist.errors import ProtocolError
-from livehist.storage.durable_files import create_directory, delete_temporary_files, sync_path, write_file
+from livehist.model.codec import check_format_version
 from livehist.storage.etcd_admission import STATE_VERSION, MemberState, Phase
+from livehist.system.durable_files import create_directory, delete_temporary_files, sync_path, write_file
 
 logger = logging.getLogger(__name__)
 
@@ -54,8 +55,7 @@ class MemberStateFile:
         except msgspec.DecodeError as error:
             logger.error("%s is corrupt: %s", self._path, error)
             return
-        if record.state.version != STATE_VERSION:
-            raise ProtocolError(f"{self._path} has format version {record.state.version}; expected {STATE_VERSION}")
+        check_format_version(self._path, record.state.version, STATE_VERSION)
         if record.state.name != self.state.name:
             raise ProtocolError(f"{self._path} belongs to member {record.state.name}, not to {self.state.name}")
         marker_path = self._get_marker_path(record.marker_index)

@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import Sequence
 
 from livehist.errors import UnavailableError
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.storage.blob_names import SMALL_BLOB_BYTES
-from livehist.storage.blobs import count_bytes
 from livehist.storage.replica import Replica
 
 _MAX_BACKGROUND_WRITES = 64

@@ -4,9 +4,8 @@ from collections.abc import Sequence
 
 from livehist.errors import LivehistError, NotFoundError
 from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.storage.blob_names import parse_blob_name
-from livehist.storage.blobs import count_bytes
 from livehist.storage.interface import BlobStore
 from livehist.transport.interface import Network
 

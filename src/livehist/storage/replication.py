@@ -6,10 +6,9 @@ from collections.abc import Callable, Sequence
 
 from livehist.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.storage.blob_maintenance import BlobMaintenance
 from livehist.storage.blob_names import BlobProperties, format_blob_name, hash_content
-from livehist.storage.blobs import count_bytes
 from livehist.storage.fenced import FencedStore
 from livehist.storage.interface import BlobStore
 from livehist.storage.quorum_writer import QuorumWriter

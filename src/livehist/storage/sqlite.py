@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from livehist.errors import ProtocolError, UnavailableError
-from livehist.storage.durable_files import create_directory
+from livehist.system.durable_files import create_directory
 
 T = TypeVar("T")
 

@@ -27,10 +27,6 @@ _HUGE_PAGE_BYTES = 2 << 20
 _SYSTEM_CALL_TIMEOUT = struct.pack("ll", 0, 250_000)  # struct timeval
 
 
-def count_bytes(buffers: Sequence[Buffer]) -> int:
-    return sum(memoryview(buffer).nbytes for buffer in buffers)
-
-
 def allocate_payload(size: int) -> memoryview:
     """Return an aligned buffer whose pages are allocated as bytes arrive, by the thread that receives them."""
     memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)

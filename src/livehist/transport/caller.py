@@ -1,16 +1,15 @@
 """The calling side of requests. A call has exclusive use of its connections, so calls never wait for each other."""
 
-import asyncio
 import secrets
-from collections.abc import Coroutine, Iterable, Sequence
-from typing import Any, TypeVar
+from collections.abc import Sequence
 
 from livehist.errors import AuthenticationError, ProtocolError, UnavailableError
 from livehist.model import codec
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
+from livehist.tasks import run_all
 from livehist.transport import frames
-from livehist.transport.bulk import count_bytes, split_segments
+from livehist.transport.bulk import split_segments
 from livehist.transport.connection import Connection, check_payload_size
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Envelope, Failure, Stripe
@@ -23,8 +22,6 @@ MAX_STRIPE_COUNT = 4
 MIN_STRIPE_BYTES = 2 << 20
 MIN_STRIPING_ROUND_TRIP_SECONDS = 0.010
 BULK_IDLE_TIMEOUT_SECONDS = 3600.0
-
-T = TypeVar("T")
 
 
 class Caller:
@@ -47,7 +44,7 @@ class Caller:
         outcome = None
         try:
             if self._is_node and (stripe_count := _choose_stripe_count(connections[0], size)) > 1:
-                await _run_concurrently(add_connection() for _ in range(stripe_count - 1))
+                await run_all(add_connection() for _ in range(stripe_count - 1))
                 outcome = await _exchange_stripes(connections, encoded_message, payload, timeout)
             else:
                 outcome = await _exchange(connections[0], encoded_message, payload, timeout)
@@ -114,14 +111,4 @@ async def _exchange_stripes(
         start, stop = (len(segments) * boundary // len(connections) for boundary in (index, index + 1))
         stripe = Stripe(transfer_id, count_bytes(segments[:start]), total_size)
         exchanges.append(_exchange(connection, message, segments[start:stop], timeout, stripe))
-    return next((outcome for outcome in await _run_concurrently(exchanges) if outcome is not None), None)
-
-
-async def _run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
-    """Like `asyncio.gather`, but the other coroutines are cancelled and awaited before an exception is raised."""
-    try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(coroutine) for coroutine in coroutines]
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
-    return [task.result() for task in tasks]
+    return next((outcome for outcome in await run_all(exchanges) if outcome is not None), None)

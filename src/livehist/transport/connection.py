@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 
 from livehist.errors import InvalidRequestError, ProtocolError
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.transport import frames
-from livehist.transport.bulk import allocate_payload, count_bytes, split_segments
+from livehist.transport.bulk import allocate_payload, split_segments
 from livehist.transport.frames import Bulk, Envelope, Frame, Stripe
 from livehist.transport.stream import Stream
 

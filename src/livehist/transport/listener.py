@@ -8,11 +8,11 @@ from dataclasses import dataclass
 
 from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, ProtocolError
 from livehist.model import codec
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
 from livehist.transport import frames
 from livehist.transport.addresses import is_loopback, join_address, split_address
-from livehist.transport.bulk import allocate_payload, count_bytes
+from livehist.transport.bulk import allocate_payload
 from livehist.transport.connection import Connection, check_payload_size, create_transfer_threads
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe

@@ -1,4 +1,4 @@
-"""Confinement of an executor with a mount namespace or, where the kernel refuses one, with Landlock."""
+"""Confinement of a process with a mount namespace or, where the kernel refuses one, with Landlock."""
 
 import os
 import struct
@@ -9,7 +9,7 @@ from enum import Enum, auto
 from pathlib import Path
 
 import livehist
-from livehist.execution.linux import call_libc, set_process_option
+from livehist.system.linux import call_libc, set_process_option
 
 _CLONE_NEWNS, _CLONE_NEWUSER = 0x20000, 0x10000000
 _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC, _MS_SLAVE = 1, 32, 1 << 12, 1 << 14, 1 << 19
@@ -33,6 +33,12 @@ class Access(Enum):
 
 # Ordered by depth. The rule of the nearest ancestor applies to a path.
 Rules = dict[Path, Access]
+
+
+def list_account_paths() -> list[str]:
+    """Return the home directory, which has code that a daemon loads, unless it contains the temporary directory."""
+    home_directory = os.path.expanduser("~")
+    return [] if Path(tempfile.gettempdir()).is_relative_to(home_directory) else [home_directory]
 
 
 def build_rules(hidden_paths: Iterable[str], readable_paths: Iterable[str], writable_paths: Iterable[str]) -> Rules:

@@ -1,5 +1,6 @@
 """File operations that survive a power loss."""
 
+import functools
 import os
 import secrets
 from collections.abc import Iterable
@@ -27,11 +28,11 @@ def create_directory(directory: Path, mode: int = 0o700) -> None:
         sync_path(directory.parent)
 
 
-def write_file(path: Path, content: Iterable[Buffer]) -> None:
+def write_file(path: Path, content: Iterable[Buffer], mode: int = 0o666) -> None:
     """Replace `path` atomically with the concatenation of `content`."""
     temporary_path = path.with_name(_TEMPORARY_PREFIX + secrets.token_hex(8))
     try:
-        with temporary_path.open("xb") as file:
+        with open(temporary_path, "xb", opener=functools.partial(os.open, mode=mode)) as file:
             file.writelines(content)
             file.flush()
             os.fsync(file.fileno())
@@ -40,6 +41,12 @@ def write_file(path: Path, content: Iterable[Buffer]) -> None:
         temporary_path.unlink(missing_ok=True)
         raise
     sync_path(path.parent)
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Replace `path` atomically with a file that only its owner can read, creating its directory if necessary."""
+    create_directory(path.parent, 0o777)
+    write_file(path, [content], 0o600)
 
 
 def delete_temporary_files(directory: Path) -> None:

@@ -19,7 +19,7 @@ def call_libc(function_name: str, *arguments: Any) -> int:
     return result
 
 
-def set_process_option(option: int, value: int) -> None:
+def set_process_option(option: int, value: int | bytes) -> None:
     call_libc("prctl", option, value, 0, 0, 0)
 
 

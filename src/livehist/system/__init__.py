@@ -1,0 +1,1 @@
+"""Operating system services: durable files, system calls and process confinement."""

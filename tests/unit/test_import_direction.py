@@ -1,0 +1,44 @@
+"""The source layout in docs/architecture.md: a package imports only from rows above its own."""
+
+import ast
+import re
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src/livehist"
+
+
+def read_row_by_package():
+    section = (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text().split("## Source layout")[1].split("\n## ")[0]
+    first_cells = re.findall(r"^\| (`.*?) \|", section, re.MULTILINE)
+    return {name: row for row, cell in enumerate(first_cells) for name in re.findall(r"`(\w+)`", cell)}
+
+
+def iter_imported_names(parent):
+    """Yield the absolute name of every import, including those inside functions, except those for type checking."""
+    for node in ast.iter_child_nodes(parent):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, f"{ast.unparse(node)} is a relative import"
+            yield from (f"{node.module}.{alias.name}" for alias in node.names)
+        elif not (isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING"):
+            yield from iter_imported_names(node)
+
+
+def test_packages_import_only_from_rows_above_their_own():
+    imports_by_package = {}
+    for path in set(SOURCE_DIRECTORY.rglob("*.py")) - set(SOURCE_DIRECTORY.glob("__*__.py")):
+        package = path.relative_to(SOURCE_DIRECTORY).with_suffix("").parts[0]
+        imported_names = iter_imported_names(ast.parse(path.read_text()))
+        names = {name.split(".")[1] for name in imported_names if name.startswith("livehist.")}
+        imports_by_package.setdefault(package, set()).update(names - {package})
+    row_by_package = read_row_by_package()
+    assert imports_by_package.keys() == row_by_package.keys()
+    upward_imports = {
+        (package, name)
+        for package, names in imports_by_package.items()
+        for name in names
+        if row_by_package[name] >= row_by_package[package]
+    }
+    assert upward_imports == set()
