@@ -6,6 +6,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
+
 from benchmarks.scale.checksums import ANALYSES
 from benchmarks.scale.shards import format_file_name
 from benchmarks.workloads import HeavyAnalysis, process_typical
@@ -33,15 +35,21 @@ class QueryRun:
 
 
 @dataclass(frozen=True)
-class RepeatedOutputs:
-    """The typical analysis with its result repeated under `copy_count` keys."""
+class DenseAnalysis:
+    """The typical analysis with its result repeated under `copy_count` keys, and every bin non-zero in every chunk."""
 
     copy_count: int
     delay_seconds: float
 
     def __call__(self, events):
         time.sleep(self.delay_seconds)
-        return dict.fromkeys(range(self.copy_count), process_typical(events))
+        return dict.fromkeys(range(self.copy_count), add_pedestal(process_typical(events), 1))
+
+
+def add_pedestal(outputs, chunk_count):
+    for histogram in outputs["variations"].values():
+        np.asarray(histogram.view(flow=True)).T.view(np.float64)[...] += chunk_count / 3
+    return outputs
 
 
 def add_common_arguments(parser):

@@ -37,6 +37,7 @@ class Record(NamedTuple):
     user: str
     submitted_at: float
     seconds: float
+    cpu_seconds: float
     view_times: list[float]
     usage: list[tuple[float, float]]
 
@@ -69,7 +70,8 @@ def run_stream(kind, seed, tokens, datasets, checksums, start_at, stop_at):
             on_view=lambda view, usage=usage: usage.append((view.info.committed_at, view.info.usage.slot_seconds)),
         )
         checksums.check_outputs(workload, run.views[-1], run.views[-1].outputs)
-        records.append(Record(kind, user, submitted_at, run.seconds, run.view_times, usage))
+        cpu_seconds = run.views[-1].info.usage.cpu_seconds
+        records.append(Record(kind, user, submitted_at, run.seconds, cpu_seconds, run.view_times, usage))
     return records
 
 
@@ -120,10 +122,12 @@ def print_summary(records, slot_count, start_at, stop_at):
     for record in records:
         first, last = np.interp([start_at, stop_at], *zip(*record.usage, strict=True))
         slot_seconds[record.user] += last - first
+    cpu_fraction = sum(record.cpu_seconds for record in records) / sum(record.usage[-1][1] for record in records)
     backlogged = Counter(record.user for record in records if record.kind != "small")
     shares = np.array([slot_seconds[user] for user in backlogged])
     shares /= shares.mean()
     print(f"slots busy: {sum(slot_seconds.values()) / slot_count / (stop_at - start_at):.1%}")
+    print(f"CPU time of executors: {cpu_fraction:.0%} of their slot time")
     print(f"shares of {len(shares)} users: {shares.min():.2f} to {shares.max():.2f} of fair")
     print(f"users within 10% of fair: {np.mean(abs(shares - 1) <= 0.1):.0%}")
 

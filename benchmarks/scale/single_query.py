@@ -8,7 +8,14 @@ import numpy as np
 import livehist
 from benchmarks.scale.checksums import ANALYSES, Checksums
 from benchmarks.scale.monitoring import report_node_load
-from benchmarks.scale.queries import RepeatedOutputs, add_common_arguments, build_analysis, register_files, watch_query
+from benchmarks.scale.queries import (
+    DenseAnalysis,
+    add_common_arguments,
+    add_pedestal,
+    build_analysis,
+    register_files,
+    watch_query,
+)
 
 
 def parse_arguments(argv):
@@ -52,9 +59,9 @@ def main(argv=None):
         f"{info.byte_count / 1e9:.1f} GB stored; registration {time.monotonic() - started_at:.1f} s"
     )
     analysis = build_analysis(arguments.workload, arguments.heavy_scales)
-    is_repeated = bool(arguments.result_copies or arguments.chunk_delay)
-    if is_repeated:
-        analysis = RepeatedOutputs(arguments.result_copies or 1, arguments.chunk_delay or 0.0)
+    is_dense = bool(arguments.result_copies or arguments.chunk_delay)
+    if is_dense:
+        analysis = DenseAnalysis(arguments.result_copies or 1, arguments.chunk_delay or 0.0)
     variants = [{arguments.alternate: value} for value in (True, False)] if arguments.alternate else [{}]
     with report_node_load(arguments.metrics):
         for options in variants * arguments.repeats:
@@ -64,7 +71,9 @@ def main(argv=None):
                 print("   ", "; ".join(f"{seconds:.2f} {event}" for seconds, event in run.timeline))
             while run.views:
                 view = run.views.pop()
-                for outputs in view.outputs.values() if is_repeated else [view.outputs]:
+                for outputs in view.outputs.values() if is_dense else [view.outputs]:
+                    if is_dense:
+                        add_pedestal(outputs, -len(view.coverage))
                     checksums.check_outputs(arguments.workload, view, outputs)
     print("  answers correct")
 
