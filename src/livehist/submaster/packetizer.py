@@ -12,7 +12,7 @@ from livehist.scheduling.fair_share import FairShare
 from livehist.scheduling.packet_size import MAX_PACKET_SECONDS, compute_packet_size
 from livehist.scheduling.parent import Child, Parent
 from livehist.submaster import speculation
-from livehist.submaster.job_order import is_starved, order_jobs
+from livehist.submaster.job_order import mark_starved_jobs, order_jobs
 from livehist.submaster.locality import Locality
 from livehist.submaster.site_job import Packet, SiteJob
 
@@ -53,8 +53,9 @@ class Packetizer(Parent[SiteJob]):
     def tick(self, backlog_bytes: int, now: float) -> None:
         self._remove_silent_children(now)
         self._expire_collections(now)
-        waiting_users = {job.spec.user for job in self.jobs.values() if job.ledger.pending}
-        self._fair_share.update_users(waiting_users, self.slot_count)
+        waiting_jobs = [job for job in self.jobs.values() if job.ledger.pending]
+        self._fair_share.update_users({job.spec.user for job in waiting_jobs}, self.slot_count)
+        mark_starved_jobs(waiting_jobs, self.slot_count, now)
         if self.jobs:
             self._return_unreadable_chunks()
             self._fill_idle_slots(now)
@@ -173,7 +174,7 @@ class Packetizer(Parent[SiteJob]):
         if free_slot_count <= 0 and not self._should_prefetch(jobs):
             return False
         if is_contended := len(jobs) > 1:
-            jobs = order_jobs(jobs, worker, self._fair_share, self.locality.find_local_jobs(jobs, worker), now)
+            jobs = order_jobs(jobs, worker.name, self._fair_share, self.locality.find_local_jobs(jobs, worker))
         for job in jobs:
             chunks = self.locality.select_local_chunks(job, worker, now)
             if not chunks and is_contended and job.has_large_partial(worker.name):
@@ -182,9 +183,7 @@ class Packetizer(Parent[SiteJob]):
                 chunks = self.locality.select_stolen_chunks(job, worker, now)
             if not chunks:
                 continue
-            chunks = chunks[
-                : 1 if is_contended and is_starved(job, now) else self._compute_size(job, worker, len(jobs))
-            ]
+            chunks = chunks[: 1 if is_contended and job.is_starved else self._compute_size(job, worker, len(jobs))]
             if assignment := self.locality.build_assignment(job, worker, chunks):
                 self._add_packet(worker, job, chunks, assignment, now)
                 return True
@@ -210,7 +209,7 @@ class Packetizer(Parent[SiteJob]):
         expected_seconds = len(chunks) * (job.times.estimate_seconds(worker.name) or MAX_PACKET_SECONDS)
         self._fair_share.charge_user(job.spec.user, expected_seconds)
         self._count_packet(job, assignment, 1)
-        job.issued_at = now
+        job.issued_at, job.is_starved = now, False
         self._packets[worker.name].append(
             Packet(job, worker.name, chunks, assignment, self._sequence, expected_seconds)
         )

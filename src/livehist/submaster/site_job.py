@@ -35,6 +35,7 @@ class SiteJob:
         self.remote_servers: dict[str, str] = {}
         self.granted_at = now
         self.issued_at = -math.inf
+        self.is_starved = True
         self.packet_count = 0
         self.issued_at_by_root: dict[str, float] = {}
         self.partial_bytes = 0
@@ -43,9 +44,8 @@ class SiteJob:
         self.slow_roots: dict[str, float] = {}  # The time until which each storage root is avoided.
 
     @property
-    def slot_seconds(self) -> float:
-        """The estimated size of the whole job."""
-        return self.spec.chunk_count * (self.times.median or UNMEASURED_CHUNK_SECONDS)
+    def chunk_seconds(self) -> float:
+        return self.times.median or UNMEASURED_CHUNK_SECONDS
 
     def has_large_partial(self, worker: str) -> bool:
         """Return whether `worker` would have to flush many bytes if it got no more chunks of this job."""
