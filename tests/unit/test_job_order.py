@@ -7,9 +7,7 @@ from livehist.submaster.site_job import SiteJob
 
 
 def build_job(user, chunk_count=1000):
-    job = SiteJob(Job("job", "query", user, Code(""), QueryOptions(), {}, chunk_count), now=0.0)
-    job.is_starved, job.issued_at = False, 0.0
-    return job
+    return SiteJob(Job("job", "query", user, Code(""), QueryOptions(), {}, chunk_count), now=0.0)
 
 
 def count_packets(jobs, shares, packet_count):

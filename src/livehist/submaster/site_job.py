@@ -1,6 +1,5 @@
 """A sub-master's state for one job, and the packets that it has issued."""
 
-import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -34,8 +33,8 @@ class SiteJob:
         self.checked_capacity_version: int | None = None  # That for which `unreadable` was computed.
         self.remote_servers: dict[str, str] = {}
         self.granted_at = now
-        self.issued_at = -math.inf
-        self.is_starved = True
+        self.issued_at = now
+        self.is_starved = False
         self.packet_count = 0
         self.issued_at_by_root: dict[str, float] = {}
         self.partial_bytes = 0
