@@ -61,19 +61,23 @@ def test_partition_gives_an_incomplete_result_that_resumes(cluster):
     check_result(query)
 
 
-def test_query_with_lost_blobs_does_not_block_other_queries(cluster):
+@pytest.mark.parametrize("content", ["saved outputs", "a manifest"])
+def test_query_with_lost_blobs_does_not_block_other_queries(cluster, content):
     client = cluster.connect()
     client.submit(build_analysis(0.5), "dy").cancel()  # This query owns the blobs of the shared code.
     query = submit_and_wait_for_events(client, delay_seconds=0.5)
     master = find_node(cluster, "master")
     cluster.kill_node(master.name)
-    lost_paths = list(master.state_directory.rglob(f"*{query.id}*"))
+    lost_paths = list(master.state_directory.rglob("*catalog*" if content == "a manifest" else f"*{query.id}*"))
     assert lost_paths
     for path in lost_paths:
         path.unlink()
     cluster.restart_node(master.name)
+    while not all(site.is_reachable for site in client.get_cluster_status().sites):
+        time.sleep(0.1)
+    client.register_dataset("dy", "dy/*.root")
     check_result(client.submit(build_analysis(0), "dy"))
-    assert "waiting for saved outputs" in str(query.get_timeline())
+    assert f"waiting for {content}" in str(query.get_timeline())
     assert query.cancel().status == "cancelled"
 
 

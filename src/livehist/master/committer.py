@@ -6,7 +6,7 @@ import math
 from collections import Counter
 
 from livehist import metrics
-from livehist.errors import OutputError, UnavailableError
+from livehist.errors import OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.stored_query import StoredQuery
@@ -71,7 +71,7 @@ class Committer:
                     await self.query.load_total()
                 self.is_suspended = False
                 return
-            except UnavailableError as error:
+            except (UnavailableError, ProtocolError) as error:
                 if not self.is_suspended:
                     self.query.record_event(f"waiting for saved outputs: {error}")
                 self.is_suspended = True

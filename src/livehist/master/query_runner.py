@@ -4,10 +4,10 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable
 
-from livehist.errors import InvalidRequestError, VersionMismatchError
+from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
 from livehist.execution.profile import check_profile
 from livehist.master.cluster_job import ClusterJob
-from livehist.master.committer import Committer
+from livehist.master.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.query_table import PLAN_BYTES_PER_CHUNK, QueryTable
 from livehist.master.stored_query import StoredQuery
@@ -62,7 +62,7 @@ class QueryRunner:
     async def add_query(self, query: StoredQuery) -> None:
         """Take charge of a query that was just submitted or loaded."""
         async with query.lock:
-            if query.status is Status.RUNNING:
+            if query.status is Status.RUNNING and query.id not in self.committers:
                 await self._start_job(query)
             elif query.status is Status.QUEUED:
                 self._enqueue(query)
@@ -76,7 +76,7 @@ class QueryRunner:
 
     async def end_query(self, query: StoredQuery, status: Status) -> None:
         async with query.lock:
-            if query.status is Status.QUEUED:
+            if not query.status.is_final and query.id not in self.committers:
                 self._queued.pop(query.id, None)
                 await query.commit_status(status)
         if committer := self.committers.get(query.id):
@@ -135,10 +135,14 @@ class QueryRunner:
         definition, state = query.definition, query.state
         try:
             check_profile(self._profile, definition.profile, f"query {query.id}")
-        except VersionMismatchError as error:  # The cluster was upgraded while the query ran.
+            plan = await self._table.get_plan(definition.datasets, state.info.options)
+        except (VersionMismatchError, ProtocolError) as error:  # The cluster was upgraded while the query ran.
             await query.commit_status(Status.FAILED, str(error))
             return
-        plan = await self._table.get_plan(definition.datasets, state.info.options)
+        except UnavailableError as error:
+            query.record_event(f"waiting for a manifest: {error}")
+            asyncio.get_running_loop().call_later(LOAD_RETRY_SECONDS, lambda: self._tasks.spawn(self.add_query(query)))
+            return
         job_id = f"{query.id}.{state.attempt}"
         spec = Job(
             job_id,
