@@ -11,6 +11,7 @@ from benchmarks.timing import time_call
 from livehist.events.files import describe_file
 from livehist.events.reader import EventReader
 from livehist.events.sources import join_location, open_source
+from livehist.fast_awkward.patches import install_fast_paths
 from livehist.model.chunks import split_file
 
 _get_reader = functools.cache(EventReader)
@@ -44,6 +45,7 @@ def _process_files(task, files, query, chunk_size):
 class Engine:
     def __init__(self, task, stack):
         self.settings, self._task = list_chunk_sizes(task), task
+        install_fast_paths()
         self._pool = stack.enter_context(
             ProcessPoolExecutor(len(task.cores), multiprocessing.get_context("fork"), tune_garbage_collector)
         )

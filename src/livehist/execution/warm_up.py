@@ -10,6 +10,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from livehist.events import reader
+from livehist.fast_awkward.patches import install_fast_paths
 from livehist.outputs import partial
 from livehist.outputs.tree import Outputs
 
@@ -32,6 +33,7 @@ def preload_libraries(libraries: Iterable[str]) -> None:
 def warm_up_libraries() -> None:
     for name in _PRELOADED_MODULES:
         importlib.import_module(name)
+    install_fast_paths()
     reader.warm_up()
     partial.warm_up()
     outputs = Outputs()

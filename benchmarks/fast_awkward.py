@@ -1,0 +1,74 @@
+"""CPU time per chunk of the array analyses with all, none and all but one group of the awkward fast paths."""
+
+import statistics
+import tempfile
+import time
+from pathlib import Path
+from unittest import mock
+
+import loky
+import uproot
+
+from benchmarks.engines.launcher import TUNING_VARIABLES
+from benchmarks.engines.queries import get_analysis
+from benchmarks.reference import check_outputs
+from benchmarks.workloads import HeavyAnalysis, process_light
+from livehist.events.generator import write_file
+from livehist.execution.profile import build_profile_environment
+from livehist.fast_awkward import patches
+
+RUN_COUNT = 9
+ANALYSES = {
+    "light": (process_light, 40_000),
+    "typical": (get_analysis("typical"), 40_000),
+    "heavy": (HeavyAnalysis(2), 40_000),
+    **{query: (get_analysis(query), 100_000) for query in ("q4", "q5", "q6", "q7", "q8")},
+}
+OMITTED_PREFIXES = {
+    "none": ("",),
+    "all": (),
+    "without ufuncs": ("apply_ufunc",),
+    "without gathers": ("carry", "project"),
+    "without combinations": ("build_combinations",),
+    "without cartesian": ("build_cartesian",),
+    "without masks": ("apply_list_mask",),
+    "without reducers": ("reduce",),
+}
+
+
+def install_variant(omitted_prefixes):
+    tables = {
+        name: {
+            key: item for key, item in getattr(patches, name).items() if not item.__name__.startswith(omitted_prefixes)
+        }
+        for name in ("_FAST_PATH_BY_ATTRIBUTE", "_FAST_PATH_BY_KERNEL")
+    }
+    with mock.patch.multiple(patches, **tables):
+        return patches.install_fast_paths()
+
+
+def measure_variants(name, path):
+    analysis, event_count = ANALYSES[name]
+    events = uproot.open(path)["Events"].arrays(entry_stop=event_count)
+    expected, times = analysis(events), {variant: [] for variant in OMITTED_PREFIXES}
+    for variant in list(OMITTED_PREFIXES) * RUN_COUNT:
+        with install_variant(OMITTED_PREFIXES[variant]):
+            start = time.process_time()
+            outputs = analysis(events)
+            times[variant].append(time.process_time() - start)
+        check_outputs(outputs, expected)
+    return [f"{statistics.median(values) * 1000:.1f}" for values in times.values()]
+
+
+def main():
+    environment = build_profile_environment() | TUNING_VARIABLES
+    with tempfile.TemporaryDirectory() as directory, loky.ProcessPoolExecutor(1, env=environment) as pool:
+        path = Path(directory, "events.root")
+        write_file(path, seed=1, file_index=0, event_count=100_000)
+        print("Median ms", *OMITTED_PREFIXES, sep=" | ")
+        for name in ANALYSES:
+            print(name, *pool.submit(measure_variants, name, path).result(), sep=" | ", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,95 @@
+"""Compiled loops over indexes. They avoid a branch per list, which is mispredicted when list lengths are random.
+
+Their signatures are explicit, so they are loaded when this module is imported.
+"""
+
+from typing import Any
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+Indexes = NDArray[np.int64]
+
+# The `expand` kernels write whole blocks of this many items, so their arrays need this much padding.
+BLOCK_LENGTH = 8
+
+
+def _describe_input(item_type: str) -> str:
+    return f"Array({item_type}, 1, 'C', readonly=True)"
+
+
+_INDEXES = _describe_input("int64")
+
+
+@numba.njit(
+    [f"boolean({_describe_input(f'uint{bits}')}, {_INDEXES}, uint{bits}[::1])" for bits in (8, 16, 32, 64)], cache=True
+)
+def gather_values(values: NDArray[Any], indexes: Indexes, result: NDArray[Any]) -> bool:
+    """Set `result` to `values[indexes]`. Return False if an index is negative or out of range."""
+    for position in range(len(indexes)):
+        index = np.uint64(indexes[position])
+        if index >= np.uint64(len(values)):
+            return False
+        result[position] = values[index]
+    return True
+
+
+@numba.njit(f"void({_describe_input('uint8')}, int64[::1])", cache=True)
+def count_preceding(flags: NDArray[Any], counts: Indexes) -> None:
+    """Set `counts[i]` to the number of non-zero items in `flags[:i]`."""
+    total = 0
+    for index in range(len(flags)):
+        counts[index] = total
+        total += flags[index] != 0
+    counts[len(flags)] = total
+
+
+@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64, int64[::1])", cache=True)
+def accumulate_lengths(starts: Indexes, stops: Indexes, content_length: int, offsets: Indexes) -> bool:
+    """Set the `offsets` of the lists once they are contiguous. Return False if a list is outside its content."""
+    total, is_valid = 0, True
+    for index in range(len(starts)):
+        start, stop = starts[index], stops[index]
+        is_valid &= (start >= 0) & (start <= stop) & (stop <= content_length)
+        offsets[index] = total
+        total += stop - start
+    offsets[len(starts)] = total
+    return is_valid
+
+
+@numba.njit(f"void({_INDEXES}, {_INDEXES}, int64, int64[::1])", cache=True)
+def expand_ranges(first_values: Indexes, offsets: Indexes, step: int, result: Indexes) -> None:
+    """Fill list i of `result` with `first_values[i]`, `first_values[i] + step` and so on."""
+    stops = offsets[1:]
+    for index in range(len(first_values)):
+        value, position, stop = first_values[index], offsets[index], stops[index]
+        if position < 0 or stop < position or stop + BLOCK_LENGTH > len(result):
+            raise ValueError("the offsets of a list array do not ascend")
+        while True:
+            for lane in range(BLOCK_LENGTH):
+                result[np.uint64(position + lane)] = value + lane * step
+            position += BLOCK_LENGTH
+            value += BLOCK_LENGTH * step
+            if position >= stop:
+                break
+
+
+@numba.njit(f"void({_INDEXES}, {_INDEXES}, {_INDEXES}, int64[:, ::1], int64[:, ::1])", cache=True)
+def expand_patterns(
+    starts: Indexes, lengths: Indexes, pattern_offsets: Indexes, patterns: Indexes, result: Indexes
+) -> None:
+    """Concatenate, in each row, the pattern number `lengths[i]` plus `starts[i]` for every i."""
+    position = 0
+    for index in range(len(starts)):
+        start, source = starts[index], pattern_offsets[lengths[index]]
+        stop = position + pattern_offsets[lengths[index] + 1] - source
+        while True:
+            for row in range(len(patterns)):
+                for lane in range(BLOCK_LENGTH):
+                    result[row, np.uint64(position + lane)] = patterns[row, np.uint64(source + lane)] + start
+            position += BLOCK_LENGTH
+            source += BLOCK_LENGTH
+            if position >= stop:
+                break
+        position = stop
