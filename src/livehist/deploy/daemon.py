@@ -13,6 +13,7 @@ from pathlib import Path
 import prometheus_client
 import uvloop
 
+from livehist.deploy.allocator import configure_allocator, trim_heap_periodically
 from livehist.deploy.assembly import assemble_node
 from livehist.deploy.config import NodeConfig
 from livehist.deploy.files import lock_state_directory, raise_file_limit
@@ -37,6 +38,7 @@ def run_node(config: NodeConfig) -> None:
     faulthandler.enable()
     faulthandler.register(signal.SIGUSR1)
     raise_file_limit()
+    configure_allocator()
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
     with lock_state_directory(Path(config.state_directory)):
         _serve_metrics(config)
@@ -65,7 +67,7 @@ async def _serve_node(config: NodeConfig) -> None:
         await network.listen(config.get_listen_address(), assembly.handler)
         logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
         async with asyncio.TaskGroup() as group:
-            for service in assembly.services:
+            for service in (*assembly.services, trim_heap_periodically):
                 group.create_task(service())
 
 
