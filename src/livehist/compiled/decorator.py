@@ -20,10 +20,13 @@ from numba import typed
 from numba.core.errors import TypingError
 
 from livehist.compiled.arguments import Argument, UsedNodes, convert_argument
+from livehist.compiled.hyperbolic import register_hyperbolic_functions
 from livehist.compiled.program import SOURCE_ATTRIBUTE, Program, create_dispatcher
 from livehist.compiled.schema import Schema, prune_node
 
 _UNKNOWN_FIELD_PATTERN = re.compile(r"Unknown attribute '(\w+)' of type (?:OptionalType\()?([^#\s]+)#")
+
+register_hyperbolic_functions()
 
 
 class _Kernel(NamedTuple):
