@@ -10,6 +10,8 @@ tried with about 70 natural but untested analyses and calls. The existing tests 
 | `vector.register_awkward()` in a script had no effect on workers. | `ak.behavior` is shipped. Always registering vector's would have missed coffea's and the user's. |
 | On Python 3.13.0 the state snapshot always failed, so modules were imported for each chunk. | `persistent_load` is a method. |
 | A path relative to the working directory matched nothing. | It applies if no logical name matches. Preferring it would silently narrow a glob to one site when run inside a storage root. |
+| With a read-only installation and no home directory, numba's `cache=True` stopped every worker. | Kernels compile without a disk cache there. |
+| A coffea fileset of 100 small data sets took 11.4 s over a 40 ms link. | Registering 16 at a time: 1.9 s (one run each). |
 | `get_query(None)` returned the newest query, which `cancel()` would then end. | It is refused. |
 
 ## URLs outside the storage roots

@@ -111,6 +111,8 @@ def test_dataset_commands(client, tmp_path):
     (tmp_path / "fileset.json").write_text(json.dumps({"first": ["dy/*0.root"], "second": {"files": ["dy/*.root"]}}))
     run_command("dataset", "register", "fileset.json")
     assert re.search(r"(?s)\[red]two +2 .*first +1 .*second +4 ", run_command("dataset", "list"))
+    run_command("dataset", "delete", "first", "second")
+    assert not {"first", "second"} & {info.name for info in client.list_datasets()}
 
 
 def test_run_draws_and_writes_the_result(client):

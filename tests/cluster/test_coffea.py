@@ -219,3 +219,8 @@ def test_custom_accumulators_equal_coffea(client, public_files):
     actual, expected = livehist.coffea.Runner(client, chunksize=7)(fileset, process), run_coffea(fileset, process)
     assert (type(actual["met"]), vars(actual["met"])) == (MaximumAccumulator, vars(expected["met"]))
     assert vars(actual["weights"]["jets"]) == vars(expected["weights"]["jets"])
+
+
+def test_fileset_with_many_datasets(client):
+    fileset = {f"{index:03}": {"files": ["nano_dy.root"], "metadata": {"index": index}} for index in range(100)}
+    assert livehist.coffea.Runner(client)(fileset, lambda events: [events.metadata["index"]]) == list(range(100))

@@ -16,6 +16,7 @@ from livehist.storage import etcd_admin, etcd_state_file
 from livehist.storage.election import Election
 from livehist.storage.etcd import EtcdGateway
 from livehist.storage.etcd_announcements import receive_announcements
+from livehist.storage.etcd_log import commit_logged_entries
 from livehist.storage.etcd_member import FORCE_FILE_NAME
 from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
 from tests.metadata_checks import check_metadata_store
@@ -56,7 +57,7 @@ def restore_backup(backup_directory, directory, *, is_block_level=False):
     shutil.copytree(backup_directory, directory)
     if is_block_level:
         record = json.loads((directory / "state.json").read_text())
-        record["marker_ctime_ns"] = (directory / f"marker-{record['marker_index']}").stat().st_ctime_ns
+        record["marker_ctime_ns"] = (directory / f"data/marker-{record['marker_index']}").stat().st_ctime_ns
         (directory / "state.json").write_text(json.dumps(record))
 
 
@@ -320,3 +321,14 @@ async def test_no_connection_outlives_the_announcement_listener(tmp_path):
     writer.write(b"POST /v3/kv/range HTTP/1.1\r\nHost: a\r\n\r\n")
     assert b" 404 " in await asyncio.wait_for(reader.read(), 10)
     writer.close()
+
+
+@run_in_event_loop
+async def test_damaged_log_is_not_modified(tmp_path, caplog):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+    [segment] = (tmp_path / "a").glob("data/member/wal/*.wal")
+    expected = segment.read_bytes().rstrip(b"\0").replace(b"saved/0", b"saved/X")
+    segment.write_bytes(expected)
+    commit_logged_entries(tmp_path / "a/data")
+    assert segment.read_bytes() == expected and "wrong checksum" in caplog.text

@@ -7,6 +7,7 @@ import pytest
 
 import livehist
 from livehist.errors import VersionMismatchError
+from livehist.execution.numba_cache import SharingDispatcher
 from livehist.execution.profile import build_profile_environment, check_client_profile, check_profile, get_profile
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -110,3 +111,9 @@ def test_file_lists_and_filesets_mean_what_they_do_in_a_registration(project):
     project.write_file("fileset.json", '{"dy": {"files": {"events.root": "Events"}, "metadata": {"year": 2018}}}')
     assert livehist.run_local(len, "files.txt", tree="Other").outputs == 30
     assert livehist.run_local(lambda events: events.metadata["year"], "fileset.json", tree="Other").outputs == 2018
+
+
+def test_executors_compile_a_function_that_numba_cannot_cache():
+    dispatcher = SharingDispatcher(eval("lambda value: value + 1"), targetoptions={"nopython": True})
+    dispatcher.enable_caching()
+    assert dispatcher(1) == 2

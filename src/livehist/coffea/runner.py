@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from coffea.nanoevents import NanoAODSchema
 
-from livehist.catalog.file_lists import parse_fileset
+from livehist.catalog.file_lists import DatasetSpec, parse_fileset
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
 from livehist.coffea.accumulators import add_accumulators
 from livehist.coffea.adapter import FilesetEntry, ProcessorAnalysis
@@ -22,6 +22,8 @@ from livehist.model.view import View
 if TYPE_CHECKING:  # Executors import this package, and need no client.
     from livehist.client.client import Client
     from livehist.client.query import Query
+
+CONCURRENT_REGISTRATIONS = 16
 
 
 class ProcessorQuery:
@@ -99,20 +101,14 @@ class Runner:
 
     def submit(self, fileset: Any, processor_instance: Any, *, treename: str | None = None) -> ProcessorQuery:
         """Register the files of `fileset`, start the processor, and return without waiting for it."""
-        entries = {}
-        skipped_files: list[str] = []
-        for name, (patterns, metadata) in parse_fileset(fileset, treename or "Events").items():
-            entry = FilesetEntry(name, [item.pattern for item in patterns], metadata)
-            patterns = [_resolve_pattern(item) for item in patterns]
-            try:
-                entries[self._register_files(name, patterns)] = entry
-            except RegistrationError:
-                if not self._skips_bad_files:
-                    raise
-                checked_files = self._client.check_files(patterns)
-                skipped_files += [f"data set {name}: {problem}" for problem in checked_files.problems]
-                if checked_files.patterns:
-                    entries[self._register_files(name, checked_files.patterns)] = entry
+        datasets = parse_fileset(fileset, treename or "Events")
+        all_entries = [
+            FilesetEntry(name, [item.pattern for item in patterns], metadata)
+            for name, (patterns, metadata) in datasets.items()
+        ]
+        registrations = list(self._register_datasets(datasets))
+        entries = {name: entry for entry, (name, _) in zip(all_entries, registrations, strict=True) if name}
+        skipped_files = [problem for _, problems in registrations for problem in problems]
         if skipped_files:
             summary = "\n".join(truncate_problems(skipped_files, MAX_REPORTED_PROBLEMS))
             if not entries:
@@ -146,6 +142,27 @@ class Runner:
             query.query.stop()
             raise
         return (view.outputs, query.build_metrics(view)) if self._saves_metrics else view.outputs
+
+    def _register_datasets(self, datasets: dict[str, DatasetSpec]) -> Iterator[tuple[str | None, list[str]]]:
+        from livehist.client.connection import run_in_thread
+
+        items = list(datasets.items())
+        for start in range(0, len(items), CONCURRENT_REGISTRATIONS):
+            batch = items[start : start + CONCURRENT_REGISTRATIONS]
+            futures = [run_in_thread(self._register_dataset, name, dataset) for name, dataset in batch]
+            yield from (future.result() for future in futures)
+
+    def _register_dataset(self, name: str, dataset: DatasetSpec) -> tuple[str | None, list[str]]:
+        """Return the catalog name, or None if every file is skipped, and a message for each skipped file."""
+        patterns = [_resolve_pattern(item) for item in dataset.patterns]
+        try:
+            return self._register_files(name, patterns), []
+        except RegistrationError:
+            if not self._skips_bad_files:
+                raise
+        checked = self._client.check_files(patterns)
+        problems = [f"data set {name}: {problem}" for problem in checked.problems]
+        return self._register_files(name, checked.patterns) if checked.patterns else None, problems
 
     def _register_files(self, name: str, patterns: list[FilePattern]) -> str:
         """Return the catalog name. It depends on the files, so that it never replaces another data set."""

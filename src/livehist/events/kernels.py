@@ -12,7 +12,16 @@ from numpy.typing import NDArray
 COPY_SIZE = 32
 
 
-@numba.njit("void(uint32[::1], int64[::1])", cache=True, nogil=True)
+def _can_cache() -> bool:
+    """numba refuses `cache=True` if neither the installation nor the home directory is writable."""
+    try:
+        numba.njit(cache=True)(_can_cache)
+    except RuntimeError:
+        return False
+    return True
+
+
+@numba.njit("void(uint32[::1], int64[::1])", cache=_can_cache(), nogil=True)
 def accumulate_counts(counts: NDArray[Any], offsets: NDArray[Any]) -> None:
     total = offsets[0] = 0
     stops = offsets[1:]
@@ -32,7 +41,7 @@ def _define_copy_unit(typing_context: Any, destination_address: Any, source_addr
 _copy_unit: Any = intrinsic(_define_copy_unit)  # memcpy of a constant size: one vector load and store
 
 
-@numba.njit("int64(uint8[::1], int64[::1], int64, uint8[::1], uint32[::1])", cache=True, nogil=True)
+@numba.njit("int64(uint8[::1], int64[::1], int64, uint8[::1], uint32[::1])", cache=_can_cache(), nogil=True)
 def extract_lists(
     content: NDArray[Any], positions: NDArray[Any], header_size: int, destination: NDArray[Any], sizes: NDArray[Any]
 ) -> int:
@@ -56,7 +65,7 @@ def extract_lists(
     return total
 
 
-@numba.njit([f"void(uint8[:, ::1], uint{bits}[::1])" for bits in (16, 32, 64)], cache=True, nogil=True)
+@numba.njit([f"void(uint8[:, ::1], uint{bits}[::1])" for bits in (16, 32, 64)], cache=_can_cache(), nogil=True)
 def join_byte_planes(planes: NDArray[Any], values: NDArray[Any]) -> None:
     """Set byte k of each value from `planes[k]`."""
     values[:] = 0

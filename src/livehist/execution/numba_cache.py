@@ -59,6 +59,10 @@ def _open_cache(function: object, directory: Path) -> Any:
     return Cache(function)
 
 
+def _has_overload(cache: Any, signature: object) -> bool:
+    return isinstance(cache, caching.Cache) and any(key[0] == signature for key in cache._cache_file._load_index())
+
+
 class _CacheChain(caching.NullCache):
     """Loads from the first cache that has an overload, and saves to `writable`."""
 
@@ -78,6 +82,10 @@ class SharingDispatcher(registry.CPUDispatcher):
     cache_directory: ClassVar[Path | None] = None
     _cache: Any
 
+    def enable_caching(self) -> None:
+        with suppress(RuntimeError):  # Neither the installation nor the home directory is writable.
+            super().enable_caching()
+
     def compile(self, signature: Any) -> Any:
         directory = self.cache_directory
         if directory is None:
@@ -86,7 +94,10 @@ class SharingDispatcher(registry.CPUDispatcher):
             return self._compile_with_cache(signature, caching.NullCache())
         with global_compiler_lock, (directory / "lock").open("w") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
-            return self._compile_with_cache(signature, self._open_shared_cache(directory))
+            shared_cache = self._open_shared_cache(directory)
+            if _has_overload(shared_cache, signature):  # Executors load in parallel.
+                fcntl.flock(lock_file, fcntl.LOCK_UN)
+            return self._compile_with_cache(signature, shared_cache)
 
     def _compile_with_cache(self, signature: Any, shared_cache: object) -> Any:
         own_cache = self._cache
