@@ -59,6 +59,16 @@ def test_copy_of_the_state_directory_is_detected(tmp_path):
     assert reopened.state == state_file.state and not reopened.is_copy
 
 
+def test_restoration_of_only_the_data_directory_is_detected(tmp_path):
+    state_file = MemberStateFile(tmp_path / "member", "a")
+    asyncio.run(state_file.update_state(phase=Phase.VOTER))
+    backup_directory = shutil.copytree(state_file.data_directory, tmp_path / "backup")
+    asyncio.run(state_file.update_state(counters={"a": 1}))
+    shutil.rmtree(state_file.data_directory)
+    backup_directory.rename(state_file.data_directory)
+    assert MemberStateFile(tmp_path / "member", "a").is_copy
+
+
 def test_state_directory_of_another_member_is_refused(tmp_path):
     asyncio.run(MemberStateFile(tmp_path, "a").update_state())
     with pytest.raises(ProtocolError, match="belongs to member a"):

@@ -61,15 +61,15 @@ class EtcdMember:
         self._peers = [member for member in members if member.name != name]
         self._directory = Path(data_directory)
         self._discarded_directory = self._directory / "discarded"
+        self._state_file = MemberStateFile(self._directory, name)
         self._configuration = EtcdConfiguration(
-            self._member, self._directory / "data", tls, quota_bytes, listen_peer_port
+            self._member, self._state_file.data_directory, tls, quota_bytes, listen_peer_port
         )
         self._client_context = tls.create_context(is_server=False) if tls else None
         self._server_context = tls.create_context(is_server=True) if tls else None
         self._local_gateway = EtcdGateway(self._member.endpoint, self._client_context)
         self._peer_gateways = [EtcdGateway(peer.endpoint, self._client_context) for peer in self._peers]
         self._store = self.create_store()
-        self._state_file = MemberStateFile(self._directory, name)
         self._crash_count = 0
         self._next_warning_time = 0.0
 

@@ -21,6 +21,7 @@ class _StateRecord(msgspec.Struct):
     """No program can set a file's ctime, so a copy of the marker file has another one.
 
     Two marker files alternate, so that a crash between touching one and writing the record leaves a matching pair.
+    They are inside etcd's data directory, so that restoring only that directory is detected too.
     """
 
     state: MemberState
@@ -35,6 +36,7 @@ class MemberStateFile:
         self.state = MemberState(STATE_VERSION, name, disk_id=secrets.token_hex(16))
         self.is_copy = False
         self._path = directory / "state.json"
+        self.data_directory = directory / "data"
         self._marker_index = 0
         self._executor = ThreadPoolExecutor(1, "etcd-state")  # keeps a cancelled write ahead of the next one
         create_directory(directory)
@@ -45,7 +47,7 @@ class MemberStateFile:
         await asyncio.wrap_future(self._executor.submit(self._write_record, changes))
 
     def _get_marker_path(self, index: int) -> Path:
-        return self._path.with_name(f"marker-{index}")
+        return self.data_directory / f"marker-{index}"
 
     def _load_record(self) -> None:
         try:
@@ -68,7 +70,11 @@ class MemberStateFile:
         state = msgspec.structs.replace(self.state, **changes)
         marker_index = 1 - self._marker_index
         marker_path = self._get_marker_path(marker_index)
+        create_directory(self.data_directory)
+        is_new_marker = not marker_path.exists()
         marker_path.touch()
         sync_path(marker_path)
+        if is_new_marker:
+            sync_path(self.data_directory)
         write_file(self._path, [msgspec.json.encode(_StateRecord(state, marker_index, marker_path.stat().st_ctime_ns))])
         self.state, self.is_copy, self._marker_index = state, False, marker_index
