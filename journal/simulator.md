@@ -23,7 +23,8 @@ index. A seed cost 0.11 to 0.16 s of CPU, and 0.18 s after the focused scenarios
 
 Three more were found by reading, and the scenarios now cover them: a worker that differed only in an optional package
 never attached; a query recorded the client's profile, so a client with another libc failed it; and a query whose code
-no worker could store waited indefinitely.
+no worker could store waited indefinitely. No seed showed a fourth: a master that learned late of its own takeover
+extended its election lease before any renewal had succeeded. The lease now starts when the takeover is proposed.
 
 ## What did not work
 
@@ -38,7 +39,14 @@ no worker could store waited indefinitely.
   worker's job as leaked when no sub-master remained to end it. Also, queries with `unavailable_timeout=0` were
   submitted before the workers had first attached; the set-up now waits for them.
 
-## Known and open
+## Independent check of the three corrections
 
-A master that learns late of its own takeover extends its election lease before any renewal succeeds. Views are safe,
-but it could give sites leases for up to 3 s beyond the lease window. No seed has shown this.
+A model that wrote neither the system nor the corrections compared each with the promises.
+
+| Correction | Verdict | Change |
+| --- | --- | --- |
+| Data is unreachable once every sub-master is destroyed | As strict as P4: without a sub-master no packet can be saved, and destruction is permanent. The timeout and the exact missing ranges are still checked. | None |
+| A worker without any sub-master has not leaked | Too wide: it exempted the whole worker, including its slots and tasks. | Only its jobs and queued packets are exempt. |
+| The set-up waits for the workers | Too wide: it removed submissions to a starting cluster from every seed. | It waits only if a query's `unavailable_timeout` is below the 5 s allowed for start-up. |
+
+Seeds 0 to 2,999 passed on their first run with both changes.

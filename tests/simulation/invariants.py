@@ -44,8 +44,10 @@ def list_leaks(world, referenced_blobs):
     for host in world.hosts.values():
         if not host.process.is_alive and not host.is_destroyed:
             leaks.append(f"{host} has not restarted")
-        elif host.process.is_alive and (has_submaster or host.role != "worker"):
+        elif host.process.is_alive:
             resources = _list_resources(host)
+            if host.role == "worker" and not has_submaster:
+                del resources["jobs"], resources["queued packets"]
             if host.disk is not None:
                 resources["files"] = sorted(host.disk.blobs.keys() - referenced_blobs)
             leaks += [f"{host.role} {host} has {name}: {value}" for name, value in resources.items() if value]
@@ -78,5 +80,6 @@ def _list_resources(host):
         resources["collections"] = list(parent._collection_deadlines)
     elif host.role == "worker":
         resources["jobs"] = list(server._machine._jobs)
-        resources["work"] = len(server._work_tasks) + server._machine.busy_slot_count + len(server._machine._queued)
+        resources["work"] = len(server._work_tasks) + server._machine.busy_slot_count
+        resources["queued packets"] = len(server._machine._queued)
     return resources

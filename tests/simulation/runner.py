@@ -63,6 +63,12 @@ class Simulation:
         task = host.process.create_task(self._register_datasets(host.server))
         await self._wait_until(task.done, STARTUP_TIMEOUT_SECONDS, "the registration has not ended")
         task.result()
+        # A shorter `unavailable_timeout` may rightly end a query before the workers have first attached.
+        queries = self._world.scenario.queries.values()
+        if any(query.options.unavailable_timeout < STARTUP_TIMEOUT_SECONDS for query in queries):
+            await self._wait_for_workers(host)
+
+    async def _wait_for_workers(self, host):
         slot_count = sum(worker.slot_count for worker in self._world.list_hosts("worker"))
         await self._wait_until(
             lambda: get_parent(host).slot_count == slot_count, STARTUP_TIMEOUT_SECONDS, "a worker has not attached"
