@@ -155,6 +155,10 @@ VIOLATING_CHANGES = {
     "saved chunk started again": ("redone", {"duplicate": build_execution(0, 104.6)}),
     "saved chunk never started": ("evidence", {"start3": None}),
     "no audit": ("evidence", {"audit": None}),
+    "failed second audit": (
+        "error",
+        {"audit2": {"type": "audit", "start": 300, "end": 301, "error": "UnavailableError", "message": ""}},
+    ),
     "lost registration": ("durability", {"audit": {"counts_by_dataset": {}}}),
     "lost submission": ("durability", {"audit": {"name_by_query_id": {}}}),
     "duplicated submission": ("durability", {"audit": {"name_by_query_id": {"id": "query", "other": "query"}}}),
