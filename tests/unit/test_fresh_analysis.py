@@ -175,3 +175,20 @@ def test_cached_numba_function_keeps_the_globals_that_it_was_compiled_with(proje
             return [numba.njit(scale)(1)]
     """)
     assert project.compute_outputs(analysis) == [10, 20, 30]
+
+
+def test_generator_of_a_module_imported_by_a_chunk_does_not_depend_on_earlier_chunks(project):
+    project.write_file("smearing.py", "import numpy\nGENERATOR = numpy.random.default_rng(1)")
+    analysis = project.load_cell("def process(events):\n import smearing\n return [smearing.GENERATOR.random()]")
+    in_new_executor = project.compute_outputs(analysis)
+    assert len(set(in_new_executor)) == 3
+    assert project.compute_outputs(analysis) == in_new_executor
+
+
+def test_generator_beside_an_unpicklable_object_differs_between_chunks(project):
+    analysis = project.load_module("""
+        import numpy
+        STREAM, GENERATOR = open(__file__), numpy.random.default_rng(1)
+        def process(events): return [GENERATOR.random()]
+    """)
+    assert len(set(project.compute_outputs(analysis))) == 3

@@ -143,6 +143,9 @@ class Executor:
         value = analysis(columns.build_events(_build_metadata(job, chunk)))
         if columns.read_error is not None:
             return
+        if self._loader.has_unseeded_generators():  # A warm executor would have drawn other numbers.
+            self._analyze_chunk(job, chunk, columns, partial, usage)
+            return
         self._knows_columns = True
         merge_start = time.monotonic()
         partial.outputs.add_user(value, chunk.rank)

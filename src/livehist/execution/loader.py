@@ -12,6 +12,7 @@ from typing import Any
 from livehist.execution.module_settings import apply_settings
 from livehist.execution.pickling import AnalysisUnpickler
 from livehist.execution.protocol import ANALYSIS_FILE, FILES_DIRECTORY, AnalysisArtifact
+from livehist.execution.random_state import find_generators, mix_seed
 from livehist.execution.snapshot import LibraryObjects, Snapshot
 from livehist.model.codec import decode
 
@@ -44,7 +45,7 @@ class AnalysisLoader:
         self._library_objects = library_objects
         self._finder = _ShippedModuleFinder(code_directory / FILES_DIRECTORY)
         self._snapshot: Snapshot | None = None
-        self._snapshot_modules: dict[str, ModuleType] = {}
+        self._loaded_modules: dict[str, ModuleType] = {}
         self._can_snapshot = True
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self._finder)
         for filename, lines in self._artifact.source_lines.items():
@@ -54,14 +55,14 @@ class AnalysisLoader:
     def load_analysis(self) -> Any:
         """Return the analysis, with its modules, in the state that they had when first loaded."""
         # A module that the last chunk imported is not in the snapshot, and may have been modified already.
-        if self._snapshot is not None and self._finder.list_modules() == self._snapshot_modules:
+        if self._snapshot is not None and self._finder.list_modules() == self._loaded_modules:
             return self._snapshot.restore_analysis()
         self._snapshot = None
         analysis = self._import_analysis()
+        self._loaded_modules = self._finder.list_modules()
         if self._can_snapshot:
-            self._snapshot_modules = self._finder.list_modules()
             try:
-                snapshot = Snapshot(analysis, self._snapshot_modules, self._library_objects)
+                snapshot = Snapshot(analysis, self._loaded_modules, self._library_objects)
                 analysis, self._snapshot = snapshot.restore_analysis(), snapshot
             except Exception as error:
                 print(f"livehist: the analysis's modules are imported again for each chunk: {error}", file=sys.stderr)
@@ -70,8 +71,11 @@ class AnalysisLoader:
         return analysis
 
     def seed_generators(self, seed: int) -> None:
-        if self._snapshot is not None:
-            self._snapshot.seed_generators(seed)
+        mix_seed(find_generators() if self._snapshot is None else self._snapshot.generators, seed)
+
+    def has_unseeded_generators(self) -> bool:
+        """Return whether the last chunk imported a shipped module that may have created a random generator."""
+        return bool(self._finder.list_modules().keys() - self._loaded_modules.keys() and find_generators())
 
     def _import_analysis(self) -> Any:
         module_names = list(self._finder.list_modules())

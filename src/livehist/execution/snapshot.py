@@ -12,7 +12,6 @@ import itertools
 import logging
 import os
 import pickle
-import random
 import re
 import sys
 import threading
@@ -24,6 +23,7 @@ from typing import Any
 import numpy as np
 
 from livehist.execution.pickling import CachedFunction
+from livehist.execution.random_state import GENERATOR_TYPES
 
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 _STATELESS_TYPES = (
@@ -159,7 +159,7 @@ class _StatePickler(pickle.Pickler):
             return id(value)
         if isinstance(value, np.ndarray):
             self._check_unaliased(value)
-        elif isinstance(value, random.Random | np.random.BitGenerator):
+        elif isinstance(value, GENERATOR_TYPES):
             self.generators[id(value)] = value
         return None
 
@@ -252,7 +252,7 @@ class Snapshot:
         for _, state in pickler.restorers:  # Grows while functions and classes are discovered.
             pickler.dump(state)
         pickler.dump(list(pickler.generators.values()))
-        self._generators: list[Any] = []
+        self.generators: list[Any] = []  # Those of the last restoration.
         self._pickles = file.getvalue()
         self._restorers = [restore for restore, _ in pickler.restorers]
         self._shared_objects = pickler.shared_objects
@@ -264,15 +264,7 @@ class Snapshot:
         analysis = unpickler.load()
         for restore in self._restorers:
             restore(unpickler.load())
-        self._generators = unpickler.load()
+        self.generators = unpickler.load()
         for function in self._cached_functions:
             _clear_mutable_results(function)
         return analysis
-
-    def seed_generators(self, seed: int) -> None:
-        """Mix `seed` into the restored random generators, which would otherwise give every chunk the same numbers."""
-        for generator in self._generators:
-            if isinstance(generator, random.Random):
-                generator.seed(generator.getrandbits(128) ^ seed)
-            else:
-                generator.state = type(generator)([*generator.random_raw(4).tolist(), seed]).state

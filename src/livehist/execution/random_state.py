@@ -1,0 +1,24 @@
+"""A reproducible random stream per chunk, for the generators that an analysis keeps."""
+
+import gc
+import random
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+GENERATOR_TYPES = (random.Random, np.random.BitGenerator)
+
+
+def find_generators() -> list[Any]:
+    """Return the generators created since the fork: the template's objects are frozen, and so are not listed."""
+    return [item for item in gc.get_objects() if issubclass(type(item), GENERATOR_TYPES)]
+
+
+def mix_seed(generators: Iterable[Any], seed: int) -> None:
+    """Mix `seed` into `generators`, whose initial state would give every chunk the same numbers."""
+    for generator in generators:
+        if isinstance(generator, random.Random):
+            generator.seed(generator.getrandbits(128) ^ seed)
+        else:
+            generator.state = type(generator)([*generator.random_raw(4).tolist(), seed]).state
