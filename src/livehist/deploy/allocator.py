@@ -1,7 +1,7 @@
 """glibc's allocator in a daemon, which receives, merges and frees partials of tens of megabytes in many threads.
 
 By default each large buffer is mapped and faulted in anew, and each thread's arena retains its own freed arrays.
-journal/executor_transfer.md has the measurements.
+journal/executor-transfer.md has the measurements.
 """
 
 import asyncio

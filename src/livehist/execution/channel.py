@@ -1,6 +1,6 @@
 """Frames on a Unix stream socket: two lengths, a MessagePack message and a payload.
 
-Payloads use the socket too: journal/executor_transfer.md compares that with shared memory.
+Payloads use the socket too: journal/executor-transfer.md compares that with shared memory.
 """
 
 import asyncio

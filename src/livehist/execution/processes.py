@@ -21,7 +21,7 @@ from livehist.model.codec import Buffer
 
 MAX_PRINTED_BYTES = 16 << 10
 _READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
-# Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor_memory.md.
+# Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
 ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 
 ReadHandler = Callable[[protocol.ReadRemote], Awaitable[Buffer | None]]

@@ -1,7 +1,7 @@
 """Compiles `kernel_source` once per machine, in a child process, and loads the cached object code with llvmlite.
 
 Loading a function from numba's own cache imports numba, scipy and every numba extension, awkward included. That
-takes seconds and hundreds of megabytes in each daemon. See journal/output_kernels.md.
+takes seconds and hundreds of megabytes in each daemon. See journal/output-kernels.md.
 """
 
 import fcntl
