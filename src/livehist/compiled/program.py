@@ -3,7 +3,7 @@
 import dis
 import functools
 import sys
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -65,7 +65,7 @@ def _select_items(namespace: dict[str, Any], names: tuple[str, ...]) -> dict[str
 class Program:
     """`key` changes with any code or value that `function` depends on. `names` are the field names that it may use."""
 
-    def __init__(self, function: FunctionType) -> None:
+    def __init__(self, function: Callable[..., Any]) -> None:
         self._names: set[str] = set()
         self._visited: dict[object, int] = {}
         self.key = self._describe_function(function)
