@@ -1,5 +1,8 @@
 """The fast parser of tree metadata gives exactly the index that uproot's does."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 import uproot
@@ -77,6 +80,12 @@ def test_fixed_size_arrays_are_left_to_uproot(tmp_path):
 )
 def test_other_trees_are_left_to_uproot(public_files, name, tree):
     assert parse_flat_tree(*read_record(public_files / name, tree)) is None
+
+
+def test_registration_does_not_load_numba():
+    """Loading it would triple the start-up time of a scanner."""
+    code = "import sys, livehist.catalog.scanner, livehist.events.formats.root; print('numba' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"
 
 
 def test_corrupt_records_do_not_raise(generated_file):

@@ -10,10 +10,8 @@ from numpy.typing import NDArray
 from livehist.events.compression import decompress_into
 from livehist.events.index import Block
 from livehist.events.kernels import join_byte_planes
-from livehist.events.schema import Stream
+from livehist.events.schema import PAGE_CHECKSUM_SIZE, Stream
 from livehist.model.codec import Buffer
-
-PAGE_CHECKSUM_SIZE = 8
 
 
 def _verify_page(block: memoryview) -> memoryview:

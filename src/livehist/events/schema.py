@@ -10,6 +10,8 @@ import msgspec
 
 from livehist.errors import NotFoundError
 
+PAGE_CHECKSUM_SIZE = 8
+
 
 class BranchNotFoundError(NotFoundError, AttributeError, ak.errors.FieldNotFoundError):
     """The file has no such branch. The message is computed on demand, since `hasattr` discards it."""

@@ -9,8 +9,7 @@ import awkward as ak
 
 from livehist.events.formats.interface import UnsupportedTypeError
 from livehist.events.index import IndexBuilder
-from livehist.events.pages import PAGE_CHECKSUM_SIZE
-from livehist.events.schema import Branch, Layout, Stream
+from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Layout, Stream
 
 _COLUMN_KEY = re.compile(r"column-(\d+)(-cardinality)?")  # uproot's form key for a physical column
 _UNINDEXED_TYPES = ("real32trunc", "real32quant", "switch")
