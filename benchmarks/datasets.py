@@ -46,23 +46,26 @@ def evict_page_cache(path):
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def _compute_key(plans, filler_count, seed):
+def _compute_key(plans, filler_count, compression, seed):
     """Hash the options, and a sample file that changes with the generator's output."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "sample.root")
-        generator.write_file(path, seed=seed, file_index=0, event_count=100, filler_count=min(filler_count, 40))
+        generator.write_file(
+            path, seed=seed, file_index=0, event_count=100, filler_count=min(filler_count, 40), compression=compression
+        )
         return hashlib.sha256(path.read_bytes() + repr((plans, filler_count)).encode()).hexdigest()[:8]
 
 
-def prepare_dataset(data_directory, name, sites, *, filler_count=0, **plan_options):
+def prepare_dataset(data_directory, name, sites, *, filler_count=0, compression="zstd", **plan_options):
     """Generate a data set, unless an earlier run has completed the same one."""
     plans = generator.plan_files(sites, name, **plan_options)
-    directory = Path(data_directory, f"{name}-{_compute_key(plans, filler_count, plan_options['seed'])}").resolve()
+    key = _compute_key(plans, filler_count, compression, plan_options["seed"])
+    directory = Path(data_directory, f"{name}-{key}").resolve()
     roots = {site: directory / site for site in sites}
     if not (marker := directory / "complete").exists():
         print(f"generating {plan_options['file_count']} files in {directory}", flush=True)
         for root in roots.values():
             root.mkdir(parents=True, exist_ok=True)
-        generator.generate_dataset(roots, name, filler_count=filler_count, **plan_options)
+        generator.generate_dataset(roots, name, filler_count=filler_count, compression=compression, **plan_options)
         marker.touch()
     return Dataset(name, roots, [EventRange(name, plan.name, 0, plan.event_count) for plan in plans])

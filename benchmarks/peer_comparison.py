@@ -55,8 +55,9 @@ def _measure_engines(engines, queries, dataset, options):
     )
     rounds = {engine: {query: [] for query in queries} for engine in engines}
     for engine in engines * options.rounds:
+        settings = {query: earlier[0]["setting"] for query, earlier in rounds[engine].items() if earlier}
         results = run_engine(
-            engine, dataset, queries, cores=options.cores, repeat_count=options.repeats, root_python=options.root_python
+            engine, dataset, queries, cores=options.cores, root_python=options.root_python, setting_by_query=settings
         )
         for query, result in results.items():
             differences = [_check_histograms(engine, query, item, expected[query]) for item in result.pop("outputs")]
@@ -79,10 +80,14 @@ def _print_table(title, columns, cells_by_row):
     print(*(f"| {' | '.join(row)} |" for row in rows), "", sep="\n", flush=True)
 
 
+def _format_first_run(results):
+    return "" if results[0]["first_seconds"] is None else f"{_compute_median(results, 'first_seconds'):.2f} s"
+
+
 def _print_measurements(rounds, queries):
     formats = {
         "Median time (range)": lambda results: format_times(_list_times(results)),
-        "First run, with compilation": lambda results: f"{_compute_median(results, 'first_seconds'):.2f} s",
+        "First run, with compilation": _format_first_run,
         "Chosen settings": lambda results: ", ".join(sorted({str(result["setting"]) for result in results})),
         "Difference in counts": lambda results: f"{max(result['count_difference'] for result in results):.0f}",
     }
@@ -105,7 +110,8 @@ def _print_ratios(rounds, queries):
 
 
 def compare_adl_queries(dataset, options):
-    rounds = _measure_engines(options.engines, options.queries, dataset, options)
+    engines = [engine for engine in options.engines if not engine.startswith("loop")]
+    rounds = _measure_engines(engines, options.queries, dataset, options)
     _print_measurements(rounds, options.queries)
     rows = {}
     for engine, results_by_query in rounds.items():
@@ -118,9 +124,18 @@ def compare_adl_queries(dataset, options):
     return rounds
 
 
+def compare_bare_loop(dataset, options):
+    engines = [engine for engine in options.engines if engine not in PEERS]
+    queries = [query for query in options.queries if query in HEADLINE_QUERIES] or options.queries
+    rounds = _measure_engines(engines, queries, dataset, options)
+    _print_measurements(rounds, queries)
+    _print_ratios(rounds, queries)
+    return rounds
+
+
 def _measure_memory(engine, setting, dataset, options):
     results = run_engine(
-        engine, dataset, ["typical"], cores=options.cores, repeat_count=1, setting=setting, measures_memory=True
+        engine, dataset, ["typical"], cores=options.cores, setting_by_query={"typical": setting}, measures_memory=True
     )
     return results["typical"]["peak_bytes"]
 

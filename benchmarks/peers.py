@@ -9,20 +9,25 @@ import json
 import os
 from pathlib import Path
 
-from benchmarks import cold_read, latency, peer_comparison
+from benchmarks import cold_read, decompression_cache, latency, peer_comparison
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, prepare_dataset
 from benchmarks.engines.launcher import ENGINES
 from livehist.events.generator import WIDE_FILLER_COUNT
 
 SHAPES = {
-    "wide": {"event_count": 40_000, "filler_count": WIDE_FILLER_COUNT},
-    "narrow": {"event_count": 500_000, "filler_count": 0},
+    "wide": {"file_count": 128, "event_count": 40_000, "filler_count": WIDE_FILLER_COUNT},  # 9.3 GB
+    "narrow": {"file_count": 64, "event_count": 500_000},  # 2.7 GB
+    "small": {"file_count": 1600, "event_count": 40_000},  # 5.5 GB: wide files without their unused branches
+    "lzma": {"file_count": 64, "event_count": 100_000, "compression": "lzma"},  # 0.4 GB
 }
+# The function and the shapes of each section.
 SECTIONS = {
-    "adl": peer_comparison.compare_adl_queries,
-    "typical": peer_comparison.compare_typical_query,
-    "latency": latency.measure_latency,
-    "read": cold_read.measure_cold_read,
+    "adl": (peer_comparison.compare_adl_queries, ["wide", "narrow"]),
+    "typical": (peer_comparison.compare_typical_query, ["wide"]),
+    "latency": (latency.measure_latency, ["wide"]),
+    "read": (cold_read.measure_cold_read, ["wide", "narrow"]),
+    "loop": (peer_comparison.compare_bare_loop, ["small"]),
+    "cache": (decompression_cache.measure_cache, ["lzma"]),
 }
 QUERIES = [f"q{number}" for number in range(1, 9)]
 
@@ -31,13 +36,12 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--root-python", help="an interpreter with ROOT, beside root-config; required for rdataframe")
     parser.add_argument("--data-directory", type=Path, default=DEFAULT_DATA_DIRECTORY, help="reused between runs")
-    parser.add_argument("--wide-files", type=int, default=256, help="files of 73 MB to generate")
-    parser.add_argument("--narrow-files", type=int, default=192, help="files of 43 MB to generate")
+    for shape, parameters in SHAPES.items():
+        parser.add_argument(f"--{shape}-files", type=int, default=parameters["file_count"], help="files to generate")
     parser.add_argument("--file-limit", type=int, help="use only this many of the generated files")
     parser.add_argument("--seed", type=int, default=1, help="seed of the generated events")
     parser.add_argument("--core-count", type=int, default=16, help="every process of an engine is pinned to these")
     parser.add_argument("--rounds", type=int, default=3, help="times that each engine is started")
-    parser.add_argument("--repeats", type=int, default=1, help="timed runs per round, after a first run")
     parser.add_argument("--output", type=Path, help="JSON file for every measurement")
     for name, choices in (("sections", SECTIONS), ("shapes", SHAPES), ("engines", ENGINES), ("queries", QUERIES)):
         parser.add_argument(f"--{name}", nargs="+", choices=list(choices), default=list(choices), help="which to run")
@@ -54,20 +58,18 @@ def parse_arguments():
 def main():
     options, measurements = parse_arguments(), {}
     for shape in options.shapes:
-        file_count = getattr(options, f"{shape}_files")
-        dataset = prepare_dataset(
-            options.data_directory, shape, ("site",), file_count=file_count, seed=options.seed, **SHAPES[shape]
-        )
+        if not (sections := [section for section in options.sections if shape in SECTIONS[section][1]]):
+            continue
+        parameters = SHAPES[shape] | {"file_count": getattr(options, f"{shape}_files"), "seed": options.seed}
+        dataset = prepare_dataset(options.data_directory, shape, ("site",), **parameters)
         dataset = dataset._replace(ranges=dataset.ranges[: options.file_limit])
-        for section in options.sections:
-            if shape == "narrow" and section in ("typical", "latency"):
-                continue
+        for section in sections:
             print(
                 f"\n## {section}: {len(dataset.ranges)} {shape} files, {options.core_count} cores, "
                 f"load average {os.getloadavg()[0]:.1f}\n",
                 flush=True,
             )
-            measurements[f"{section} {shape}"] = SECTIONS[section](dataset, options)
+            measurements[f"{section} {shape}"] = SECTIONS[section][0](dataset, options)
             if options.output:
                 options.output.write_text(json.dumps(measurements, indent=1))
 

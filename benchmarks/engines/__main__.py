@@ -11,20 +11,29 @@ from types import SimpleNamespace
 
 from benchmarks.timing import time_call
 
+MIN_TIMED_SECONDS = 0.5
 
-def measure_query(engine, query, repeat_count):
-    """Time a first run, choose the fastest setting with one more run of each, and time that setting."""
-    setting = engine.settings[0]
-    first_seconds, first_outputs = time_call(engine.run_query, query, setting)
-    if len(engine.settings) > 1:
-        setting = min(engine.settings, key=lambda candidate: time_call(engine.run_query, query, candidate)[0])
-    times, outputs = zip(*(time_call(engine.run_query, query, setting) for _ in range(repeat_count)), strict=True)
+
+def measure_query(engine, query, settings, needs_first_run):
+    """Choose the fastest of `settings` with one run of each. Then time it, repeatedly if it is short."""
+    first_seconds, outputs, times = None, [], []
+
+    def time_setting(setting):
+        seconds, result = time_call(engine.run_query, query, setting)
+        outputs.append(result)
+        return seconds
+
+    if needs_first_run:
+        first_seconds = time_setting(settings[0])
+    setting = min(settings, key=time_setting) if len(settings) > 1 else settings[0]
+    while sum(times) < MIN_TIMED_SECONDS:
+        times.append(time_setting(setting))
     return {
         "setting": setting,
         "registration_seconds": getattr(engine, "registration_seconds", 0.0),
         "first_seconds": first_seconds,
-        "times": list(times),
-        "outputs": [first_outputs, *outputs],
+        "times": times,
+        "outputs": outputs,
     }
 
 
@@ -34,9 +43,12 @@ def main():
     os.sched_setaffinity(0, task.cores)
     with ExitStack() as stack:
         engine = importlib.import_module(f"benchmarks.engines.{task.module}").Engine(task, stack)
-        if task.setting is not None:
-            engine.settings = [task.setting]
-        results = {query: measure_query(engine, query, task.repeat_count) for query in task.queries}
+        results = {}
+        for query in task.queries:
+            # livehist compiles and starts executors for each analysis. The peers warm up only once.
+            needs_first_run = not results or task.module.startswith("livehist")
+            settings = [task.setting_by_query[query]] if query in task.setting_by_query else engine.settings
+            results[query] = measure_query(engine, query, settings, needs_first_run)
     (directory / "results.pickle").write_bytes(pickle.dumps(results, protocol=5))
 
 

@@ -54,8 +54,8 @@ def _measure_peak_memory(process):
     return peak_bytes
 
 
-def run_engine(engine, dataset, queries, *, cores, repeat_count, root_python=None, setting=None, measures_memory=False):
-    """Return the measurements of each query, at `setting` or the fastest one. Memory sampling slows the engine."""
+def run_engine(engine, dataset, queries, *, cores, root_python=None, setting_by_query=None, measures_memory=False):
+    """Return the measurements of each query, at its setting or the fastest one. Memory sampling slows the engine."""
     (module, form), (root,) = ENGINES[engine], dataset.roots.values()
     task = {
         "module": module,
@@ -64,9 +64,8 @@ def run_engine(engine, dataset, queries, *, cores, repeat_count, root_python=Non
         "file_names": [item.file for item in dataset.ranges],
         "events_per_file": max(item.stop for item in dataset.ranges),
         "queries": queries,
-        "setting": setting,
+        "setting_by_query": setting_by_query or {},
         "cores": cores,
-        "repeat_count": repeat_count,
     }
     interpreter = root_python if engine == "rdataframe" else sys.executable
     with tempfile.TemporaryDirectory(dir=root.parents[1]) as directory:

@@ -7,7 +7,8 @@ from benchmarks.timing import run_query, time_call
 
 class Engine:
     def __init__(self, task, stack):
-        self.settings, self._form = list_chunk_sizes(task), task.form
+        self.settings = list_chunk_sizes(task)
+        self._analyses = {query: get_analysis(query, task.form) for query in task.queries}
         cluster = livehist.LocalCluster(
             {"site": task.root},
             workers_per_site=1,
@@ -18,4 +19,4 @@ class Engine:
         self.registration_seconds, _ = time_call(self._client.register_dataset, "data", task.file_names, tree="Events")
 
     def run_query(self, query, chunk_size):
-        return run_query(self._client, get_analysis(query, self._form), "data", chunk_size=chunk_size)[1]
+        return run_query(self._client, self._analyses[query], "data", chunk_size=chunk_size)[1]

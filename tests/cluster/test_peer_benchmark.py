@@ -11,6 +11,6 @@ from examples import adl_awkward
 @pytest.mark.parametrize("engine", ["livehist-awkward", "loop-awkward", "uproot"])
 def test_engine_returns_the_reference_histogram(tmp_path, engine):
     dataset = prepare_dataset(tmp_path, "small", ("site",), file_count=3, event_count=200, seed=1)
-    results = run_engine(engine, dataset, ["q4"], cores=sorted(os.sched_getaffinity(0))[:2], repeat_count=1)
+    results = run_engine(engine, dataset, ["q4"], cores=sorted(os.sched_getaffinity(0))[:2])
     expected = compute_reference(adl_awkward.process_q4, dataset.roots.values(), dataset.ranges, 1)
     check_outputs(results["q4"]["outputs"][-1], expected)
