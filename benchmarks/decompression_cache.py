@@ -13,7 +13,7 @@ RERUN_COUNT = 5
 def _create_version(number, cache_directory):
     def process_events(events):
         livehist.set_decompression_cache(cache_directory)
-        return process_light(events) | {"version": number}
+        return process_light(events) | {f"version {number}": 0}
 
     return process_events
 
@@ -30,7 +30,7 @@ def measure_cache(dataset, options):
         cases = [("empty cache", directory), *[("no cache", None), ("filled cache", directory)] * RERUN_COUNT]
         for number, (case, cache_directory) in enumerate(cases):
             seconds, (_, outputs) = time_call(run_query, client, _create_version(number, cache_directory), "data")
-            check_outputs(outputs, expected | {"version": number})
+            check_outputs(outputs, expected | {f"version {number}": 0})
             times_by_case.setdefault(case, []).append(seconds)
     for case, times in times_by_case.items():
         print(f"- {case}: {format_times(times)}", flush=True)
