@@ -109,7 +109,8 @@ async def test_follower_takes_over_when_the_leader_and_the_etcd_leader_hang(tmp_
         process = cluster.find_process(name)
         process.suspend()
         fenced = await Election(cluster.create_store(dict.fromkeys(name + "abc")), "new", "new:1", False).acquire()
-        await fenced.commit({"key": b"2"}, {"key": b"1"})
+        assert await fenced.get_prefix("key") == {"key": b"1"}
+        await fenced.commit({"key": b"2"})
         process.resume()
         with pytest.raises(NotLeaderError):
             await old_fenced.commit({"key": b"3"})

@@ -72,11 +72,11 @@ def acknowledge_batch_before_fsync():
 def publish_view_before_commit():
     commit = FencedStore.commit
 
-    async def return_before_commit(store, writes, *arguments):
+    async def return_before_commit(store, writes):
         if all(key.startswith(STATE_PREFIX) for key in writes):
-            _run_in_background(commit(store, writes, *arguments))
+            _run_in_background(commit(store, writes))
         else:
-            await commit(store, writes, *arguments)
+            await commit(store, writes)
 
     return patch.object(FencedStore, "commit", return_before_commit)
 

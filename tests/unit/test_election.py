@@ -137,16 +137,6 @@ async def test_concurrent_commits_share_bounded_transactions():
 
 
 @run_with_virtual_clock
-async def test_condition_sees_earlier_commits_and_a_mismatch_ends_the_term():
-    store = MemoryMetadataStore({})
-    fenced = await create_election(store, "a").acquire()
-    await asyncio.gather(fenced.commit({"key": b"1"}, {"key": None}), fenced.commit({"key": b"2"}, {"key": b"1"}))
-    with pytest.raises(NotLeaderError):
-        await fenced.commit({"key": b"3"}, {"key": b"1"})
-    assert store.entries["key"] == b"2"
-
-
-@run_with_virtual_clock
 async def test_oversized_and_cancelled_commits_do_not_end_the_term():
     store = MemoryMetadataStore({})
     fenced = await create_election(store, "a").acquire()

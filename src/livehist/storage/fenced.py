@@ -7,7 +7,6 @@ it takes over. A transaction therefore takes effect at most once, in order, and 
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
-from types import MappingProxyType
 from typing import NamedTuple, TypeVar
 
 from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
@@ -31,8 +30,6 @@ def encode_fence(term: int, transaction_count: int) -> bytes:
 
 class _Commit(NamedTuple):
     writes: Entries
-    conditions: Entries
-    key_count: int
     byte_count: int
     is_applied: asyncio.Future[bool]
 
@@ -73,22 +70,20 @@ class FencedStore:
         if fence is None or not fence.startswith(f"{self.term}:".encode()):
             self.end_term("another term has begun")
 
-    async def commit(self, writes: Entries, conditions: Entries = MappingProxyType({})) -> None:
+    async def commit(self, writes: Entries) -> None:
         """Apply `writes` atomically, after every commit that was called earlier. Cancellation does not withdraw them.
 
-        `conditions` assert what the leader believes to be stored, so a mismatch ends the term. After `NotLeaderError`
-        the outcome is unknown to this term, and fixed before the next term reads anything.
+        After `NotLeaderError` the outcome is unknown to this term, and fixed before the next term reads anything.
         """
         self._check_term()
-        entries = [*writes.items(), *conditions.items()]
-        byte_count = sum(len(key.encode()) + len(value or b"") for key, value in entries)
-        if len(entries) > MAX_COMMIT_KEYS or byte_count > MAX_COMMIT_BYTES:
+        byte_count = sum(len(key.encode()) + len(value or b"") for key, value in writes.items())
+        if len(writes) > MAX_COMMIT_KEYS or byte_count > MAX_COMMIT_BYTES:
             raise InvalidRequestError(
-                f"a commit of {len(entries)} keys and {byte_count} bytes exceeds the limit of "
+                f"a commit of {len(writes)} keys and {byte_count} bytes exceeds the limit of "
                 f"{MAX_COMMIT_KEYS} keys and {MAX_COMMIT_BYTES} bytes"
             )
         is_applied = asyncio.get_running_loop().create_future()
-        self._queue.append(_Commit(dict(writes), dict(conditions), len(entries), byte_count, is_applied))
+        self._queue.append(_Commit(dict(writes), byte_count, is_applied))
         if self._writer is None or self._writer.done():
             self._writer = asyncio.create_task(self._write_groups())
         if not await asyncio.shield(is_applied):
@@ -123,30 +118,26 @@ class FencedStore:
             self.end_term(f"a commit failed: {error}")
 
     def _select_group(self) -> list[_Commit]:
-        """Return the longest prefix of the queue that fits in one transaction and has independent conditions."""
+        """Return the longest prefix of the queue that fits in one transaction."""
         group: list[_Commit] = []
-        keys: set[str] = set()
         key_count = byte_count = 0
         for commit in self._queue:
-            key_count += commit.key_count
+            key_count += len(commit.writes)
             byte_count += commit.byte_count
-            is_full = key_count > _MAX_GROUP_KEYS or byte_count > _MAX_GROUP_BYTES
-            if group and (is_full or not keys.isdisjoint(commit.conditions)):
+            if group and (key_count > _MAX_GROUP_KEYS or byte_count > _MAX_GROUP_BYTES):
                 break
             group.append(commit)
-            keys.update(commit.writes, commit.conditions)
         return group
 
     async def _apply_group(self, group: list[_Commit]) -> None:
-        conditions = {key: value for commit in group for key, value in commit.conditions.items()}
         writes = {key: value for commit in group for key, value in commit.writes.items()}
-        conditions[FENCE_KEY] = encode_fence(self.term, self._transaction_count)
+        conditions = {FENCE_KEY: encode_fence(self.term, self._transaction_count)}
         self._transaction_count += 1
         writes[FENCE_KEY] = encode_fence(self.term, self._transaction_count)
         is_applied = await self._retry_operation(lambda: self._metadata.transact(conditions, writes))
         # A retry is also rejected if an earlier attempt, whose response was lost, took effect.
         if not is_applied and await self._read_fence() != writes[FENCE_KEY]:
-            raise NotLeaderError(f"another term has begun, or a condition on {sorted(conditions)[:10]} is false")
+            raise NotLeaderError("another term has begun")
 
     async def _read_fence(self) -> bytes | None:
         return await self._retry_operation(lambda: self._metadata.get(FENCE_KEY))
