@@ -360,6 +360,14 @@ def test_home_directory_with_the_cached_kernels_is_read_only(node):
     assert re.search("Read-only file system|Permission denied", failure.message)
 
 
+def test_only_trusted_users_run_on_a_kernel_without_isolation(node, monkeypatch):
+    monkeypatch.setattr(node.pool, "isolation", None)
+    monkeypatch.setattr(node.pool, "_trusted_users", ["admin"])
+    refused = node.run_analysis(len, user="untrusted")
+    assert refused.partial is None and "allow_unconfined_executors" in refused.printed_text
+    assert node.run_analysis(len, user="admin").partial.outputs.to_user() == 40
+
+
 def test_executor_and_its_children_die_with_a_killed_daemon(node):
     script = f"""
 import livehist, os, subprocess, time

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import psutil
 
+from livehist.catalog.catalog import ADMIN_USER
 from livehist.catalog.file_service import FileService
 from livehist.client.settings import get_settings_path
 from livehist.deploy.config import EtcdConfig, MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
@@ -102,6 +103,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             scratch_directory=Path(config.state_directory) / "scratch",
             hidden_paths=_list_hidden_paths(config),
             memory_limit_bytes=config.executor_memory_limit_bytes,
+            trusted_users=None if config.tls is None or config.allow_unconfined_executors else [ADMIN_USER],
             execution_log=Path(config.execution_log) if config.execution_log else None,
         )
         pools.append(pool)

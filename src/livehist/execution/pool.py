@@ -8,13 +8,13 @@ import os
 import resource
 import time
 from collections import Counter
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Container, Coroutine, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
 from livehist.catalog.remote import read_remote_index, read_remote_ranges
-from livehist.errors import InvalidRequestError, LivehistError, ReadError
+from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
 from livehist.events.sources import join_location
 from livehist.execution import failures
 from livehist.execution.code_store import CodeKey, CodeStore
@@ -42,7 +42,8 @@ class ExecutorPool:
     """Implements `Executors`. An executor serves one (user, code version), for any number of jobs.
 
     `memory_limit_bytes` bounds what one executor allocates. An executor that retains half of that is recycled, and
-    the idle ones together retain at most half of that per slot.
+    the idle ones together retain at most half of that per slot. If the kernel cannot confine executors, only
+    `trusted_users` may run analyses; None trusts everyone.
     """
 
     def __init__(
@@ -58,8 +59,10 @@ class ExecutorPool:
         memory_limit_bytes: int,
         execution_log: Path | None = None,
         idle_executors_per_slot: int = 32,
+        trusted_users: Container[str] | None = None,
     ) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known after `start`.
+        self._trusted_users = trusted_users
         self._has_secrets = bool(hidden_paths)
         self._max_idle_count = idle_executors_per_slot * slot_count
         self._slot_count = slot_count
@@ -204,6 +207,8 @@ class ExecutorPool:
                 return executor
 
     async def _add_idle_executor(self, key: CodeKey) -> ExecutorProcess:
+        if self.isolation is None and self._trusted_users is not None and key[0] not in self._trusted_users:
+            raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
         directory = await self._code_store.get_directory(key)
         await self._code_store.evict_directories({key, *self._running_keys, *self._idle.values()})
         executor = ExecutorProcess(await self._get_template(), directory.path)

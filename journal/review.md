@@ -1,0 +1,38 @@
+# Faults found by review
+
+A model that had written none of the code read it against the sources of numba, XRootD and uproot, and reread the
+caveats in the docs. Each fix has a test.
+
+| Fault under default settings | Cause | Fix |
+| --- | --- | --- |
+| `jet is best` was always false in a compiled loop | numba folds `is` to false if only one side may be `None` | Lowerings for optional records |
+| `abs(event.nJet - event.nMuon)` was 2**64 - 1 | numba subtracts unsigned integers as uint64 | Unsigned branches of up to 32 bits load as int64 |
+| `numba.njit(function)` used an earlier chunk's constants | The cache key had only the name of an importable function or module | The key includes the values of the globals |
+| `config.CUTS["pt"] = 30` did not reach the workers | Only immutable literals were compared with the file | Containers, class attributes, constant arithmetic and setters count too |
+| Random numbers depended on the schedule | A generator in a module imported by a chunk was seeded only from the executor's second chunk on | That first chunk runs again |
+| Every chunk drew the same numbers | Generators were found by the snapshot, which an unpicklable global disables | The garbage collector lists them |
+| A glob at an XRootD redirector left files out | A directory listing reaches at most one data server | Locate all servers, and list each |
+| A corrupt RNTuple page could give wrong values | Neither uproot nor our reader verified page checksums | The indexed path does |
+| `flags & ~4` was 0 in `livehist draw` | `!` was translated to `~`, so both were logical | `~` is bitwise for integers |
+| An analysis could replace machine code that its daemon loads | With a read-only installation, kernels are cached under `~/.cache` | The home directory is read-only |
+| Any user could read a node's key on a kernel without isolation | The worker only logged a warning | It runs only the administrator's analyses, unless `allow_unconfined_executors` is set |
+| An etcd member could vote with a restored log | The marker files were outside etcd's data directory | They are inside it |
+
+## What did not work
+
+- XRootD's own `Locate` flag for listings reports partial success both for a server that is down and for one that
+  merely lacks the directory, so we list the servers ourselves.
+- The first version of the settings would have shipped a registry that another module fills when imported, and the
+  worker's import would have appended to it again. A name that any shipped file modifies is now excluded. Shipping every
+  plain global was rejected: it would send the client's paths, and secrets read from its environment.
+
+## No fault found
+
+- Bulk payloads: each has a new 256-bit key, sent inside TLS with the segment sizes. The nonce is the segment's index, so
+  a reordered, repeated or truncated segment fails. Each stripe has its own key, and its offset is inside TLS.
+- The fence, paged reads at one revision, and the gateway's omission of false and empty fields in etcd's responses.
+
+## The history checker
+
+Its only change after a failure lets `record_audit` return when a request fails. That is as strict as before: a failed
+audit violates the rule `error`, even after a successful one, and a query that it did not reach violates `durability`.
