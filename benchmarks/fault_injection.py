@@ -40,20 +40,6 @@ def _pause_processes(pids):
         _send_signal(pids, signal.SIGCONT)
 
 
-def pause_node(node):
-    """Pause the node with its executors or its etcd member."""
-    return _pause_processes([node.pid, *(child.pid for child in psutil.Process(node.pid).children(recursive=True))])
-
-
-@contextlib.contextmanager
-def kill_nodes(cluster, nodes):
-    for node in nodes:
-        cluster.kill_node(node.name)
-    yield
-    for node in nodes:
-        cluster.restart_node(node.name)
-
-
 @contextlib.contextmanager
 def throttle_executors(workers):
     """Let the executors of `workers` run for one time slice in every `SLOWDOWN_FACTOR`."""

@@ -26,6 +26,7 @@ from benchmarks.fault_injection import LINK_MBIT_S, SLOWDOWN_FACTOR
 from benchmarks.reference import add_outputs, check_outputs, compute_reference
 from benchmarks.timing import QUERY_TIMEOUT, run_query, wait_until
 from benchmarks.workloads import HeavyAnalysis
+from tests.history.faults import kill_nodes, pause_node
 
 WORKER_COUNT_BY_SITE = dict(zip(SITES, (3, 3, 3, 3, 4, 4), strict=True))
 WORKER_COUNT = sum(WORKER_COUNT_BY_SITE.values())
@@ -56,19 +57,19 @@ class Testbed:
             self.client.register_dataset(name, dataset.pattern)
 
     def kill_leader(self):
-        return fault_injection.kill_nodes(self.cluster, [self._get_leader()])
+        return kill_nodes(self.cluster, [self._get_leader()])
 
     def pause_leader(self):
-        return fault_injection.pause_node(self._get_leader())
+        return pause_node(self._get_leader())
 
     def kill_submaster(self):
-        return fault_injection.kill_nodes(self.cluster, self._list_faulty_nodes("submaster"))
+        return kill_nodes(self.cluster, self._list_faulty_nodes("submaster"))
 
     def pause_worker(self):
-        return fault_injection.pause_node(self._list_faulty_nodes("worker")[0])
+        return pause_node(self._list_faulty_nodes("worker")[0])
 
     def kill_workers(self):
-        return fault_injection.kill_nodes(self.cluster, self._list_faulty_nodes("worker")[: WORKER_COUNT // 10])
+        return kill_nodes(self.cluster, self._list_faulty_nodes("worker")[: WORKER_COUNT // 10])
 
     def throttle_site(self):
         return fault_injection.throttle_executors(self._list_faulty_nodes("worker"))
