@@ -1,6 +1,7 @@
 import asyncio
 import sys
 
+import awkward as ak
 import numba
 import numpy as np
 import pytest
@@ -35,6 +36,13 @@ def test_metadata_belongs_to_the_query_and_data_set_not_the_file(project):
         metadata = {"a": {"weight": weight}, "b": {"weight": 10}}
         view = livehist.run_local(analysis, dict.fromkeys("ab", "events.root"), metadata=metadata)
         assert view.outputs == {"a": weight, "b": 10}
+
+
+def test_numba_code_can_call_argmax_on_an_awkward_array(project):
+    def analysis(events):
+        return {int(numba.njit(lambda values: np.argmax(values))(ak.Array([1, 3, 2])))}
+
+    assert project.compute_outputs(analysis) == {1}
 
 
 def test_event_limits_apply_inside_a_running_event_loop(project):

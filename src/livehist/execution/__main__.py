@@ -13,9 +13,13 @@ def main() -> None:
     set_parent_death_signal(signal.SIGTERM, daemon_pid)
     gc.set_threshold(50_000, 5, 20)
 
+    import awkward as ak
+
     from livehist.execution.numba_cache import install_dispatcher
 
     install_dispatcher()  # Before any module that defines numba functions is imported.
+    # numba tries overloads in their order of registration, and its own `np.argmax` raises for an awkward array.
+    ak.numba.register_and_check()
 
     from livehist.execution.channel import BlockingChannel
     from livehist.execution.template import Template
