@@ -33,6 +33,15 @@ One basket of 200 kB, best of 5, in microseconds.
 | LZMA | lzma 9,411 | cramjam 9,520 |
 | LZ4 | lz4 112 | cramjam 103, within the noise |
 
+zstd is 26 to 57% of the compiled ADL queries, and the zstandard wheel lacks libzstd's assembly Huffman decoder, so other
+builds were tried. None was faster: about 70% of that time executes sequences, not Huffman codes. Best ms of 15, for
+500,000 events:
+
+| Column | zstandard | Debian's libzstd | backports.zstd | imagecodecs | pyarrow |
+| --- | --- | --- | --- | --- | --- |
+| `MET_pt` | 2.90 | 2.99 | 3.12 | 3.15 | 3.14 |
+| `Jet_pt`, whole frames | 12.45 | 12.42 | 13.24 | 13.21 | 13.25 |
+
 ## Other formats
 
 The same 7 columns of 100,000 events, against uproot on an already open, memory-mapped file. Median CPU ms of 7 runs.

@@ -19,8 +19,6 @@ Considered and not built:
 
 - `mmap` of the index. It would save reading about 100 kB, but needs a checksum per column, and a truncated index would
   raise SIGBUS. It may be worth it for files with hundreds of clusters, whose indexes reach megabytes.
-- A parser of our own for the tree record. Registration of a wide file is 98% uproot, so this is the next step if
-  registration time matters.
 
 ## Numbers
 
@@ -28,7 +26,7 @@ AMD EPYC VM shared with other jobs, one core, page cache warm.
 
 | Step | Wide file | Narrow file |
 | --- | --- | --- |
-| Registration | 490-870 ms | 27-30 ms |
+| Registration with uproot's parser | 490-870 ms | 27-30 ms |
 | Registration with a valid stored index | 0.03 ms | 0.03 ms |
 | `open_source`, `open_chunk` and `build_events`, in a tight loop | 0.05 ms | 0.07 ms |
 | The same, with a dimuon read between repetitions | 0.31 ms (0.17 + 0.04 + 0.10) | |
@@ -36,6 +34,20 @@ AMD EPYC VM shared with other jobs, one core, page cache warm.
 
 The tight loop is misleading: the cost grows tenfold when other work runs in between, presumably from CPU cache misses.
 It does not depend on the number of branches.
+
+## A parser for flat trees
+
+Registration of a wide file was 98% uproot, which builds a dozen Python objects per branch. With it, registration plus
+a first query lost to RDataFrame by 5x. `flat_tree.py` reads only the fields that the index needs, skips the rest by
+their byte counts, and gives up on anything but plain numeric branches. Tests require its index to equal uproot's.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The parser: CPU time per wide file, five files | 329 to 699 ms | 50 to 56 ms, of which 13 ms hash the file |
+| No import of numba's kernels in the scanner: start-up | 1.7 s | 0.66 s |
+
+The second gain was lost again within minutes, to the import of one constant, so a test now guards it. The rest of
+the start-up is awkward, uproot and the message types. A registration pays it twice, for listing and for describing.
 
 ## What failed
 

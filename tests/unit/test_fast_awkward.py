@@ -128,7 +128,7 @@ def test_binary_operation_equals_awkward(arrays, name):
         check_call(labels, BINARY_OPERATIONS[name], *map(arrays.get, labels))
 
 
-@pytest.mark.parametrize("length", [72, 73])
+@pytest.mark.parametrize("length", [73, 74])
 def test_combinations_at_the_pattern_limit(length):
     check_call(length, UNARY_OPERATIONS["pairs"], ak.unflatten(np.arange(length + 3), [3, length]))
 

@@ -15,7 +15,7 @@ from livehist.fast_awkward.kernels import BLOCK_LENGTH, Indexes
 from livehist.fast_awkward.layouts import check_supported
 
 MAX_MEMBER_COUNT = 4
-MAX_PATTERN_ITEM_COUNT = 1 << 16  # Permits pairs from lists of 72 items, and triplets from lists of 35.
+MAX_PATTERN_ITEM_COUNT = 1 << 16  # Permits pairs from lists of 73 items, and triplets from lists of 35.
 
 
 @functools.cache  # The two limits above bound this cache to 5 MB.
