@@ -11,7 +11,7 @@ from typing import NamedTuple
 from tests.history import faults
 
 NODE_KINDS = ("kill", "pause", "empty_disk", "old_disk")
-# The three sequences run concurrently. Every fault that affects a master is in the first, so a majority stays up.
+# The three sequences run concurrently. Every fault that affects a master is in the first, so those do not overlap.
 FAULT_SEQUENCES = (
     [*(("master", kind) for kind in (*NODE_KINDS, "full_disk")), ("site", "partition"), ("site", "kill")],
     [*(("submaster", kind) for kind in (*NODE_KINDS, "full_disk")), ("site", "slow_link")],

@@ -1,6 +1,7 @@
 """Runs a workload through the public client API, and records every request and response."""
 
 import contextlib
+import functools
 import itertools
 import random
 import threading
@@ -134,10 +135,12 @@ class Recorder:
             actions = ()
 
     def _watch_query(self, query):
-        views, fields = query.iter_views(), {"query_id": query.id, "source": "watch", "watch_start": time.time()}
+        """`iter_views` would skip the commits without events, whose lag is checked too."""
+        fields = {"query_id": query.id, "source": "watch", "watch_start": time.time()}
         sequence = -1
         while True:
-            view = record_view(self._writer, views.__next__, previous_sequence=sequence, **fields)
+            fetch_view = functools.partial(query.wait_for_view, sequence)
+            view = record_view(self._writer, fetch_view, previous_sequence=sequence, **fields)
             if view.status.is_final:
                 return view.status
             sequence = view.sequence
@@ -180,7 +183,8 @@ class Recorder:
 def record_audit(admin, history_directory):
     """Record the cluster's data sets and queries, and the whole latest view of each query in `history_directory`."""
     query_ids = {item.get("query_id") for item in iter_records([history_directory]) if item.get("type") == "submit"}
-    with contextlib.closing(HistoryWriter(history_directory / f"audit-{time.time_ns()}.jsonl")) as writer:
+    writer = HistoryWriter(history_directory / f"audit-{time.time_ns()}.jsonl")
+    with contextlib.closing(writer), contextlib.suppress(livehist.LivehistError):  # The checker reports what is absent.
         with writer.record_interval("audit") as record:
             datasets = admin.list_datasets()
             record["counts_by_dataset"] = {info.name: [info.file_count, info.event_count] for info in datasets}

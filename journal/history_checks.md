@@ -1,0 +1,59 @@
+# Checking recorded histories
+
+The simulator shares the servers' code and replaces the network, disks, executors and etcd. The promises also needed a
+check from outside, on real processes, written without a part in the system. docs/fault-testing.md has the rules.
+
+## Runs
+
+"Lag" is the maximum that the `lag` rule counts, and in brackets the maximum including partitions. The one-machine runs
+shared 32 cores with other jobs, at load averages of 30 to 65. No seed, workload or limit was changed to obtain a pass.
+
+| Commit | Run | Faults | Queries | Views | Chunks saved / started | Lag (s) | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before a0a7bf4 | 3 sites, seed 1 | 17 | 41 | 827 | 2,951 / 3,358 | 2.1 (2.7) | 0 |
+| a0a7bf4 | 4 sites, seed 2 | 85 | 191 | 3,643 | 19,429 / 23,008 | 9.2 (9.2) | 0 |
+| d12786c | 6 sites, TLS on loopback, no delay | 30 | 66 | 1,342 | 10,156 / 11,914 | 0.9 (3.4) | 0 |
+| c7ac30f | 6 sites, seed 3 | 204 | 417 | 8,470 | 63,860 / 74,900 | 8.8 (10.9) | 0 |
+| 7087255 | 22 machines, seed 1 | 229 | 397 | 7,122 | 61,700 / 73,090 | 5.1 (10.3) | 0 |
+| 9a9f320 | 6 sites, seed 4 | 34 | 73 | 1,114 | 10,456 / 12,337 | 3.5 (4.1) | 0 |
+
+The pytest version passed on 2 cores at a0a7bf4 and 97819ec, in 117 and 123 s. In no run of the table did a chunk start
+after its save at all, so the 2.5 s that the `redone` rule allows were never used.
+
+The 22 virtual machines were three masters, six sub-masters, twelve workers and a client, in six sites with 40 ms round
+trips between them, with TLS, for 13 minutes. The faults were 35 each of kill, pause, empty disk, old disk and a file
+system filled to `ENOSPC` (5 on masters, 10 on sub-masters, 20 on workers); 35 power losses that dropped unsynced writes,
+on every role; 12 partitions, one of them one-way; the leader's whole site, killed five times and once without power for
+15 s; and all three masters without power at once. Of the final commits, 299 were complete, 141 stopped, 48 cancelled and
+26 incomplete. The compressed history took 0.3 MB.
+
+## Findings
+
+- **A planted bug is caught.** With the commits of running queries published but not stored, one round gave 98
+  `immutability`, 27 `regression` and 8 `redone` violations.
+- **One unavailable blob stopped the whole cluster** (c7ac30f). The first version of that planted bug left garbage
+  collection on, so a running query named a blob that no master had. Each leader resigned when it loaded that query, 175
+  terms in a row, and no other query ran. The recovery from two lost disks can produce the same state. Reported to the
+  master's owner; no unmodified run reached it.
+- **The 9.2 s lag was a double fault.** The driver killed the leader 0.1 s after another master had restarted with an old
+  disk, before its etcd member had rejoined. There was no quorum until the leader returned 6.5 s later. A fault ends, for
+  the checker, when its node accepts connections, so this time counts as lag. The rule is stricter than the failure model
+  here, and another seed may exceed 10 s for this reason alone.
+- **`RLIMIT_FSIZE` is harsher than a full disk.** etcd then exits although the disk has free space, and a member was seen
+  to rejoin as a learner afterwards. A small tmpfs would be exact, but needs the privilege to mount.
+
+## Options
+
+| Problem | Rejected | Chosen |
+| --- | --- | --- |
+| Evidence of 20 MB views | Storing them: 10 GB for the 482 distinct ones of one run. Only linear checksums: they cannot show equality bit for bit. | A hash of each output. The large histogram repeats 64 bins in a fixed random order, so its exact value costs one gather. |
+| Exactness without the files, at full size | Generating 20,000 files on the checking machine: over 40 CPU minutes | A signature computed from `event` numbers alone, beside the per-file checksums |
+| Ranges of 20,000 files | JSON lists: about 1 MB per view | A compressed count per file index, at most 5 kB, which keeps a range listed twice visible |
+| Lag under frequent faults | The longest interval without a partition, used in the first run. With a sub-master fault every 11 s, almost no interval could reach 10 s. | The sum of all such intervals |
+| Regression | Watching only: a `Query` handle discards older views, and so hides a stale leader | Also a new handle for every attachment, and real-time order across all clients |
+
+A synthetic history of full size (20,000 files, 2,500 views, a million execution records) takes 10 MB without the
+execution records, and 30 s and 280 MB to check. The full-size workload was rehearsed on 4 workers and 40 files.
+
+The first deployed rehearsal started its faults on a timer, before the data sets were registered, and failed in set-up.
+The recorder now prints when faults may begin.
