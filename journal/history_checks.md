@@ -33,8 +33,8 @@ on every role; 12 partitions, one of them one-way; the leader's whole site, kill
   `immutability`, 27 `regression` and 8 `redone` violations.
 - **One unavailable blob stopped the whole cluster** (c7ac30f). The first version of that planted bug left garbage
   collection on, so a running query named a blob that no master had. Each leader resigned when it loaded that query, 175
-  terms in a row, and no other query ran. The recovery from two lost disks can produce the same state. Reported to the
-  master's owner; no unmodified run reached it.
+  terms in a row, and no other query ran. The recovery from two lost disks can produce the same state. No unmodified run
+  reached it. The committer now suspends such a query alone.
 - **The 9.2 s lag was a double fault.** The driver killed the leader 0.1 s after another master had restarted with an old
   disk, before its etcd member had rejoined. There was no quorum until the leader returned 6.5 s later. A fault ends, for
   the checker, when its node accepts connections, so this time counts as lag. The rule is stricter than the failure model
