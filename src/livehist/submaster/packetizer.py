@@ -21,6 +21,7 @@ PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 COLLECTION_TIMEOUT_SECONDS = 3.0
 SLOW_ROOT_RETRY_SECONDS = 60.0
 MAX_REPORT_AGE_SECONDS = 1.0  # A worker that has missed a heartbeat gets no packets.
+SPECULATION_INTERVAL_SECONDS_PER_SLOT = 3e-4  # Keeps the scan of every packet near 1% of the sub-master's time.
 
 
 class Packetizer(Parent[SiteJob]):
@@ -33,6 +34,7 @@ class Packetizer(Parent[SiteJob]):
         self._packets: dict[str, list[Packet]] = {}  # By worker, in the order of issue.
         self._idle_workers: dict[str, Child] = {}  # Those with a free slot.
         self._collection_deadlines: dict[Key, float] = {}
+        self._speculate_at = -math.inf
 
     def add_grants(self, spec: Job, grants: list[Assignment], now: float) -> None:
         if spec.id not in self.jobs:
@@ -59,7 +61,9 @@ class Packetizer(Parent[SiteJob]):
         if self.jobs:
             self._return_unreadable_chunks()
             self._fill_idle_slots(now)
-            self._speculate(now)
+            if now >= self._speculate_at:
+                self._speculate_at = now + self.slot_count * SPECULATION_INTERVAL_SECONDS_PER_SLOT
+                self._speculate(now)
             bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
             self._send_credits(self.credits.grant_periodic(backlog_bytes, bytes_per_second, now))
             self._pair_waiting_workers(now)
