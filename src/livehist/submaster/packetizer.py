@@ -224,8 +224,6 @@ class Packetizer(Parent[SiteJob]):
         for job in self.jobs.values():
             job.overdue = BitMap()
             job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
-        if not self._idle_workers and all(job.ledger.pending for job in self.jobs.values()):
-            return
         packets = [packet for worker_packets in self._packets.values() for packet in worker_packets]
         budget = math.ceil(self.slot_count * speculation.MAX_SPECULATIVE_SLOT_FRACTION)
         budget -= sum(packet.assignment.is_speculative for packet in packets)
