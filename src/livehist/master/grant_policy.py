@@ -85,12 +85,11 @@ def select_duplicates(job: ClusterJob, site: Child, now: float) -> BitMap:
         return BitMap()
     ledger = job.ledger
     chunk_seconds = job.estimate_chunk_seconds(site.name, now)
+    if overdue := _find_overdue_chunks(job, site):
+        return overdue[: idle_count * math.ceil(1.0 / chunk_seconds)]
     for name, holder in ledger.holders.items():
         if name == site.name:
             continue
-        backlog = holder.reported.backlog
-        if backlog and (overdue := (backlog.overdue & ledger.owned & job.availability.readable) - ledger.duplicated):
-            return overdue[: idle_count * math.ceil(1.0 / chunk_seconds)]
         # Outputs behind a slow link or a full disk are recomputed once the wait has cost as much as that would.
         progress = job.sites[name]
         if progress.waiting_since is not None and holder.claimed:
@@ -100,6 +99,18 @@ def select_duplicates(job: ClusterJob, site: Child, now: float) -> BitMap:
             if is_stalled and holder.claimed.issubset(job.availability.local_by_site[site.name] - ledger.duplicated):
                 return ledger.yield_claims(name)
     return BitMap()
+
+
+def _find_overdue_chunks(job: ClusterJob, site: Child) -> BitMap:
+    """Return the chunks that one or two other sites hold, and that are overdue at each of them."""
+    held_once, held_twice, excluded = BitMap(), BitMap(), BitMap()
+    for name, holder in job.ledger.holders.items():
+        backlog = holder.reported.backlog
+        excluded |= holder.held - backlog.overdue if backlog and name != site.name else holder.held
+        excluded |= holder.held & held_twice
+        held_twice |= holder.held & held_once
+        held_once |= holder.held
+    return (held_once - excluded) & job.ledger.owned & job.availability.readable
 
 
 def _estimate_rates(job: ClusterJob, sites: Mapping[str, Child], now: float) -> dict[str, float]:

@@ -190,6 +190,8 @@ class MasterMachine(Parent[ClusterJob]):
                 sources = [
                     item for item in sources if not any(item[0] in site.capacity.servers_by_root for site in holders)
                 ] or sources
+                if len(holders) > 1:  # The first duplicate is overdue too.
+                    sources = sources[1:] + sources[:1]
             replica, address = sources[index % len(sources)]
             grant.servers.setdefault(replica, address)
             replicas = (replica,)
