@@ -75,7 +75,10 @@ class SubmasterMachine:
     def receive_report(self, report: Report, now: float) -> None:
         for notice in self.packetizer.receive_report(report, now):
             self.uplink.add_notice(notice)
-            queue_length = len(self.packetizer.jobs[notice.job_id].ledger.pending)
+            job = self.packetizer.jobs[notice.job_id]
+            queue_length = len(job.ledger.pending)
+            # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
+            self._is_report_due |= job.has_duplicates or bool(job.overdue)
             if notice.failures or 2 * queue_length < self._reported_queue_lengths.get(notice.job_id, 0):
                 self._is_report_due = True
 

@@ -40,6 +40,7 @@ class SiteJob:
         self.partial_bytes = 0
         self.fastest_site_chunk_seconds: float | None = None
         self.overdue = BitMap()
+        self.has_duplicates = False  # Of another site's chunks.
         self.slow_roots: dict[str, float] = {}  # The time until which each storage root is avoided.
 
     @property
@@ -66,6 +67,7 @@ class SiteJob:
         self.ledger.add_chunks(indexes)
         self.checked_capacity_version = None
         self.granted_at = now
+        self.has_duplicates |= grant.is_speculative
 
     def forget_chunks(self, indexes: BitMap) -> None:
         self.unplaced -= indexes
