@@ -106,7 +106,7 @@ class Testbed:
 
 
 class Scenario(NamedTuple):
-    """The fault starts after `start_fraction` of the fault-free time and lasts until the query has ended."""
+    """The fault begins once `start_fraction` of the chunks have started, and lasts until the query has ended."""
 
     inject_fault: Callable[[Testbed], contextlib.AbstractContextManager]
     start_fraction: float = 0.0
@@ -122,7 +122,7 @@ SCENARIOS = {
     "leader-killed": Scenario(Testbed.kill_leader, 0.3),
     "leader-paused": Scenario(Testbed.pause_leader, 0.3),
     "submaster-killed": Scenario(Testbed.kill_submaster, 0.3),
-    "worker-paused": Scenario(Testbed.pause_worker, 0.85, 1),
+    "worker-paused": Scenario(Testbed.pause_worker, 0.95, 1),
     "workers-killed": Scenario(Testbed.kill_workers, 0.5, WORKER_COUNT // 10),
     "slow-site": Scenario(Testbed.throttle_site, 0.0, WORKER_COUNT_BY_SITE[FAULTY_SITE] * (1 - 1 / SLOWDOWN_FACTOR)),
     "slow-disk": Scenario(Testbed.throttle_disk),
@@ -154,14 +154,15 @@ def watch_query(query):
     return list(arrival_time_by_event_count.values()), time.time(), result
 
 
-def measure_query(testbed, analysis, expected_outputs, scenario, fault_free_seconds=0.0, speculation=True):
+def measure_query(testbed, analysis, expected_outputs, scenario, speculation=True):
     wait_until(testbed.is_recovered)
     run_query(testbed.client, analysis, testbed.dataset_names[0], fraction=0.2)  # Starts the executors.
     cpu_seconds, chunk_start_count = testbed.measure_cpu_seconds(), testbed.count_chunk_starts()
     submitted_at = time.time()
     query = testbed.client.submit(analysis, testbed.dataset_names, speculation=speculation)
     watcher = ThreadPoolExecutor(1).submit(watch_query, query)
-    time.sleep(max(0.0, submitted_at + scenario.start_fraction * fault_free_seconds - time.time()))
+    fault_start_count = chunk_start_count + scenario.start_fraction * len(testbed.ranges)
+    wait_until(lambda: testbed.count_chunk_starts() >= fault_start_count, QUERY_TIMEOUT)
     fault_started_at = time.time()
     with scenario.inject_fault(testbed):
         view_times, ended_at, result = watcher.result(QUERY_TIMEOUT)
@@ -176,7 +177,7 @@ def measure_query(testbed, analysis, expected_outputs, scenario, fault_free_seco
         byte_count = usage.node_bytes + usage.site_bytes + usage.remote_bytes
         testbed.read_bytes_per_slot_second = byte_count / usage.slot_seconds
     times = [fault_started_at, *(item for item in view_times if item > fault_started_at)]
-    view_gap_seconds = max((later - earlier for earlier, later in itertools.pairwise(times)), default=float("nan"))
+    view_gap_seconds = max(later - earlier for earlier, later in itertools.pairwise(times))
     return Measurement(ended_at - submitted_at, view_gap_seconds, cpu_seconds, useful_cpu_seconds, chunk_start_count)
 
 
@@ -263,12 +264,13 @@ def main():
     with start_testbed(dataset, arguments) as testbed:
         measure = functools.partial(measure_query, testbed, analysis, expected_outputs)
         print(" | ".join(["fault", "speculation", *NUMBER_FORMATS]))
+        measure(FAULT_FREE)  # The first long query of a cluster is slower than the following ones.
         for _ in range(arguments.repeats):
             base = measure(FAULT_FREE)
             for case in [("none", "on"), *itertools.product(arguments.scenarios, arguments.speculation)]:
                 name, speculation = case
                 scenario = SCENARIOS.get(name, FAULT_FREE)
-                run = base if scenario is FAULT_FREE else measure(scenario, base.seconds, speculation == "on")
+                run = base if scenario is FAULT_FREE else measure(scenario, speculation == "on")
                 rounds_by_case[case].append(compute_figures(scenario, run, base, len(testbed.ranges)))
                 print(format_row(case, rounds_by_case[case][-1:]), flush=True)
     if arguments.repeats > 1:

@@ -1,7 +1,7 @@
 """Packet size and locality rules compared in virtual time: `python -m benchmarks.packet_policies`.
 
 Each alternative replaces one rule of the production scheduler and keeps the rest. Every result's checksum is checked.
-journal/packet_policies.md has the cost model and the conclusions.
+journal/packet-policies.md has the cost model and the conclusions.
 """
 
 import argparse
