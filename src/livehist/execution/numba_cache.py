@@ -10,13 +10,14 @@ import hashlib
 import itertools
 import os
 import secrets
+import sys
 import warnings
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, ClassVar
 
 import numba
-from numba.core import bytecode, caching, errors, registry, target_extension
+from numba.core import bytecode, caching, errors, registry, target_extension, utils
 from numba.core.compiler_lock import global_compiler_lock
 
 from livehist.compiled.program import Program
@@ -124,6 +125,8 @@ def install_dispatcher() -> None:
     target = target_extension.target_registry["cpu"]
     del target_extension.dispatcher_registry[target]
     target_extension.dispatcher_registry[target] = SharingDispatcher
+    # numba assigns a function to this module if its own is absent, and imports the module when it loads the function.
+    sys.modules[utils._dynamic_modname] = utils._dynamic_module
 
 
 def set_cache_directory(directory: Path) -> None:
