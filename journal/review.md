@@ -31,8 +31,3 @@ caveats in the docs. Each fix has a test.
 - Bulk payloads: each has a new 256-bit key, sent inside TLS with the segment sizes. The nonce is the segment's index, so
   a reordered, repeated or truncated segment fails. Each stripe has its own key, and its offset is inside TLS.
 - The fence, paged reads at one revision, and the gateway's omission of false and empty fields in etcd's responses.
-
-## The history checker
-
-Its only change after a failure lets `record_audit` return when a request fails. That is as strict as before: a failed
-audit violates the rule `error`, even after a successful one, and a query that it did not reach violates `durability`.

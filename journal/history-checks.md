@@ -57,3 +57,12 @@ execution records, and 30 s and 280 MB to check. The full-size workload was rehe
 
 The first deployed rehearsal started its faults on a timer, before the data sets were registered, and failed in set-up.
 The recorder now prints when faults may begin.
+
+## Independent check of the recorder's changes
+
+A model that wrote neither compared e58ac56 with a0a7bf4. No rule, limit, seed or workload differs.
+
+| Change | Verdict |
+| --- | --- |
+| `record_audit` returns when a request fails | As strict. A failed audit violates `error`, even after a successful one, and a query that it did not reach violates `durability`. |
+| Watching uses `wait_for_view` | As strict. It is the call that `iter_views` loops over, and it returns more commits. A failed query violates `status`. |
