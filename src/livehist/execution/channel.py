@@ -38,16 +38,10 @@ def _allocate_buffer(size: int) -> memoryview:
 
 
 def _receive_exactly(connection: socket.socket, size: int) -> memoryview:
+    """`connection` must be blocking. Normally one call receives everything, so the GIL is acquired only once."""
     buffer, offset = _allocate_buffer(size), 0
     while offset < size:
-        try:
-            byte_count = connection.recv_into(buffer[offset:])
-        except BlockingIOError:
-            poller = select.poll()
-            poller.register(connection, select.POLLIN)
-            poller.poll()
-            continue
-        if not byte_count:
+        if not (byte_count := connection.recv_into(buffer[offset:], flags=socket.MSG_WAITALL)):
             raise ConnectionResetError("the peer closed the channel")
         offset += byte_count
     return buffer
@@ -55,7 +49,11 @@ def _receive_exactly(connection: socket.socket, size: int) -> memoryview:
 
 def _receive_and_close(connection: socket.socket, size: int) -> memoryview:
     with connection:
-        return _receive_exactly(connection, size)
+        connection.setblocking(True)  # The channel's descriptor shares this mode, but is not used meanwhile.
+        try:
+            return _receive_exactly(connection, size)
+        finally:
+            connection.setblocking(False)
 
 
 class BlockingChannel:
