@@ -5,7 +5,7 @@ from collections import deque
 MIN_PACKET_SECONDS = 0.02
 MAX_PACKET_SECONDS = 1.0
 REMAINING_TIME_DIVISOR = 4
-PACKET_SECONDS_PER_BYTE = 1e-8  # Keeps the hand-over of a large partial near a tenth of its packet's duration.
+PACKET_SECONDS_PER_BYTE = 3e-8  # Keeps the hand-over of a large partial near a tenth of its packet's duration.
 SAMPLE_COUNT = 64
 
 
