@@ -83,6 +83,7 @@ class Assignment(Struct, array_like=True):
     servers: dict[str, str] = {}
     is_cross_site: bool = False
     is_speculative: bool = False
+    is_urgent: bool = False  # Runs before the packets that already wait for a slot.
 
 
 class Collection(Struct, array_like=True):

@@ -8,8 +8,8 @@ from collections.abc import Collection
 
 MAX_CREDIT_SECONDS = 4.0  # What a user can save up while idle, as between two queries.
 LOCALITY_SECONDS = 1.0  # A worker reads from another node only for a user who is this far behind.
-AFFINITY_SECONDS = 4.0  # A worker gives up a large partial, which costs a flush, only once its user is this far ahead.
-SHORT_JOB_BONUS_SECONDS = 8.0
+AFFINITY_SECONDS = 3.0  # A change of job costs a flush and an executor, so it waits until a user is this far ahead.
+SHORT_JOB_BONUS_SECONDS = 10.0
 STARVED_JOB_BONUS_SECONDS = 14.0
 
 
@@ -34,6 +34,9 @@ class FairShare:
         max_credit = MAX_CREDIT_SECONDS * slot_count / (len(waiting_users) + 1)
         self._floor = max(self._floor, median - max_credit)
         self._seconds_by_user = {user: value for user, value in self._seconds_by_user.items() if value > self._floor}
+
+    def is_within_share(self, user: str, bonus_seconds: float) -> bool:
+        return self.compute_priority(user, MAX_CREDIT_SECONDS + bonus_seconds) <= self._floor
 
     def compute_priority(self, user: str, bonus_seconds: float) -> float:
         """Return the priority of one of the user's jobs; the lowest goes first."""

@@ -12,6 +12,14 @@ MAX_STARVED_SLOT_FRACTION = 0.15  # unless such chunks would take more than this
 SIZE_CLASS_RATIO = 4.0  # A job waits for those of its user that are this many times smaller.
 
 
+def _is_short(job: SiteJob) -> bool:
+    return job.spec.chunk_count * job.chunk_seconds < SHORT_JOB_SLOT_SECONDS
+
+
+def is_urgent(job: SiteJob, shares: fair_share.FairShare) -> bool:
+    return _is_short(job) and shares.is_within_share(job.spec.user, fair_share.SHORT_JOB_BONUS_SECONDS)
+
+
 def mark_starved_jobs(jobs: Collection[SiteJob], slot_count: int, now: float) -> None:
     round_seconds = sum(job.chunk_seconds for job in jobs) / max(1, slot_count)
     starved_before = now - max(MIN_STARVATION_SECONDS, round_seconds / MAX_STARVED_SLOT_FRACTION)
@@ -30,12 +38,12 @@ def order_jobs(
     def compute_key(job: SiteJob) -> tuple[float, float]:
         if job.is_starved:
             bonus = fair_share.STARVED_JOB_BONUS_SECONDS
-        elif sizes[job] < SHORT_JOB_SLOT_SECONDS:
+        elif _is_short(job):
             bonus = fair_share.SHORT_JOB_BONUS_SECONDS
         elif sizes[job] > SIZE_CLASS_RATIO * smallest_by_user[job.spec.user]:
             bonus = -fair_share.LOCALITY_SECONDS
         else:
-            bonus = fair_share.AFFINITY_SECONDS * job.has_large_partial(worker)
+            bonus = fair_share.AFFINITY_SECONDS * job.is_running_on(worker)
         bonus += fair_share.LOCALITY_SECONDS * (job in local_jobs)
         return shares.compute_priority(job.spec.user, bonus), sizes[job]
 

@@ -1,7 +1,7 @@
 """Which chunks a worker should read, and from which replica."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -12,7 +12,7 @@ from livehist.model.files import is_url
 from livehist.scheduling.parent import Child
 from livehist.submaster.site_job import SiteJob
 
-MAX_READERS_PER_SERVER = 4
+MAX_READERS_PER_SERVER = 6
 MIN_STEAL_WAIT_SECONDS = 0.3
 FLUSH_BYTES_PER_SECOND = 40e6
 STEAL_SAMPLE_COUNT = 3
@@ -69,26 +69,29 @@ class Locality:
                 return pending
         return BitMap()
 
-    def select_stolen_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
-        """Return up to half of the pending chunks on another worker's disk, if they would wait there for long.
+    def select_served_chunks(self, job: SiteJob, count: int) -> BitMap:
+        """Return about `count` pending chunks from the disks of a few other workers."""
+        chunks = BitMap()
+        for root, _ in self._sample_roots(job):
+            chunks |= job.chunks_by_root[root] & job.ledger.pending
+            if len(chunks) >= count:
+                break
+        return chunks
 
-        Sampling pending chunks finds the fullest disks most often, at a cost that does not grow with the site.
-        """
+    def select_stolen_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
+        """Return up to half of the pending chunks on another worker's disk, if they would wait there for long."""
         pending = job.ledger.pending
         min_wait_seconds = MIN_STEAL_WAIT_SECONDS + (job.times.estimate_seconds(worker.name) or 0.0) / 2
         holder = job.ledger.holders.get(worker.name)
         if holder is None or not holder.reported.ready_bytes:
             min_wait_seconds += job.partial_bytes / FLUSH_BYTES_PER_SECOND
-        for _ in range(min(STEAL_SAMPLE_COUNT, len(pending))):
-            self._sample_position += SAMPLE_STRIDE
-            for root in job.chunks[pending[self._sample_position % len(pending)]].file.replicas:
-                if server := self._select_server(root):
-                    chunks = job.chunks_by_root[root] & pending
-                    slot_count = server.slot_count * len(self.workers_by_root[root])
-                    backlog_seconds = len(chunks) * (job.times.estimate_seconds(server.name) or 0.0) / slot_count
-                    idle_seconds = now - max(job.granted_at, job.issued_at_by_root.get(root, job.granted_at))
-                    if max(backlog_seconds, idle_seconds) > min_wait_seconds:
-                        return chunks[len(chunks) // 2 :]
+        for root, server in self._sample_roots(job):
+            chunks = job.chunks_by_root[root] & pending
+            slot_count = server.slot_count * len(self.workers_by_root[root])
+            backlog_seconds = len(chunks) * (job.times.estimate_seconds(server.name) or 0.0) / slot_count
+            idle_seconds = now - max(job.granted_at, job.issued_at_by_root.get(root, job.granted_at))
+            if max(backlog_seconds, idle_seconds) > min_wait_seconds:
+                return chunks[len(chunks) // 2 :]
         return BitMap()
 
     def build_assignment(
@@ -105,6 +108,15 @@ class Locality:
                 chunk = replace(chunk, file=replace(chunk.file, replicas=(replica,)))
             assignment.chunks.append(chunk)
         return assignment
+
+    def _sample_roots(self, job: SiteJob) -> Iterator[tuple[str, Child]]:
+        """Sampling pending chunks finds the fullest disks most often, at a cost that does not grow with the site."""
+        pending = job.ledger.pending
+        for _ in range(min(STEAL_SAMPLE_COUNT, len(pending))):
+            self._sample_position += SAMPLE_STRIDE
+            for root in job.chunks[pending[self._sample_position % len(pending)]].file.replicas:
+                if server := self._select_server(root):
+                    yield root, server
 
     def _select_replica(
         self, job: SiteJob, worker: Child, chunk: Chunk, avoided: Collection[str], assignment: Assignment

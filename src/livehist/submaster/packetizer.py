@@ -12,13 +12,15 @@ from livehist.scheduling.fair_share import FairShare
 from livehist.scheduling.packet_size import MAX_PACKET_SECONDS, compute_packet_size
 from livehist.scheduling.parent import Child, Parent
 from livehist.submaster import speculation
-from livehist.submaster.job_order import mark_starved_jobs, order_jobs
+from livehist.submaster.job_order import is_urgent, mark_starved_jobs, order_jobs
 from livehist.submaster.locality import Locality
 from livehist.submaster.site_job import Packet, SiteJob
 
 FLUSH_BUDGET_BYTES = 300_000_000
 PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 COLLECTION_TIMEOUT_SECONDS = 3.0
+FIRST_PACKET_SECONDS = 0.5  # Charged for a chunk of an unmeasured job until its packet ends.
+MAX_PACKETS_PER_SLOT = 4
 SLOW_ROOT_RETRY_SECONDS = 60.0
 MAX_REPORT_AGE_SECONDS = 1.0  # A worker that has missed a heartbeat gets no packets.
 SPECULATION_INTERVAL_SECONDS_PER_SLOT = 3e-4  # Keeps the scan of every packet near 1% of the sub-master's time.
@@ -43,6 +45,7 @@ class Packetizer(Parent[SiteJob]):
         for grant in grants:
             self.jobs[spec.id].add_grant(grant, now)
         self._fill_idle_slots(now)
+        self._issue_urgent_packets(self.jobs[spec.id], now)
 
     def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
         if job := self.jobs.get(job_id):
@@ -175,15 +178,16 @@ class Packetizer(Parent[SiteJob]):
         if not self._is_eligible(worker, now) or free_slot_count <= -math.ceil(worker.slot_count / 2):
             return False
         jobs = [job for job in self.jobs.values() if job.ledger.pending and job.can_use_worker(worker.name, now)]
-        if free_slot_count <= 0 and not self._should_prefetch(jobs):
+        if free_slot_count <= 0 and not self._should_prefetch(jobs, worker):
             return False
         if is_contended := len(jobs) > 1:
             jobs = order_jobs(jobs, worker.name, self._fair_share, self.locality.find_local_jobs(jobs, worker))
         for job in jobs:
             chunks = self.locality.select_local_chunks(job, worker, now)
-            if not chunks and is_contended and job.has_large_partial(worker.name):
-                chunks = job.ledger.pending  # Reading from other workers costs less than a flush.
-            elif not chunks and free_slot_count > 0:
+            if not chunks and is_contended and job.is_running_on(worker.name):
+                # Reading from other workers costs less than a change of job.
+                chunks = self.locality.select_served_chunks(job, self._compute_size(job, worker, len(jobs)))
+            elif not chunks and (free_slot_count > 0 or is_contended):
                 chunks = self.locality.select_stolen_chunks(job, worker, now)
             if not chunks:
                 continue
@@ -200,23 +204,41 @@ class Packetizer(Parent[SiteJob]):
     def _is_eligible(self, worker: Child, now: float) -> bool:
         return now < self.lease_deadline and now - worker.heard_at < MAX_REPORT_AGE_SECONDS
 
-    def _should_prefetch(self, jobs: list[SiteJob]) -> bool:
-        """A packet that waits at its worker hides the round trip, but would delay other jobs and a job's tail."""
-        return (
-            len(jobs) == 1
-            and len(jobs[0].ledger.pending) > 2 * self.slot_count
-            and (jobs[0].times.median or math.inf) < MAX_PACKET_SECONDS
-        )
+    def _should_prefetch(self, jobs: list[SiteJob], worker: Child) -> bool:
+        """A packet that waits at its worker hides the round trip, but would lengthen the tail of the only job."""
+        has_backlog = sum(len(job.ledger.pending) for job in jobs) > 2 * self.slot_count
+        return has_backlog and self._has_only_brief_packets(worker)
+
+    def _has_only_brief_packets(self, worker: Child) -> bool:
+        packets = (packet for packet in self._packets[worker.name] if not packet.assignment.is_urgent)
+        return all((packet.job.times.median or math.inf) < MAX_PACKET_SECONDS for packet in packets)
+
+    def _issue_urgent_packets(self, job: SiteJob, now: float) -> None:
+        """Put a short job's chunks at the head of the queues of the workers that store them and run other jobs."""
+        if len(self.jobs) == 1 or not is_urgent(job, self._fair_share):
+            return
+        for root in list(job.chunks_by_root):
+            for worker in self.locality.workers_by_root.get(root, {}).values():
+                if not (self._is_eligible(worker, now) and job.can_use_worker(worker.name, now)):
+                    continue
+                count = min(
+                    worker.slot_count, MAX_PACKETS_PER_SLOT * worker.slot_count - len(self._packets[worker.name])
+                )
+                if count > 0 and self._has_only_brief_packets(worker):
+                    for index in self.locality.select_local_chunks(job, worker, now)[:count]:
+                        if assignment := self.locality.build_assignment(job, worker, [index]):
+                            assignment.is_urgent = True
+                            self._add_packet(worker, job, BitMap([index]), assignment, now)
 
     def _add_packet(self, worker: Child, job: SiteJob, chunks: BitMap, assignment: Assignment, now: float) -> None:
         self._assign(worker, job, chunks, assignment)
-        expected_seconds = len(chunks) * (job.times.estimate_seconds(worker.name) or MAX_PACKET_SECONDS)
+        expected_seconds = len(chunks) * (job.times.estimate_seconds(worker.name) or FIRST_PACKET_SECONDS)
         self._fair_share.charge_user(job.spec.user, expected_seconds)
         self._count_packet(job, assignment, 1)
         job.issued_at, job.is_starved = now, False
-        self._packets[worker.name].append(
-            Packet(job, worker.name, chunks, assignment, self._sequence, expected_seconds)
-        )
+        packets = self._packets[worker.name]
+        packet = Packet(job, worker.name, chunks, assignment, self._sequence, expected_seconds)
+        packets.insert(worker.slot_count if assignment.is_urgent else len(packets), packet)
         self._update_slots(worker, now)
 
     def _speculate(self, now: float) -> None:

@@ -9,7 +9,6 @@ from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment
 from livehist.model.files import is_url
 from livehist.model.queries import Job
-from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
 from livehist.scheduling.ledger import Ledger
 from livehist.scheduling.packet_size import ChunkTimes
 from livehist.submaster.startup_failures import StartupFailures
@@ -47,10 +46,10 @@ class SiteJob:
     def chunk_seconds(self) -> float:
         return self.times.median or UNMEASURED_CHUNK_SECONDS
 
-    def has_large_partial(self, worker: str) -> bool:
-        """Return whether `worker` would have to flush many bytes if it got no more chunks of this job."""
+    def is_running_on(self, worker: str) -> bool:
+        """Return whether `worker` has an executor and unflushed outputs for this job, or soon will."""
         holder = self.ledger.holders.get(worker)
-        return holder is not None and holder.reported.ready_bytes >= SMALL_PARTIAL_BYTES
+        return holder is not None and bool(holder.unconfirmed or holder.reported.working or holder.reported.ready_bytes)
 
     def can_use_worker(self, worker: str, now: float) -> bool:
         return not self.startup_failures.is_in_backoff(worker, self.times.upper_decile or 0.0, now)

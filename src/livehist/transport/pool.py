@@ -21,7 +21,7 @@ _CONNECT_ATTEMPT_SECONDS = 2.0
 class ConnectionPool:
     """An idle connection is closed after `idle_timeout` seconds, since its keepalive probes cost CPU time."""
 
-    def __init__(self, credentials: Credentials, idle_timeout: float = 15.0) -> None:
+    def __init__(self, credentials: Credentials, idle_timeout: float = 60.0) -> None:
         self._idle_timeout = idle_timeout
         self._credentials = credentials
         self._threads = create_transfer_threads()

@@ -210,7 +210,7 @@ class WorkerMachine:
         if self._drain_deadline == math.inf:
             for assignment in orders.assignments:
                 job.work.append(Work(job.spec, BitMap(chunk.index for chunk in assignment.chunks), assignment))
-                self._queued.append(job.work[-1])
+                self._queued.insert(0 if assignment.is_urgent else len(self._queued), job.work[-1])
 
     def _discard(self, job: _WorkerJob, chunks: BitMap) -> None:
         """Drop every packet and partial that overlaps `chunks`, apart from a partial that is being delivered."""
