@@ -25,6 +25,7 @@ from livehist.transport.tcp import TcpNetwork
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
+_GC_ALLOCATION_THRESHOLD = 20_000  # At the default, a busy leader ran a full collection every second.
 _THREAD_COUNT = 64
 # The event loop waits this long for the GIL after each system call while another thread runs Python code.
 _GIL_SWITCH_INTERVAL_SECONDS = 0.001
@@ -63,6 +64,7 @@ async def _serve_node(config: NodeConfig) -> None:
     async with contextlib.AsyncExitStack() as resources:
         assembly, _ = await asyncio.gather(assemble_node(config, network, resources), asyncio.to_thread(warm_up))
         gc.freeze()
+        gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
         resources.push_async_callback(network.close)
         await network.listen(config.get_listen_address(), assembly.handler)
         logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
