@@ -95,6 +95,9 @@ class MasterMachine(Parent[ClusterJob]):
     def _complete_orders(self, child: Child, job: ClusterJob, orders: Orders) -> None:
         super()._complete_orders(child, job, orders)
         orders.chunk_seconds = job.fastest_chunk_seconds
+        holder = job.ledger.holders[child.name]
+        if holder.reported.backlog and holder.reported.backlog.unconfirmed_claims:
+            orders.claimed = holder.reported.backlog.unconfirmed_claims & holder.claimed
         if queued := job.compute_queued(child.name):
             recalled = queued & job.availability.readable
             if child.name in job.availability.local_by_site:  # Keep what the site can still read.

@@ -33,6 +33,7 @@ class Backlog(Struct, array_like=True):
     remote_chunk_seconds: float | None = None
     startup_error: str | None = None
     slow_roots: list[str] = []
+    unconfirmed_claims: BitMap | None = None  # Finished chunks that wait for `Orders.claimed`.
 
 
 class Holding(Struct, array_like=True):

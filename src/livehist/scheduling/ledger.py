@@ -48,7 +48,7 @@ class Ledger:
     def remove_chunks(self, chunks: BitMap) -> None:
         """Give up `chunks`, because they are saved or another node is now responsible for them."""
         if held := (chunks & self.owned) - self.received - self.pending:
-            self._notify_holders(held)
+            self.notify_holders(held)
             for holder in self.holders.values():
                 holder.claimed -= held
         for bitmap in (self.owned, self.pending, self.claimed, self.received, self.duplicated):
@@ -97,7 +97,7 @@ class Ledger:
         holder.delivered |= coverage
         for bitmap in (self.pending, self.claimed, holder.claimed):
             bitmap.difference_update(coverage)
-        self._notify_holders(coverage & self.duplicated)
+        self.notify_holders(coverage & self.duplicated)
         return True
 
     def compute_revoked(self, holder: Holder) -> BitMap:
@@ -131,7 +131,7 @@ class Ledger:
         # A child that lost one chunk drops every chunk merged with it, so its other claims wait for its next report.
         if requested and are_disjoint(requested, self.claimed) and are_disjoint(requested, self.received):
             claimed |= requested
-            self._notify_holders(requested & self.duplicated)
+            self.notify_holders(requested & self.duplicated)
         if claimed != holder.claimed:
             self.claimed -= holder.claimed
             self.claimed |= claimed
@@ -146,7 +146,7 @@ class Ledger:
         self.pending |= chunks
         self.duplicated -= chunks
 
-    def _notify_holders(self, chunks: BitMap) -> None:
+    def notify_holders(self, chunks: BitMap) -> None:
         if chunks:
             names = (name for name, holder in self.holders.items() if holder.held.intersect(chunks))
             self._holders_to_notify.update(dict.fromkeys(names))

@@ -78,7 +78,7 @@ class SubmasterMachine:
             job = self.packetizer.jobs[notice.job_id]
             queue_length = len(job.ledger.pending)
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
-            self._is_report_due |= job.has_duplicates or bool(job.overdue)
+            self._is_report_due |= job.contested.intersect(job.ledger.claimed)
             if notice.failures or 2 * queue_length < self._reported_queue_lengths.get(notice.job_id, 0):
                 self._is_report_due = True
 
@@ -177,6 +177,8 @@ class SubmasterMachine:
             self._get_outbox(job_id).buffer.grant_credit()
         if job := self.packetizer.jobs.get(job_id):
             job.fastest_site_chunk_seconds = orders.chunk_seconds
+            if orders.claimed:
+                self.packetizer.confirm_claims(job, orders.claimed)
             if orders.recalled and (recalled := orders.recalled & job.ledger.pending):
                 self.packetizer.remove_chunks(job_id, recalled)
                 self._is_report_due = True
@@ -249,5 +251,7 @@ class SubmasterMachine:
             overdue = job.overdue & holding.working
             holding.backlog = Backlog(job.ledger.pending.copy(), overdue, job.times.median, job.remote_times.median)
             holding.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children)
+            job.contested |= overdue
+            holding.backlog.unconfirmed_claims = job.contested & job.ledger.claimed or None
             holding.backlog.slow_roots = list(job.slow_roots)
         return holding

@@ -52,6 +52,11 @@ class Packetizer(Parent[SiteJob]):
             job.forget_chunks(chunks & job.ledger.owned)
         super().remove_chunks(job_id, chunks)
 
+    def confirm_claims(self, job: SiteJob, chunks: BitMap) -> None:
+        job.contested -= chunks
+        job.ledger.notify_holders(chunks)
+        self._notify_holders(job)
+
     def count_busy_slots(self) -> int:
         return self.slot_count - sum(self._count_free_slots(worker) for worker in self._idle_workers.values())
 
@@ -113,12 +118,14 @@ class Packetizer(Parent[SiteJob]):
 
     def _complete_orders(self, child: Child, job: SiteJob, orders: Orders) -> None:
         super()._complete_orders(child, job, orders)
-        orders.claimed = job.ledger.holders[child.name].claimed.copy() or None
+        orders.claimed = job.ledger.holders[child.name].claimed - job.contested or None
 
     def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
-        self.jobs[key[0]].partial_bytes = byte_count
+        job = self.jobs[key[0]]
+        job.partial_bytes = byte_count
         if key not in self._collection_deadlines:
-            super()._request_credit(key, byte_count, is_final, now)
+            is_confirmed = not job.contested.intersect(job.ledger.holders[key[1]].claimed)
+            super()._request_credit(key, byte_count, is_final and is_confirmed, now)
 
     def _count_packet(self, job: SiteJob, assignment: Assignment, count: int) -> None:
         job.packet_count += count

@@ -39,7 +39,7 @@ class SiteJob:
         self.partial_bytes = 0
         self.fastest_site_chunk_seconds: float | None = None
         self.overdue = BitMap()
-        self.has_duplicates = False  # Of another site's chunks.
+        self.contested = BitMap()  # Another site may hold these too, so they are merged only once the master agrees.
         self.slow_roots: dict[str, float] = {}  # The time until which each storage root is avoided.
 
     @property
@@ -62,14 +62,16 @@ class SiteJob:
             for replica in chunk.file.replicas:
                 is_unplaced = grant.is_cross_site or is_url(replica)
                 (self.unplaced if is_unplaced else self.chunks_by_root[replica]).add(chunk.index)
+        if grant.is_speculative:
+            self.contested |= indexes
         self.remote_servers.update(grant.servers)
         self.ledger.add_chunks(indexes)
         self.checked_capacity_version = None
         self.granted_at = now
-        self.has_duplicates |= grant.is_speculative
 
     def forget_chunks(self, indexes: BitMap) -> None:
         self.unplaced -= indexes
+        self.contested -= indexes
         for index in indexes:
             for replica in self.chunks.pop(index).file.replicas:
                 if replica in self.chunks_by_root:
@@ -91,6 +93,6 @@ class Packet:
     has_independent_duplicate: bool = False  # One that reads another replica.
 
     def find_site_root(self) -> str | None:
-        """Return the storage root of this site from which every chunk is read, if there is one."""
+        """Return the storage root from which the worker itself reads every chunk, if there is one."""
         root, *others = {chunk.file.replicas[0] for chunk in self.assignment.chunks}
-        return None if others or self.assignment.is_cross_site or is_url(root) else root
+        return None if others or self.assignment.servers or is_url(root) else root

@@ -201,6 +201,7 @@ class WorkerMachine:
             for partial in job.unclaimed:
                 if partial.coverage.issubset(orders.claimed):
                     job.buffer.add_partial(partial)
+                    self._is_report_due |= not (job.work or orders.assignments or orders.has_credit)
             job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(orders.claimed)]
         if orders.has_credit:
             job.buffer.grant_credit()
