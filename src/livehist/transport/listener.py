@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import hmac
 import logging
+import socket
 from dataclasses import dataclass
+from typing import Any
 
 from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, ProtocolError
 from livehist.model import codec
@@ -24,6 +26,8 @@ logger = logging.getLogger(__name__)
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 TRANSFER_TIMEOUT_SECONDS = 60.0
 MAX_UNAUTHENTICATED_CONNECTIONS = 2048
+_MAX_ACCEPTS_PER_ITERATION = 128
+_ACCEPT_RETRY_SECONDS = 0.1
 
 
 @dataclass
@@ -44,7 +48,7 @@ class Listener:
         self._credentials = credentials
         self._handler = handler
         self._threads = create_transfer_threads()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
         self._unauthenticated_streams: dict[Stream, None] = {}  # Oldest first.
         self._striped_payloads: dict[bytes, _StripedPayload] = {}
 
@@ -53,19 +57,44 @@ class Listener:
         host, port = split_address(address)
         if self._credentials.server_context is None and not is_loopback(host):
             raise InvalidRequestError(f"{address} is not a loopback address, so listening on it requires TLS")
-        loop = asyncio.get_running_loop()
         try:
-            self._server = await loop.create_server(lambda: Stream(self._accept_stream), host, port, backlog=4096)
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            self._socket = socket.create_server((host, port), family=family, backlog=4096)
         except OSError as error:
             raise LivehistError(f"cannot listen on {address}: {error}") from error
-        return join_address(host, self._server.sockets[0].getsockname()[1])
+        self._socket.setblocking(False)
+        self._start_accepting()
+        return join_address(host, self._socket.getsockname()[1])
 
     async def close(self) -> None:
-        self._server.close()
+        if self._socket.fileno() >= 0:
+            asyncio.get_running_loop().remove_reader(self._socket)
+            self._socket.close()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         self._threads.shutdown(wait=False)
+
+    def _start_accepting(self) -> None:
+        if self._socket.fileno() >= 0:
+            asyncio.get_running_loop().add_reader(self._socket, self._accept_connections)
+
+    def _accept_connections(self) -> None:
+        """uvloop's own server accepts one connection per iteration, so callers of a busy node time out and retry."""
+        loop = asyncio.get_running_loop()
+        for _ in range(_MAX_ACCEPTS_PER_ITERATION):
+            try:
+                accepted_socket = self._socket.accept()[0]
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                logger.error("cannot accept a connection: %s", error)
+                loop.remove_reader(self._socket)
+                loop.call_later(_ACCEPT_RETRY_SECONDS, self._start_accepting)
+                return
+            task = loop.create_task(loop.connect_accepted_socket(lambda: Stream(self._accept_stream), accepted_socket))
+            task.add_done_callback(self._tasks.discard)
+            self._tasks.add(task)
 
     def _accept_stream(self, stream: Stream) -> None:
         self._unauthenticated_streams[stream] = None
