@@ -1,14 +1,16 @@
 """Blobs that are durable on a majority of the masters."""
 
+import asyncio
 import itertools
 from collections import Counter
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 
 from livehist.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes
 from livehist.storage.blob_maintenance import BlobMaintenance
-from livehist.storage.blob_names import BlobProperties, format_blob_name, hash_content
+from livehist.storage.blob_names import SMALL_BLOB_BYTES, BlobProperties, format_blob_name, hash_content
 from livehist.storage.fenced import FencedStore
 from livehist.storage.interface import BlobStore
 from livehist.storage.quorum_writer import QuorumWriter
@@ -16,6 +18,7 @@ from livehist.storage.replica import RemoteBlobStore, Replica
 from livehist.storage.replica_reads import read_from_any_replica
 from livehist.transport.interface import Network, Reply, Request
 
+MAX_CONCURRENT_LARGE_WRITES = 2  # More would only fill the link's queue, in which commits and views also wait.
 REQUEST_TYPES = (WriteBlob, ReadBlob, DeleteBlobs, ListBlobs, CountBlobs)
 
 
@@ -54,6 +57,7 @@ class ReplicatedBlobStore:
             Replica(peer, RemoteBlobStore(network, peer)) for peer in dict.fromkeys(master_addresses) if peer != address
         ]
         self._writer = QuorumWriter(self._local, self._peers)
+        self._large_write_permits = asyncio.Semaphore(MAX_CONCURRENT_LARGE_WRITES)
         self._indices = itertools.count()
         self._unreleased_names: set[str] = set()
         self._released_names: set[str] = set()
@@ -70,7 +74,8 @@ class ReplicatedBlobStore:
         name = format_blob_name(owner, next(self._indices), properties)
         self._unreleased_names.add(name)
         try:
-            await self._writer.write_blob(name, content)
+            async with self._large_write_permits if properties.byte_count > SMALL_BLOB_BYTES else nullcontext():
+                await self._writer.write_blob(name, content)
         except BaseException:
             self.release(name)
             raise
