@@ -45,6 +45,7 @@ def parse_arguments():
     parser.add_argument("--output", type=Path, help="JSON file for every measurement")
     for name, choices in (("sections", SECTIONS), ("shapes", SHAPES), ("engines", ENGINES), ("queries", QUERIES)):
         parser.add_argument(f"--{name}", nargs="+", choices=list(choices), default=list(choices), help="which to run")
+    parser.set_defaults(sections=["adl", "typical", "latency", "read"])
     options = parser.parse_args()
     if "adl" in options.sections and "rdataframe" in options.engines and not options.root_python:
         parser.error("give --root-python, or --engines without rdataframe")

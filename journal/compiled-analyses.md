@@ -63,3 +63,14 @@ Compilation takes 0.1 s (Q1 to Q4) to 0.95 s (Q8). The first version of the call
 In its profile, `ak.to_numpy` had 11%, interning the numba types 10%, and describing the program 10%; the first is gone,
 the second is cached, and the third skips library modules. These three were not timed separately. Unmodified events
 also bypass awkward altogether, which gives the figures in the first table.
+
+Executors first held the compilation lock while they loaded machine code, so 16 slots loaded one after another. Releasing
+it took the first run of Q1 from 0.40 s (0.37 to 0.42) to 0.28 s (0.27 to 0.34); Q5 and Q6 did not change. Compiling a
+sample loop in the template, to warm numba up, gained nothing measurable and was removed.
+
+## Hyperbolic functions
+
+glibc 2.36's `sinhf` was 22 to 24% of Q5 and Q6, reading included. It is now one float64 `exp`, whose rounded result
+equalled numpy's float64 one on 20,000 values. The gain is smaller than the profile promised. In three alternating runs
+over 128 wide files, Q5 went from 95, 100 and 92 ms to 87, 86 and 95 ms, and Q6 from 231, 244 and 221 ms to 206, 202 and
+222 ms.

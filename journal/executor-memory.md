@@ -28,3 +28,6 @@ fork in both cases. Each chunk ends with a young collection, so that reference c
 - coffea is imported into the template only when an analysis needs it. The first version decided that from every file
   of a shipped package, so one unrelated file made plain awkward queries wait for the import. It now follows only the
   imports that the analysis can reach.
+- In a profile of 25 new executors, page faults took 33% of the CPU time (copy-on-write 17%, zeroing huge pages 6%) and
+  `fork` 15%. Nothing was changed. A spare executor forked in advance would hide that time on an idle worker, but save
+  no CPU on a busy one.

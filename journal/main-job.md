@@ -1,0 +1,15 @@
+# The main job against the baseline
+
+`python -m benchmarks.main_job`, alternating with the tag `baseline` (2d474a2), three times each, on a 32-core AMD EPYC VM
+that ran nothing else. Seconds, as the median and range.
+
+| Commit | Registration | Light | Typical | Heavy | Sum of the queries |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 3.44 (3.04 to 4.30) | 0.49 (0.42 to 0.52) | 2.15 (1.95 to 2.23) | 2.52 (2.37 to 2.58) | 5.23 (4.74 to 5.25) |
+| c5467b5 | 1.31 (1.17 to 1.46) | 0.34 (0.33 to 0.36) | 1.95 (1.89 to 1.95) | 1.67 (1.61 to 2.25) | 3.95 (3.92 to 4.48) |
+
+The changes' own gains are in awkward-fast-paths.md (light and heavy), executor-transfer.md (typical), basket-index.md
+(registration) and packet-policies.md.
+
+The typical query gained least. Filling its histograms is boost-histogram's time, and about 0.65 s pass after its last
+chunk: the result is packed and unpacked four times, logged twice and sent over a 1 Gbit/s link.
