@@ -7,6 +7,8 @@ that ran nothing else. Seconds, as the median and range.
 | --- | --- | --- | --- | --- | --- |
 | `baseline` | 3.44 (3.04 to 4.30) | 0.49 (0.42 to 0.52) | 2.15 (1.95 to 2.23) | 2.52 (2.37 to 2.58) | 5.23 (4.74 to 5.25) |
 | c5467b5 | 1.31 (1.17 to 1.46) | 0.34 (0.33 to 0.36) | 1.95 (1.89 to 1.95) | 1.67 (1.61 to 2.25) | 3.95 (3.92 to 4.48) |
+| `baseline`, on a busy host | 5.03 (4.45 to 5.27) | 0.55 (0.52 to 0.86) | 2.37 (2.34 to 2.78) | 3.04 (2.67 to 3.20) | 6.09 (5.56 to 6.68) |
+| ed9d05e, on that host | 1.47 (1.08 to 1.74) | 0.41 (0.31 to 0.50) | 2.20 (1.85 to 2.26) | 1.59 (1.36 to 1.93) | 4.34 (3.52 to 4.54) |
 
 The changes' own gains are in awkward-fast-paths.md (light and heavy), executor-transfer.md (typical), basket-index.md
 (registration) and packet-policies.md.
