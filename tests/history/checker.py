@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from tests.history import content_checks, durability_checks, order_checks
+from tests.history import content_checks, durability_checks, execution_checks, order_checks
 from tests.history.history import History
 from tests.history.outages import Outages
 from tests.history.reference import Reference
@@ -36,10 +36,14 @@ def check_history(records, *, data_directory=None, checksums_path=None, clock_to
         *content_checks.check_placement(history),
         *content_checks.check_missing(history, outages),
         *order_checks.check_immutability(history),
+        *order_checks.check_commit_times(history),
         *order_checks.check_regression(history),
         *order_checks.check_lag(history, outages),
         *order_checks.check_statuses(history),
         *durability_checks.check_executions(history, has_all_logs),
+        *execution_checks.check_executed_files(history),
+        *execution_checks.check_ended_queries(history),
+        *execution_checks.check_partitioned_sites(history),
         *durability_checks.check_audit(history),
         *durability_checks.check_errors(history, outages),
     ]

@@ -10,6 +10,7 @@ from tests.history.records import decode_ranges, parse_file_name
 
 def _list_distinct_views(query):
     fields = ("status", "event_count", "total_event_count", "coverage", "missing", "digests", "checksums", "keys")
+    fields += ("event_counts_by_dataset", "event_count_by_site")
     return list({json.dumps([view.get(name) for name in fields]): view for view in query.list_views()}.values())
 
 
@@ -23,8 +24,21 @@ def _iter_foreign_ranges(layout, query, view):
             yield f"range [{start}, {stop}) does not consist of whole chunks"
 
 
+def _iter_subtotal_errors(layout, query, view):
+    datasets = query.submission["datasets"]
+    expected = {name: [0, (stop - first) * layout.events_per_file] for name, _, first, stop in datasets}
+    for dataset, _, start, stop, file_indexes in decode_ranges(view["coverage"]):
+        expected.setdefault(dataset, [0, 0])[0] += (stop - start) * len(file_indexes)
+    if view["event_counts_by_dataset"] != expected:
+        yield f"event_counts_by_dataset is {view['event_counts_by_dataset']}, expected {expected}"
+    if sum(view["event_count_by_site"].values()) != view["event_count"]:
+        yield f"event_count_by_site {view['event_count_by_site']} does not add up to {view['event_count']}"
+
+
 def _iter_range_errors(layout, query, view):
     yield from _iter_foreign_ranges(layout, query, view)
+    if "event_counts_by_dataset" in view:  # Optional in format version 1.
+        yield from _iter_subtotal_errors(layout, query, view)
     covered, missing = layout.count_chunks(view["coverage"]), layout.count_chunks(view["missing"])
     total_count = sum(stop - first for *_, first, stop in query.submission["datasets"]) * layout.events_per_file
     covered_count, missing_count = (int(counts.sum()) * layout.chunk_size for counts in (covered, missing))
@@ -34,7 +48,7 @@ def _iter_range_errors(layout, query, view):
         yield f"states {view['event_count']}/{view['total_event_count']} events, expected {covered_count}/{total_count}"
     if view["status"] in ("complete", "incomplete") and covered_count + missing_count != total_count:
         yield f"{covered_count} covered and {missing_count} missing events do not add up to {total_count}"
-    if (view["status"] == "incomplete") != (missing_count > 0) and view["status"] not in ("stopped", "cancelled"):
+    if (view["status"] == "incomplete") != (missing_count > 0):
         yield f"status is {view['status']} with {missing_count} missing events"
 
 

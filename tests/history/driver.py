@@ -119,12 +119,14 @@ class FaultDriver:
         with contextlib.ExitStack() as stack:
             for node in nodes if fault.kind == "kill" else []:
                 stack.enter_context(self._locks[node.name])
-            stack.enter_context(self._writer.record_interval("fault", kind=fault.kind, role="site", target=site))
+            fields = {"kind": fault.kind, "role": "site", "target": site}
+            record = stack.enter_context(self._writer.record_interval("fault", **fields))
             if fault.kind == "kill":
                 stack.enter_context(faults.kill_nodes(self._cluster, nodes))
             elif fault.kind == "partition":
                 self._cluster.partition_site(site)
                 stack.callback(self._cluster.heal_network)
+                record["isolation_interval"] = [time.time(), time.time() + fault.duration]
             else:
                 self._cluster.set_link(site, **SLOW_LINK)
                 stack.callback(self._cluster.set_link, site, **LINK)

@@ -64,6 +64,9 @@ def check_audit(history):
             yield Violation("registration", f"{name} has {record['counts']} files and events, expected {expected}")
         if (counts := audit["counts_by_dataset"].get(name)) != record["counts"]:
             yield Violation("durability", f"{name} had {record['counts']} files and events; the audit found {counts}")
+    for record in history.records_by_type["register"]:
+        if record.get("error") == "RegistrationError" and (name := record["dataset"][0]) in audit["counts_by_dataset"]:
+            yield Violation("registration", f"the audit found {name}, whose registration raised RegistrationError")
     count_by_name = Counter(audit["name_by_query_id"].values())
     for query in history.queries:
         history.statistics["queries"] += 1

@@ -45,6 +45,8 @@ def summarize_view(view):
     return summarize_info(view.info) | {
         "coverage": encode_ranges(view.coverage),
         "missing": encode_ranges(view.missing),
+        "event_counts_by_dataset": view.event_counts_by_dataset,
+        "event_count_by_site": view.info.event_count_by_site,
         "reasons": sorted({item.reason for item in view.missing})[:MAX_REASON_COUNT],
         "digests": {key: compute_digest(value) for key, value in outputs.items()},
         "checksums": {

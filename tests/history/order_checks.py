@@ -27,6 +27,14 @@ def check_immutability(history):
                 yield query.build_violation("immutability", response, f"{name} differs from an earlier response")
 
 
+def check_commit_times(history):
+    """A `committed_at` that is too late would hide lag and repeated chunks."""
+    for query in history.queries:
+        for response in query.responses:
+            if (committed_at := response["committed_at"]) > response["end"] + history.clock_tolerance:
+                yield query.build_violation("evidence", response, f"committed_at {committed_at:.3f} is in the future")
+
+
 def check_regression(history):
     """Coverage grows with the sequence number, and no request returns less than one that ended before it began."""
     for query in history.queries:

@@ -109,9 +109,19 @@ def build_fault(role, kind, target, start, end):
     return {"type": "fault", "role": role, "kind": kind, "target": target, "start": start, "end": end}
 
 
+def build_partition(site, start, end):
+    return build_fault("site", "partition", site, start, end) | {"isolation_interval": [start, end]}
+
+
 LATE_VIEW = {"view4": {"end": 145}}
+SUBTOTALS = {"event_counts_by_dataset": {"data": [1000, 4000]}, "event_count_by_site": {"site0": 500, "site1": 500}}
 PERMITTED_CHANGES = {
     "none": {},
+    "correct subtotals": {"view1": SUBTOTALS},
+    "start within the lease of an ended query": {"duplicate": build_execution(4, 106.4)},
+    "start within the leases of a partitioned site": {"partition": build_partition("site0", 106.6, 120)},
+    "start during another site's partition": {"partition": build_partition("site1", 101, 120)},
+    "start after a partition": {"partition": build_partition("site0", 102, 111.9)},
     "duplicate within the lease": {"duplicate": build_execution(0, 104.4)},
     "lag during a partition": LATE_VIEW | {"partition": build_fault("site", "partition", "site0", 131, 140)},
     "lag without a majority": LATE_VIEW
@@ -132,6 +142,15 @@ VIOLATING_CHANGES = {
         "ranges",
         {"view2": {"missing": encode_ranges(map(build_range, [4, 5, 6]))}, "result": None},
     ),
+    "wrong count of a data set": ("ranges", {"view1": SUBTOTALS | {"event_counts_by_dataset": {"data": [500, 4000]}}}),
+    "wrong count of a site": ("ranges", {"view1": SUBTOTALS | {"event_count_by_site": {"site0": 1500}}}),
+    "stopped with missing ranges": (
+        "ranges",
+        {
+            "view2": {"status": "stopped"},
+            "result": {"type": "control", "action": "stop", "status": "stopped"},
+        },
+    ),
     "ranges of other contents": ("contents", {"view1": build_coverage([0, 2])}),
     "dropped outputs": ("contents", {"view1": {"digests": {}}}),
     "missing without a fault": ("missing", {"fault": None}),
@@ -146,14 +165,15 @@ VIOLATING_CHANGES = {
         "lag",
         LATE_VIEW | {"partition": build_fault("site", "partition", "site0", 131, 134)},
     ),
-    "unrequested resume": ("status", {"resume": None}),
-    "ignored stop": ("status", {"resume": {"action": "stop"}}),
     "silently incomplete result": ("status", {"result": {"raised": None}}),
     "unrequested stop": ("status", {name: {"status": "stopped"} for name in ("view4", "audit_view")}),
     "failed query": ("status", {name: {"status": "failed"} for name in ("view4", "audit_view")}),
     "unfinished query": ("liveness", {name: {"status": "running"} for name in ("view4", "audit_view")}),
     "saved chunk started again": ("redone", {"duplicate": build_execution(0, 104.6)}),
     "saved chunk never started": ("evidence", {"start3": None}),
+    "start after the query's end": ("execution", {"duplicate": build_execution(4, 106.6)}),
+    "start at a partitioned site": ("execution", {"partition": build_partition("site0", 106.4, 120)}),
+    "commit time after the response": ("evidence", {"view1": {"committed_at": 103}}),
     "no audit": ("evidence", {"audit": None}),
     "failed second audit": (
         "error",
@@ -164,7 +184,11 @@ VIOLATING_CHANGES = {
     "duplicated submission": ("durability", {"audit": {"name_by_query_id": {"id": "query", "other": "query"}}}),
     "lost result": ("durability", {"audit_view": None}),
     "dropped replica": ("registration", {"placement": {"expected_replica_count": 2}}),
-    "failed registration without a fault": ("error", {"register": {"error": "RegistrationError"}}),
+    "failed registration without a fault": (
+        "error",
+        {"register": {"error": "RegistrationError"}, "audit": {"counts_by_dataset": {}}},
+    ),
+    "failed registration that took effect": ("registration", {"register": {"error": "RegistrationError", "end": 102}}),
     "lost token": ("error", {"view1": {"error": "AuthenticationError"}}),
 }
 
@@ -185,6 +209,15 @@ def test_rejects_corrupted_history(find_violated_rules, name):
 def test_rejects_dropped_or_repeated_chunk(find_violated_rules, correct_records, reference, key, chunks):
     digests = correct_records["view1"]["digests"] | {key: compute_digest(reference.compute_output(key, chunks))}
     assert find_violated_rules({"view1": {"digests": digests}}) == {"contents"}
+
+
+@pytest.mark.parametrize("fields", [None, {"action": "stop"}], ids=["unrequested resume", "ignored stop"])
+def test_rejects_query_that_continues_without_a_resume_request(find_violated_rules, fields):
+    assert find_violated_rules({"resume": fields}) == {"status", "execution"}
+
+
+def test_rejects_start_outside_the_datasets(find_violated_rules):
+    assert find_violated_rules({"submit": {"datasets": [["data", "single", 0, 1]]}}) == {"ranges", "execution"}
 
 
 def test_rejects_one_wrong_bit_in_a_large_result(find_violated_rules, correct_records, reference):
