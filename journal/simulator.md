@@ -50,3 +50,11 @@ A model that wrote neither the system nor the corrections compared each with the
 | The set-up waits for the workers | Too wide: it removed submissions to a starting cluster from every seed. | It waits only if a query's `unavailable_timeout` is below the 5 s allowed for start-up. |
 
 Seeds 0 to 2,999 passed on their first run with both changes.
+
+A further model, which had no part in those two changes (debc021), compared them with their parent commit. Seeds 0 to 999
+passed at a31e846.
+
+| Change | Verdict |
+| --- | --- |
+| Leaks | Stricter. A worker without any sub-master was not checked; its tasks and busy slots now are. For other workers, a sum of non-negative counts became two, which is equivalent. |
+| Set-up | At least as strict for every promise. 275 of these 1,000 seeds now submit to a starting cluster, with no new exemption. They no longer assert that every worker attaches within 5 s, which is not a promise; the other 725 do. |
