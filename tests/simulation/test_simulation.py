@@ -36,6 +36,10 @@ def test_seeds_pass_and_reach_rare_paths():
     assert not expected_labels.difference(counts)
 
 
+def test_packet_of_an_ended_job_is_not_duplicated_after_a_new_grant():
+    assert run_seed(32510).error is None
+
+
 def test_seed_is_deterministic_across_processes_and_hash_seeds():
     expected = summarize_seeds()
     program = "from tests.simulation.test_simulation import summarize_seeds; print(summarize_seeds())"

@@ -256,9 +256,11 @@ class Packetizer(Parent[SiteJob]):
         packets = [packet for worker_packets in self._packets.values() for packet in worker_packets]
         budget = math.ceil(self.slot_count * speculation.MAX_SPECULATIVE_SLOT_FRACTION)
         budget -= sum(packet.assignment.is_speculative for packet in packets)
+        # A job that has ended here can be granted again under the same ID.
+        packets = [packet for packet in packets if self.jobs.get(packet.job.spec.id) is packet.job]
         for packet in packets:
             job = packet.job
-            if packet.has_independent_duplicate or job.spec.id not in self.jobs or not job.spec.options.speculation:
+            if packet.has_independent_duplicate or not job.spec.options.speculation:
                 continue
             # A packet that waits for a slot is as late as the oldest packet ahead of it.
             timed = packet if packet.started_at is not None else self._packets[packet.worker][0]
