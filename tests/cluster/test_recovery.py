@@ -2,6 +2,7 @@
 
 import time
 
+import numpy as np
 import pytest
 
 import livehist
@@ -86,6 +87,18 @@ def test_short_query_passes_a_long_one(cluster, user):
     long_query = submit_and_wait_for_events(cluster.connect("alice"), delay_seconds=1.0)
     check_result(cluster.connect(user).submit(build_analysis(0), "dy"))
     assert long_query.get_info().status == "running"
+
+
+def test_commit_of_a_large_result_waits_for_the_watching_client(cluster):
+    def fill_large_array(events):
+        time.sleep(1)
+        return {"counts": np.full(13_000_000, float(len(events)))}
+
+    query = cluster.connect().submit(fill_large_array, "dy", chunk_size=10)
+    view = query.wait_for_view(after_sequence=0)
+    time.sleep(5)
+    assert query.get_info().sequence <= view.sequence + 1  # One commit may have been under way.
+    assert query.wait_for_view(after_sequence=view.sequence + 1).event_count > view.event_count
 
 
 def test_queries_beyond_the_memory_limit_are_queued(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import itertools
+import math
 import time
 from collections import deque
 from typing import Any
@@ -19,7 +20,7 @@ from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
-from livehist.tasks import run_sized
+from livehist.tasks import get_time, run_sized
 
 MAX_BLOB_COUNT = 32
 CHECKPOINT_SIZE_RATIO = 2
@@ -27,6 +28,7 @@ SMALL_CHECKPOINT_BYTES = 256 * 1024
 MAX_LOG_RECORDS = 1000
 MAX_STORED_LOG_CHARACTERS = 16 * 1024
 MAX_TIMELINE_EVENTS = 100
+PUBLICATION_POLL_SECONDS = 0.05
 
 
 class StoredQuery:
@@ -46,6 +48,7 @@ class StoredQuery:
         self.usage = copy.copy(state.info.usage)
         self.logs = deque(state.logs, maxlen=MAX_LOG_RECORDS)
         self.timeline = list(state.timeline)
+        self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
         self._store = store
         self._blobs = blobs
         self._committed = asyncio.Event()
@@ -117,6 +120,8 @@ class StoredQuery:
         await run_sized(byte_count, total.merge, previous if is_checkpoint else delta)
         blob = await self._blobs.put(self.id, await run_sized(byte_count, delta.encode))
         try:
+            while get_time() < self.next_commit_at:
+                await asyncio.sleep(PUBLICATION_POLL_SECONDS)
             info = self.state.info
             event_count = info.event_count + sum(event_count_by_site.values())
             added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}

@@ -1,6 +1,7 @@
 """Answers `GetView`. A view is built when a client asks for it, so a slow client skips views."""
 
 import asyncio
+import math
 
 from cachetools import LRUCache
 
@@ -14,6 +15,9 @@ from livehist.transport.interface import Reply
 MAX_WAIT_SECONDS = 30.0
 CACHE_BYTES = 256 * 1024**2
 MAX_CONCURRENT_BUILDS = 4
+# After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
+MIN_PACED_BYTES = 100_000_000
+MAX_COMMIT_DELAY_SECONDS = 10.0
 
 Selections = tuple[OutputSelection, ...] | None
 
@@ -35,6 +39,8 @@ class ViewPublisher:
         self._build_permits = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
 
     async def get_view(self, query: StoredQuery, request: GetView) -> Reply:
+        if is_watching := request.selections is None and not request.final_only:
+            query.next_commit_at = -math.inf
         deadline = get_time() + min(MAX_WAIT_SECONDS, request.wait_seconds)
         while query.state.info.sequence <= request.after_sequence or (request.final_only and not query.status.is_final):
             if (remaining_seconds := deadline - get_time()) <= 0.001:
@@ -53,4 +59,6 @@ class ViewPublisher:
             if sequence != header.info.sequence:
                 content = await run_sized(total.byte_count, _encode_view, total, request.selections)
                 self._latest[key] = (header.info.sequence, content)
+        if is_watching and total.byte_count > MIN_PACED_BYTES and not header.info.status.is_final:
+            query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS
         return Reply(header, content)
