@@ -66,3 +66,19 @@ A model that wrote neither compared e58ac56 with a0a7bf4. No rule, limit, seed o
 | --- | --- |
 | `record_audit` returns when a request fails | As strict. A failed audit violates `error`, even after a successful one, and a query that it did not reach violates `durability`. |
 | Watching uses `wait_for_view` | As strict. It is the call that `iter_views` loops over, and it returns more commits. A failed query violates `status`. |
+
+## 995 machines
+
+Commit 05e1833, after a rehearsal with 12 workers on one machine. Five of 1,000 machines were lost before the load began, and
+neighbours took their files. The heavy query (540 scales, 20 MB result, 20,000 files) ended complete after 445 s: it was sized to
+fit the machine time available, and is shorter than the planned 10 minutes. Beside it ran 118 queries of four other users.
+
+Faults: 40 workers killed for 20 s; one machine lost for good, unplanned; one disk at 1 MiB/s; one site's executors paused for
+95% of 100 s; a sub-master cut off for about 40 s; a power loss of the leader.
+
+The checker found **no violation** in 2,828 views. The worst lag was 3.8 s, and no chunk started after it was saved. Two things
+weaken that check. The lost machine took its execution log with it, so the check ran with `--no-all-logs`, and 333 of 139,225 saved
+chunks have no logged start. Its time of loss is known only within 290 s, and the fault record has the earliest possible time. It
+held sole replicas, and 19 attempts ended `incomplete`.
+
+Queries of 100 files took 3.6 s at the median and 8.3 s at p95, behind chunks of 17 s.
