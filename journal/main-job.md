@@ -9,6 +9,8 @@ that ran nothing else. Seconds, as the median and range.
 | c5467b5 | 1.31 (1.17 to 1.46) | 0.34 (0.33 to 0.36) | 1.95 (1.89 to 1.95) | 1.67 (1.61 to 2.25) | 3.95 (3.92 to 4.48) |
 | `baseline`, on a busy host | 5.03 (4.45 to 5.27) | 0.55 (0.52 to 0.86) | 2.37 (2.34 to 2.78) | 3.04 (2.67 to 3.20) | 6.09 (5.56 to 6.68) |
 | ed9d05e, on that host | 1.47 (1.08 to 1.74) | 0.41 (0.31 to 0.50) | 2.20 (1.85 to 2.26) | 1.59 (1.36 to 1.93) | 4.34 (3.52 to 4.54) |
+| `baseline`, new data (`--seed 7`) | 3.27 (2.88 to 4.83) | 0.52 (0.51 to 0.55) | 2.08 (1.96 to 2.21) | 2.67 (2.43 to 2.82) | 5.18 (5.02 to 5.54) |
+| 82b0d66, on those data | 1.25 (1.15 to 1.26) | 0.35 (0.35 to 0.36) | 1.83 (1.83 to 1.87) | 1.52 (1.49 to 1.52) | 3.70 (3.70 to 3.71) |
 
 The changes' own gains are in awkward-fast-paths.md (light and heavy), executor-transfer.md (typical), basket-index.md
 (registration) and packet-policies.md.
