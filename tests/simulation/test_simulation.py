@@ -36,8 +36,9 @@ def test_seeds_pass_and_reach_rare_paths():
     assert not expected_labels.difference(counts)
 
 
-def test_packet_of_an_ended_job_is_not_duplicated_after_a_new_grant():
-    assert run_seed(32510).error is None
+@pytest.mark.parametrize("seed", [32510, 78376], ids=["packet of an ended job", "chunks starved by repeated grants"])
+def test_regression_seed(seed):
+    assert run_seed(seed).error is None
 
 
 def test_seed_is_deterministic_across_processes_and_hash_seeds():

@@ -89,7 +89,7 @@ class Locality:
             chunks = job.chunks_by_root[root] & pending
             slot_count = server.slot_count * len(self.workers_by_root[root])
             backlog_seconds = len(chunks) * (job.times.estimate_seconds(server.name) or 0.0) / slot_count
-            idle_seconds = now - max(job.granted_at, job.issued_at_by_root.get(root, job.granted_at))
+            idle_seconds = now - job.issued_at_by_root.setdefault(root, now)
             if max(backlog_seconds, idle_seconds) > min_wait_seconds:
                 return chunks[len(chunks) // 2 :]
         return BitMap()

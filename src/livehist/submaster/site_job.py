@@ -31,7 +31,6 @@ class SiteJob:
         self.unreadable = BitMap()
         self.checked_capacity_version: int | None = None  # That for which `unreadable` was computed.
         self.remote_servers: dict[str, str] = {}
-        self.granted_at = now
         self.issued_at = now
         self.is_starved = False
         self.packet_count = 0
@@ -65,9 +64,11 @@ class SiteJob:
         if grant.is_speculative:
             self.contested |= indexes
         self.remote_servers.update(grant.servers)
+        for root, chunks in self.chunks_by_root.items():
+            if not chunks.intersect(self.ledger.pending):  # Otherwise repeated grants could starve its older chunks.
+                self.issued_at_by_root[root] = now
         self.ledger.add_chunks(indexes)
         self.checked_capacity_version = None
-        self.granted_at = now
 
     def forget_chunks(self, indexes: BitMap) -> None:
         self.unplaced -= indexes
