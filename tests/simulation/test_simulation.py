@@ -36,7 +36,9 @@ def test_seeds_pass_and_reach_rare_paths():
     assert not expected_labels.difference(counts)
 
 
-@pytest.mark.parametrize("seed", [32510, 78376], ids=["packet of an ended job", "chunks starved by repeated grants"])
+@pytest.mark.parametrize(
+    "seed", [32510, 78376, 92236], ids=["packet of an ended job", "chunks starved by repeated grants", "yielded claim"]
+)
 def test_regression_seed(seed):
     assert run_seed(seed).error is None
 

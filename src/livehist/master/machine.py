@@ -97,7 +97,7 @@ class MasterMachine(Parent[ClusterJob]):
         orders.chunk_seconds = job.fastest_chunk_seconds
         holder = job.ledger.holders[child.name]
         if holder.reported.backlog and holder.reported.backlog.unconfirmed_claims:
-            orders.claimed = holder.reported.backlog.unconfirmed_claims & holder.claimed
+            orders.claimed = holder.reported.backlog.unconfirmed_claims & (holder.claimed | holder.yielded)
         if queued := job.compute_queued(child.name):
             recalled = queued & job.availability.readable
             if child.name in job.availability.local_by_site:  # Keep what the site can still read.
