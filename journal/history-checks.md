@@ -16,6 +16,8 @@ shared 32 cores with other jobs, at load averages of 30 to 65. No seed, workload
 | c7ac30f | 6 sites, seed 3 | 204 | 417 | 8,470 | 63,860 / 74,900 | 8.8 (10.9) | 0 |
 | 7087255 | 22 machines, seed 1 | 229 | 397 | 7,122 | 61,700 / 73,090 | 5.1 (10.3) | 0 |
 | 9a9f320 | 6 sites, seed 4 | 34 | 73 | 1,114 | 10,456 / 12,337 | 3.5 (4.1) | 0 |
+| a31e846 | 6 sites, TLS on loopback, no delay | 36 | 71 | 1,434 | 10,550 / 12,400 | 3.8 (3.8) | 0 |
+| 6b93eea | 22 machines, seed 1 | 228 | 414 | 7,332 | 63,203 / 74,869 | 3.6 (8.3) | 0 |
 
 The pytest version passed on 2 cores at a0a7bf4 and 97819ec, in 117 and 123 s. In no run of the table did a chunk start
 after its save at all, so the 2.5 s that the `redone` rule allows were never used.
@@ -26,6 +28,27 @@ system filled to `ENOSPC` (5 on masters, 10 on sub-masters, 20 on workers); 35 p
 on every role; 12 partitions, one of them one-way; the leader's whole site, killed five times and once without power for
 15 s; and all three masters without power at once. Of the final commits, 299 were complete, 141 stopped, 48 cancelled and
 26 incomplete. The compressed history took 0.3 MB.
+
+A model that wrote neither the system nor the original checker repeated that run at 6b93eea, with the
+[extended checker](#extension-to-the-documented-promises). The node faults' schedule started 29 s late by accident, so its
+first faults came back to back, and one of the five full disks on masters was skipped. Of the final commits, 326 were
+complete, 142 stopped, 41 cancelled and 21 incomplete. The longest query took 39 s. No daemon exited by itself. Two
+scheduling fixes, 20a791f and be7fa5c, are later than this run, and have not run on separate machines.
+
+## Extension to the documented promises
+
+| Promise | Rule | At 6b93eea |
+| --- | --- | --- |
+| Event counts by data set and by site agree with the coverage; only an incomplete view has missing ranges | `ranges` | Held |
+| A failed registration changes nothing | `registration` | Held for all 17 |
+| A query processes only its own files, and stops when it ends | `execution` | The last chunk started 0.9 s after a final commit |
+| A site that is cut off stops starting chunks | `execution` | The last one started after 4.1 s |
+| `committed_at` is not later than the response | `evidence` | Held |
+
+The docs had promised 2.5 s for a site that is cut off. The logs of 7087255 had starts after 3.6 and 5.2 s, both with the
+leader inside the site, where it renews leases until its own 3 s lease ends. The statement was wrong, and now says 5.5 s
+for that case. The rule allows 5.5 s at every site, since a history does not record where the leader is. It does not check
+that nothing is shown while two masters are down, because a node fault's interval is longer than its outage.
 
 ## Findings
 
