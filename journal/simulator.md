@@ -58,3 +58,13 @@ passed at a31e846.
 | --- | --- |
 | Leaks | Stricter. A worker without any sub-master was not checked; its tasks and busy slots now are. For other workers, a sum of non-negative counts became two, which is equivalent. |
 | Set-up | At least as strict for every promise. 275 of these 1,000 seeds now submit to a starting cluster, with no new exemption. They no longer assert that every worker attaches within 5 s, which is not a promise; the other 725 do. |
+
+## 100,000 seeds
+
+Three bugs appeared only beyond 30,000 seeds. Their seeds are now regression tests.
+
+| Seed | Symptom | Cause |
+| --- | --- | --- |
+| 32510 | The sub-master exits | It duplicated a packet of a job that had ended and been granted again |
+| 78376 | A hang | Each retry grant reset a root's waiting time, so its oldest chunks were never read by another worker |
+| 92236 | A hang | The master never confirmed a contested chunk whose site had yielded its claims |

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import sys
 
 import pytest
 
@@ -191,4 +192,5 @@ def test_generator_beside_an_unpicklable_object_differs_between_chunks(project):
         STREAM, GENERATOR = open(__file__), numpy.random.default_rng(1)
         def process(events): return [GENERATOR.random()]
     """)
-    assert len(set(project.compute_outputs(analysis))) == 3
+    with sys.modules["analysis"].STREAM:
+        assert len(set(project.compute_outputs(analysis))) == 3

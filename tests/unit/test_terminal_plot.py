@@ -33,7 +33,7 @@ def test_bar_heights_are_proportional_and_grow_with_coverage():
         hist.axis.StrCategory([], growth=True),
     ],
 )
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("error", "ignore::ResourceWarning")  # Garbage of earlier tests may be collected here.
 def test_every_axis_and_content_fits_the_width(axis, contents, is_logarithmic):
     histogram = hist.Hist(axis)
     histogram.view()[:] = np.resize(contents, len(axis))
