@@ -18,6 +18,7 @@ shared 32 cores with other jobs, at load averages of 30 to 65. No seed, workload
 | 9a9f320 | 6 sites, seed 4 | 34 | 73 | 1,114 | 10,456 / 12,337 | 3.5 (4.1) | 0 |
 | a31e846 | 6 sites, TLS on loopback, no delay | 36 | 71 | 1,434 | 10,550 / 12,400 | 3.8 (3.8) | 0 |
 | 6b93eea | 22 machines, seed 1 | 228 | 414 | 7,332 | 63,203 / 74,869 | 3.6 (8.3) | 0 |
+| be7fa5c | 6 sites, seed 1 | 51 | 102 | 1,591 | 16,430 / 19,144 | 3.6 (4.1) | 0 |
 
 The pytest version passed on 2 cores at a0a7bf4 and 97819ec, in 117 and 123 s. In no run of the table did a chunk start
 after its save at all, so the 2.5 s that the `redone` rule allows were never used.
@@ -62,6 +63,9 @@ that nothing is shown while two masters are down, because a node fault's interva
   disk, before its etcd member had rejoined. There was no quorum until the leader returned 6.5 s later. A fault ends, for
   the checker, when its node accepts connections, so this time counts as lag. The rule is stricter than the failure model
   here, and another seed may exceed 10 s for this reason alone.
+- **A power loss corrupted 58 blobs of one master** (6b93eea). All date from before the snapshot that an `old_disk` fault
+  had restored there, which the driver copies without fsync; that is the likely cause. The master detected each on reading
+  it, and the audit found every result. Until then they counted as copies, since unread blobs are not verified.
 - **`RLIMIT_FSIZE` is harsher than a full disk.** etcd then exits although the disk has free space, and a member was seen
   to rejoin as a learner afterwards. A small tmpfs would be exact, but needs the privilege to mount.
 
