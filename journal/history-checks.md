@@ -63,7 +63,7 @@ that nothing is shown while two masters are down, because a node fault's interva
   disk, before its etcd member had rejoined. There was no quorum until the leader returned 6.5 s later. A fault ends, for
   the checker, when its node accepts connections, so this time counts as lag. The rule is stricter than the failure model
   here, and another seed may exceed 10 s for this reason alone.
-- **A power loss corrupted 58 blobs of one master** (6b93eea). All date from before the snapshot that an `old_disk` fault
+- **A power loss corrupted 62 blobs of one master** (6b93eea). All date from before the snapshot that an `old_disk` fault
   had restored there, which the driver copies without fsync; that is the likely cause. The master detected each on reading
   it, and the audit found every result. Until then they counted as copies, since unread blobs are not verified.
 - **`RLIMIT_FSIZE` is harsher than a full disk.** etcd then exits although the disk has free space, and a member was seen
