@@ -30,7 +30,11 @@ def _import_file(path: Path) -> ModuleType:
     is_free_name = path.stem.isidentifier() and path.stem not in sys.modules
     specification = importlib.util.find_spec(path.stem) if is_free_name else None
     is_importable = specification is not None and specification.origin == str(path)
-    module = ModuleType(path.stem if is_importable else "livehist_analysis")
+    module = (
+        importlib.util.module_from_spec(specification)
+        if specification and is_importable
+        else ModuleType("livehist_analysis")
+    )
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
     exec(compile(path.read_bytes(), path, "exec"), vars(module))

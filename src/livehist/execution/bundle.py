@@ -10,7 +10,8 @@ from typing import Any
 
 from livehist.errors import InvalidRequestError
 from livehist.execution.behaviors import attach_behaviors
-from livehist.execution.local_modules import ModuleCollector, list_directory_files, list_imports
+from livehist.execution.local_modules import ModuleCollector, list_directory_files, list_import_roots, list_imports
+from livehist.execution.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
 from livehist.execution.pickling import AnalysisPickler
 from livehist.execution.protocol import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.model.codec import encode
@@ -34,24 +35,23 @@ def build_bundle(
     """
     if not callable(analysis):
         raise InvalidRequestError(f"the analysis must be callable, not of type {type(analysis).__name__}")
-    pickler = AnalysisPickler()
-    try:
-        pickled_analysis = pickler.dump_bytes(attach_behaviors(analysis))
-    except Exception as error:
-        raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
-    try:
-        collector = _collect_modules(pickler, [modules] if isinstance(modules, str | ModuleType) else modules)
-        paths = _add_data_files(collector.paths, [files] if isinstance(files, str | os.PathLike) else files)
-        _check_limits(paths, len(pickled_analysis))
-        contents = {relative_path: path.read_bytes() for relative_path, path in sorted(paths.items())}
-    except OSError as error:
-        raise InvalidRequestError(f"cannot ship {error.filename}: {error.strerror}") from error
+    pickler, pickled_analysis = _pickle_analysis(analysis)
+    modules = [modules] if isinstance(modules, str | ModuleType) else list(modules)
+    files = [files] if isinstance(files, str | os.PathLike) else list(files)
+    collector, paths, contents = _read_files(pickler, len(pickled_analysis), files, modules)
+    changes = ModuleChanges({}, {}, [])
+    while True:  # A changed value can refer to further modules and variables.
+        shipped_variables, changes = changes.values.keys(), find_module_changes(pickler, collector, paths, contents)
+        if changes.values.keys() <= shipped_variables:
+            break
+        pickler, pickled_analysis = _pickle_analysis(AnalysisWithChanges(analysis, changes))
+        collector, paths, contents = _read_files(pickler, len(pickled_analysis), files, modules)
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
         pickled_analysis,
         _collect_source_lines(pickler),
-        collector.find_assigned_constants(),
+        changes.settings,
     )
     artifacts: dict[str, bytes] = {}
 
@@ -62,6 +62,27 @@ def build_bundle(
 
     file_digests = tuple((relative_path, add_artifact(content)) for relative_path, content in contents.items())
     return Code(add_artifact(encode(artifact)), file_digests), artifacts
+
+
+def _pickle_analysis(analysis: Callable[..., Any]) -> tuple[AnalysisPickler, bytes]:
+    pickler = AnalysisPickler()
+    try:
+        return pickler, pickler.dump_bytes(attach_behaviors(analysis))
+    except Exception as error:
+        raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
+
+
+def _read_files(
+    pickler: AnalysisPickler, pickle_size: int, files: Iterable[PathArgument], modules: Iterable[str | ModuleType]
+) -> tuple[ModuleCollector, dict[str, Path], dict[str, bytes]]:
+    """Return the modules, and the local path and content of each shipped file by its relative path."""
+    try:
+        collector = _collect_modules(pickler, modules)
+        paths = _add_data_files(collector.paths, files)
+        _check_limits(paths, pickle_size)
+        return collector, paths, {relative_path: path.read_bytes() for relative_path, path in sorted(paths.items())}
+    except OSError as error:
+        raise InvalidRequestError(f"cannot ship {error.filename}: {error.strerror}") from error
 
 
 def _collect_modules(pickler: AnalysisPickler, forced_modules: Iterable[str | ModuleType]) -> ModuleCollector:
@@ -90,7 +111,7 @@ def _list_destinations(path: Path, import_roots: Iterable[Path]) -> Iterator[Pat
 
 def _add_data_files(module_paths: Mapping[str, Path], files: Iterable[PathArgument]) -> dict[str, Path]:
     paths = dict(module_paths)
-    import_roots = {path.parents[relative_path.count("/")] for relative_path, path in module_paths.items()}
+    import_roots = list_import_roots(module_paths)
     for given_path in (Path(file).expanduser() for file in files):
         members = list(list_directory_files(given_path)) if given_path.is_dir() else [given_path]
         for destination in _list_destinations(given_path, import_roots):

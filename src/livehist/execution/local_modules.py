@@ -7,12 +7,10 @@ import inspect
 import os
 import sys
 import sysconfig
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from types import CodeType
-
-from livehist.execution.module_settings import find_changed_settings, list_mutated_names
 
 _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
@@ -51,8 +49,12 @@ def _list_source_imports(source: bytes, package: str) -> list[str]:
         return []  # The executor reports the error if the analysis imports this file.
 
 
-def _get_module_name(relative_path: str) -> str:
+def get_module_name(relative_path: str) -> str:
     return relative_path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
+
+
+def list_import_roots(module_paths: Mapping[str, Path]) -> set[Path]:
+    return {path.parents[relative_path.count("/")] for relative_path, path in module_paths.items()}
 
 
 def _locate_top_level(name: str) -> tuple[str | None, list[str]]:
@@ -84,14 +86,14 @@ class ModuleCollector:
 
     def __init__(self) -> None:
         self.paths: dict[str, Path] = {}
-        self._root_names: list[str] = []
+        self.root_names: list[str] = []
         self._installed_names: set[str] = set()
         self._imports_by_module: dict[str, list[str]] = {}
         self._visited_names = {"__main__"}
         self._pending_names: list[str] = []
 
     def add_module(self, name: str) -> None:
-        self._root_names.append(name)
+        self.root_names.append(name)
         self._pending_names.append(name)
         while self._pending_names:
             if (name := self._pending_names.pop()) not in self._visited_names:
@@ -105,24 +107,17 @@ class ModuleCollector:
         prefix = name.replace(".", "/")
         return any(path == f"{prefix}.py" or path.startswith(f"{prefix}/") for path in self.paths)
 
-    def list_libraries(self) -> list[str]:
-        """Return the installed packages that the added modules import, ignoring unused members of local packages."""
-        names, pending_names = {""}, list(self._root_names)
+    def list_reachable_names(self, module_names: list[str]) -> set[str]:
+        """Return `module_names` and what they may import, ignoring unused members of local packages."""
+        names, pending_names = {""}, list(module_names)
         while pending_names:
             if (name := pending_names.pop()) not in names:
                 names.add(name)
                 pending_names += [name.rpartition(".")[0], *self._imports_by_module.get(name, [])]
-        return sorted(names & self._installed_names)
+        return names
 
-    def find_assigned_constants(self) -> dict[str, dict[str, str]]:
-        """Return, by module, the settings of shipped modules that this process has changed."""
-        assigned: dict[str, dict[str, str]] = {}
-        sources = {_get_module_name(name): path for name, path in sorted(self.paths.items()) if path.suffix == ".py"}
-        mutated_names = frozenset().union(*(list_mutated_names(path.read_bytes()) for path in sources.values()))
-        for name, path in sources.items():
-            if name in sys.modules and (changed := find_changed_settings(sys.modules[name], path, mutated_names)):
-                assigned[name] = changed
-        return assigned
+    def list_libraries(self) -> list[str]:
+        return sorted(self.list_reachable_names(self.root_names) & self._installed_names)
 
     def _visit_module(self, name: str, *, is_forced: bool) -> None:
         top_level, *parts = name.split(".")
@@ -159,6 +154,6 @@ class ModuleCollector:
         if relative_path not in self.paths and path.suffix == ".py":
             package = relative_path.rpartition("/")[0].replace("/", ".")
             imports = _list_source_imports(path.read_bytes(), package)
-            self._imports_by_module[_get_module_name(relative_path)] = imports
+            self._imports_by_module[get_module_name(relative_path)] = imports
             self._pending_names += imports
         self.paths[relative_path] = path.absolute()

@@ -1,25 +1,17 @@
 """The settings of shipped modules that the client has changed, as in `config.YEAR = 2018` or `CUTS["pt"] = 30`.
 
-A setting is a global, or an attribute of a top-level class, that the source assigns one constant expression. A value
-that shipped code modifies is state instead, unless a function merely assigns its parameter to a public global.
+A setting is a global, or an attribute of a top-level class, that the source assigns one constant expression and does
+not modify, except that a function may assign its parameter to a public global. Settings apply before the modules that
+depend on them are imported. `module_changes` ships every other change.
 """
 
 import ast
 import functools
-import operator
-import sys
-import time
-import warnings
 from collections import Counter
-from collections.abc import Container, Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from pathlib import Path
 from types import ModuleType
 from typing import Any
-
-import psutil
-
-from livehist.errors import InvalidRequestError
 
 _MUTATING_METHODS = frozenset(
     ("add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "sort", "update")
@@ -50,7 +42,7 @@ def _is_literal(text: str) -> bool:
     return True
 
 
-def _parse_source(source: bytes) -> ast.Module:
+def parse_source(source: bytes) -> ast.Module:
     try:
         return ast.parse(source)
     except (SyntaxError, ValueError):
@@ -58,10 +50,10 @@ def _parse_source(source: bytes) -> ast.Module:
 
 
 @functools.lru_cache(maxsize=4096)
-def list_mutated_names(source: bytes) -> frozenset[str]:
+def _list_mutated_names(source: bytes) -> frozenset[str]:
     """Return the last component of the name of each container that `source` modifies in place."""
     names = set()
-    for node in ast.walk(_parse_source(source)):
+    for node in ast.walk(parse_source(source)):
         match node:
             case ast.Subscript(target, ctx=ast.Store() | ast.Del()) | ast.AugAssign(target):
                 pass
@@ -118,7 +110,7 @@ def _iter_constants(statements: list[ast.stmt], prefix: str = "") -> Iterator[tu
 @functools.lru_cache(maxsize=4096)
 def _find_settings(source: bytes) -> dict[str, Any]:
     """Return the initial value of each name that `source` binds once, by its dotted name."""
-    tree = _parse_source(source)
+    tree = parse_source(source)
     binding_counts = Counter(_iter_bound_names(tree))
     settings = {}
     for dotted_name, value in _iter_constants(tree.body):
@@ -128,34 +120,17 @@ def _find_settings(source: bytes) -> dict[str, Any]:
     return settings
 
 
-def _get_process_start_time() -> float:
-    """Return the Unix time, rounded up to a clock tick. psutil alone truncates the boot time to seconds."""
-    start_time = psutil.Process().create_time()
-    if sys.platform == "linux":
-        start_time += time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) - psutil.boot_time() + 0.01
-    return float(start_time)
-
-
-def find_changed_settings(module: ModuleType, path: Path, mutated_names: Container[str]) -> dict[str, str]:
-    """Return a literal for each setting in which `module` differs from its file at `path`."""
-    settings, changed = _find_settings(path.read_bytes()), {}
-    for name, initial_value in settings.items():
-        with suppress(AttributeError):  # The file has been edited.
-            text = _format_value(operator.attrgetter(name)(module))
-            if text != _format_value(initial_value) and name.rpartition(".")[2] not in mutated_names:
-                changed[name] = text
-    if changed and path.stat().st_ctime >= _get_process_start_time():
-        message = f"{path} and the imported module differ in {sorted(changed)}; the analysis uses the file"
-        warnings.warn(message, stacklevel=5)
-        return {}
-    for name, text in changed.items():
-        # An initial value that is None or empty is a placeholder, which an import on the worker may fill again.
-        if settings[name] not in (None, {}, []) and not _is_literal(text):
-            raise InvalidRequestError(
-                f"{module.__name__}.{name} was changed to {text:.200}, which is not a literal and would not reach "
-                "the workers; pass it as an attribute of the analysis object"
-            )
-    return {name: text for name, text in changed.items() if _is_literal(text)}
+def find_changed_settings(sources: Mapping[str, bytes], values: Mapping[Any, Any]) -> dict[str, dict[str, str]]:
+    """Return, by module, a literal for each setting that differs from `sources`. `values` is by (module, name)."""
+    mutated_names = frozenset().union(*map(_list_mutated_names, sources.values()))
+    changed: dict[str, dict[str, str]] = {}
+    for (module_name, name), value in values.items():
+        settings = _find_settings(sources[module_name])
+        if name in settings and name.rpartition(".")[2] not in mutated_names:
+            text = _format_value(value)
+            if text != _format_value(settings[name]) and _is_literal(text):
+                changed.setdefault(module_name, {})[name] = text
+    return changed
 
 
 def apply_settings(module: ModuleType, literals: dict[str, str]) -> None:

@@ -19,7 +19,7 @@ from livehist.execution.local_modules import is_local_path
 CachedFunction: Any = type(functools.cache(len))
 
 
-def _is_loaded_specially(module_name: str | None) -> bool:
+def is_loaded_specially(module_name: str | None) -> bool:
     """Return whether a plain import would not reproduce a local module: pytest, for one, rewrites its modules."""
     module = sys.modules.get(module_name or "")
     path = getattr(module, "__file__", None) or ""
@@ -30,7 +30,7 @@ def _is_loaded_specially(module_name: str | None) -> bool:
 def is_importable(value: Any) -> bool:
     """Return whether `value.__module__` and `value.__qualname__` lead another process to the same definition."""
     module_name = getattr(value, "__module__", None)
-    if module_name in (None, "__main__") or _is_loaded_specially(module_name):
+    if module_name in (None, "__main__") or is_loaded_specially(module_name):
         return False
     found: Any = sys.modules.get(module_name or "")
     for name in getattr(value, "__qualname__", "").split("."):
@@ -71,12 +71,13 @@ def _is_dispatcher(value: object) -> bool:
 
 
 class AnalysisPickler(cloudpickle.Pickler):
-    """Also records the `module_names` that the pickle refers to, and the `functions` that it holds by value."""
+    """Also records the `module_names` and `global_names` that it refers to, and the `functions` pickled by value."""
 
     def __init__(self) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, protocol=5)
         self.module_names: set[str] = set()
+        self.global_names: set[str] = set()
         self.functions: list[FunctionType] = []
         self._source_names: dict[str, str] = {}
         self._sorted_sets: dict[int, tuple[object, tuple[type, list[str]]]] = {}
@@ -107,19 +108,23 @@ class AnalysisPickler(cloudpickle.Pickler):
         elif isinstance(value, type | FunctionType):
             reduction = self._reduce_class(value) if isinstance(value, type) else self._reduce_function(value)
             if reduction is NotImplemented and value.__module__:
-                self.module_names.add(value.__module__)
+                self._record_reference(value)
             return reduction
         elif isinstance(value, CachedFunction) or _is_dispatcher(value):
             if is_importable(value):
-                self.module_names.add(value.__module__)
+                self._record_reference(value)
                 return value.__qualname__
             if _is_dispatcher(value):
                 return _reduce_dispatcher(value)
             return _rebuild_cached_function, (value.__wrapped__, value.cache_parameters())
         return NotImplemented
 
+    def _record_reference(self, value: Any) -> None:
+        self.module_names.add(value.__module__)
+        self.global_names.update(value.__qualname__.split("."))
+
     def _reduce_function(self, function: FunctionType) -> Any:
-        if _is_loaded_specially(function.__module__):
+        if is_loaded_specially(function.__module__):
             reduction = self._dynamic_function_reduce(function)
         else:
             reduction = super().reducer_override(function)
@@ -128,7 +133,7 @@ class AnalysisPickler(cloudpickle.Pickler):
         return reduction
 
     def _reduce_class(self, value: type) -> Any:
-        is_special = _is_loaded_specially(value.__module__)
+        is_special = is_loaded_specially(value.__module__)
         reduction = _dynamic_class_reduce(value) if is_special else super().reducer_override(value)
         if reduction is NotImplemented or (tracker_id := _DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value)) is None:
             return reduction

@@ -1,0 +1,29 @@
+# Shipping the client's changes to modules
+
+**Problem.** Workers import shipped modules from their files. Only constants that an AST pass could evaluate were
+compared with the client's values, so `config.BINS[0] = 5` on a numpy array, a replaced function or a computing setter
+gave a result with the old value and no message. All 18 cases of `tests/unit/test_module_changes.py` failed at 04acd23.
+An assignment was also dropped, with only a warning, if the file was newer than the client process.
+
+| Option | Verdict |
+| --- | --- |
+| Ship every global by value | Not built: it sends the client's paths, and overrides an edit with the old import's values. |
+| Send digests, and compare them in the executor | Not built: it can only refuse, and it refuses after every edit of a computed value. |
+| Record values in an import hook | Not built: it misses modules imported before livehist. |
+| Import again in a new interpreter | Not built: it would load all libraries again, which takes the executors' template 1.8 s. |
+| Import again in a fork of the client, and ship the differences | Chosen. |
+
+**Cost.** `build_bundle` on the ADL and ttbar examples, one process each, on a shared machine: the first call per module
+took 43 to 58 ms against 15 to 18 ms, and later calls 0.9 to 5.4 ms against 0.4 to 1.2 ms. An edit causes no new fork,
+since the reference is the import of the files as the client imported them.
+
+**Wrong guesses.**
+
+- That a static analysis could tell settings from state. `histogram = HISTOGRAMS["met"]; histogram.fill(...)` defeats it,
+  and shipping a histogram that a direct call had filled would add those events to every chunk. The executor instead
+  hashes the shipped values before and after each chunk, and fails the query if one changes. 0.1.0 ran such an analysis
+  on the imported state, which was right for an accumulator and wrong for a setting.
+- That the newest of all files could decide whether a difference may be an edit. Writing `analysis.py` after importing
+  `config` then refused `config.YEAR = 2018`. Only a module's own file and its imports count.
+
+The AST pass remains, because a constant must be assigned before the modules that derive values from it are imported.

@@ -1,0 +1,169 @@
+"""Shipping of what the client has changed in its modules since it imported them. See journal/module-changes.md."""
+
+import importlib
+import os
+import sys
+import threading
+from collections.abc import Callable, Collection, Iterable, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from cachetools import LRUCache, cached
+
+from livehist.errors import InvalidRequestError
+from livehist.execution.imported_files import HISTORY
+from livehist.execution.local_modules import ModuleCollector, get_module_name, list_import_roots
+from livehist.execution.module_settings import find_changed_settings
+from livehist.execution.module_variables import (
+    REFLECTION_NAMES,
+    Variable,
+    find_used_names,
+    iter_code_names,
+    iter_variables,
+)
+from livehist.execution.pickling import AnalysisPickler, is_loaded_specially
+from livehist.execution.random_state import GENERATOR_TYPES
+from livehist.execution.reference_import import ImportRequest, Reference, import_reference
+from livehist.execution.value_digests import compute_digest
+
+_REMEDY = "call importlib.reload on the module to discard the change"
+
+# (variable, import time of its module) for each variable that has had its reference value at some submission.
+_confirmed_variables: set[tuple[Variable, float]] = set()
+
+
+class ModuleChanges(NamedTuple):
+    """`settings` apply as each module is imported, and `values` after the import of all `module_names`."""
+
+    settings: dict[str, dict[str, str]]
+    values: dict[Variable, Any]
+    module_names: list[str]
+
+
+class ChangedValueThatCannotBePickled:
+    """Replaces a variable that the analysis does not name, so that using it through `getattr` fails."""
+
+
+class AnalysisWithChanges:
+    """Unpickling it assigns `values`. Stored queries refer to this class by its name."""
+
+    def __init__(self, analysis: Callable[[Any], Any], changes: ModuleChanges) -> None:
+        self._analysis, self._values, self._module_names = analysis, changes.values, changes.module_names
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        for name in self._module_names:
+            importlib.import_module(name)
+        for variable, value in self._values.items():
+            variable.set_value(value)
+
+    def __call__(self, events: Any) -> Any:
+        """A histogram that a call on the client has filled would otherwise add that call's events to every chunk."""
+        digests = self._compute_digests()
+        outputs = self._analysis(events)
+        for variable, _ in sorted(self._compute_digests() - digests):
+            raise InvalidRequestError(
+                f"the analysis modifies {variable}, which has also changed on the client since the import, "
+                f"for example in a direct call of the analysis; {_REMEDY}"
+            )
+        return outputs
+
+    def _compute_digests(self) -> set[tuple[Variable, bytes]]:
+        return {(variable, compute_digest(variable.get_value(), (), GENERATOR_TYPES)) for variable in self._values}
+
+
+@cached(LRUCache(64), key=compute_digest, condition=threading.Condition())
+def _get_reference(request: ImportRequest) -> Reference:
+    return import_reference(request)
+
+
+def _find_differences(values: Mapping[Variable, Any], reference: Reference, roots: Collection[Path]) -> list[Variable]:
+    directories = {convert(path) for path in (Path(), *roots) for convert in (os.path.abspath, os.path.realpath)}
+    return [
+        variable
+        for variable, value in values.items()
+        if reference.library_object_ids.get(variable) != id(value)
+        and reference.digests.get(variable) != compute_digest(value, directories)
+    ]
+
+
+def _find_pickling_problem(variable: Variable, value: Any) -> str | None:
+    if variable.is_defined_as(value):
+        return "an import defines it differently"
+    try:
+        AnalysisPickler().dump_bytes(value)
+    except Exception as error:
+        return str(error)
+    return None
+
+
+def _exclude_edits(values: Mapping[Variable, Any], differences: Mapping[Variable, float]) -> list[Variable]:
+    """`differences` has the time at which each variable's files were written. After an edit, old values differ too."""
+    import_times = {variable: HISTORY.get_import_time(variable.module_name) for variable in values}
+    _confirmed_variables.update((variable, import_times[variable]) for variable in values.keys() - differences)
+    changes = []
+    for variable, written_at in differences.items():
+        if written_at < import_times[variable] or (variable, import_times[variable]) in _confirmed_variables:
+            changes.append(variable)
+        elif not variable.is_defined_as(values[variable]):
+            raise InvalidRequestError(
+                f"{variable} differs from the value that its files give, and those may have been edited since the "
+                f"import; call importlib.reload({variable.module_name}), and then repeat any assignments to it"
+            )
+    return changes
+
+
+def _select_values(values: Mapping[Variable, Any], used_names: Collection[str]) -> dict[Variable, Any]:
+    selected = {}
+    for variable, value in values.items():
+        if (problem := _find_pickling_problem(variable, value)) is None:
+            selected[variable] = value
+        elif variable.get_source_name() in used_names:
+            raise InvalidRequestError(
+                f"{variable} has changed since the import, and cannot be shipped: {problem}; {_REMEDY}"
+            )
+        else:
+            selected[variable] = ChangedValueThatCannotBePickled()
+    return selected
+
+
+def find_module_changes(
+    pickler: AnalysisPickler, collector: ModuleCollector, paths: Mapping[str, Path], contents: Mapping[str, bytes]
+) -> ModuleChanges:
+    """Compare the variables that the pickled analysis may use with those of a new import of the shipped files."""
+    reachable_names = collector.list_reachable_names(collector.root_names)
+    path_by_module = {get_module_name(path): path for path in sorted(collector.paths) if path.endswith(".py")}
+    path_by_module = {name: path for name, path in path_by_module.items() if name in reachable_names}
+    module_names = [name for name in list(sys.modules) if name in path_by_module and not is_loaded_specially(name)]
+    if not module_names:
+        return ModuleChanges({}, {}, [])
+    files = HISTORY.get_files(paths, contents)
+    imported_contents = {**contents, **{path: file.content for path, file in files.items()}}
+    code_names = (name for function in pickler.functions for name in iter_code_names(function.__code__))
+    used_names = find_used_names(
+        [*pickler.global_names, *code_names], map(contents.__getitem__, path_by_module.values())
+    )
+    uses_reflection = not REFLECTION_NAMES.isdisjoint(used_names)
+    values = {
+        variable: value
+        for name in module_names
+        for variable, value in iter_variables(name)
+        if uses_reflection or variable.get_source_name() in used_names
+    }
+    settings = find_changed_settings({name: imported_contents[path_by_module[name]] for name in module_names}, values)
+    required_names = [name for name in module_names if name in pickler.module_names]
+    optional_names = [
+        name for name in module_names if name in collector.root_names or name.rpartition(".")[2] in used_names
+    ]
+    reference = _get_reference(ImportRequest(imported_contents, settings, required_names, optional_names))
+    values = {variable: value for variable, value in values.items() if variable.module_name in reference.module_names}
+    differences = _find_differences(values, reference, list_import_roots(collector.paths))
+
+    def get_write_time(names: Iterable[str]) -> float:
+        return max(files[path_by_module[name]].written_at for name in names if name in module_names)
+
+    write_times = {item: get_write_time(collector.list_reachable_names([item.module_name])) for item in differences}
+    write_times |= {Variable(name, path): get_write_time([name]) for name in settings for path in settings[name]}
+    changes = _exclude_edits(values, write_times)
+    changed_values = {variable: values[variable] for variable in differences if variable in changes}
+    return ModuleChanges(settings, _select_values(changed_values, used_names), reference.module_names)

@@ -1,0 +1,159 @@
+"""An analysis sees its modules as the client has them, or the submission fails and names the variable."""
+
+import importlib
+import sys
+import threading
+from textwrap import dedent
+
+import awkward as ak
+import pytest
+
+from livehist.cli import analysis as cli_analysis
+from livehist.errors import InvalidRequestError, QueryFailedError
+from livehist.execution.bundle import build_bundle
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+PRELUDE = "import collections, dataclasses, functools, hist, numba, numpy, pathlib, threading, types\n"
+
+# The source of config.py, the client's change, and an expression that it changes from 1 to 5.
+CHANGES = {
+    "computed number": ("X = int('1')", "config.X = 5", "config.X"),
+    "array element": ("X = numpy.ones(3)", "config.X[1] = 5", "config.X[1]"),
+    "constant replaced by an array": ("X = [1]", "config.X = numpy.array([5])", "config.X[0]"),
+    "placeholder": ("X = None", "config.X = numpy.array([5])", "1 if config.X is None else config.X[0]"),
+    "new global": ("", "config.X = 5", "config.X if hasattr(config, 'X') else 1"),
+    "computed name": ("X_1 = abs(1)", "config.X_1 = 5", "getattr(config, f'X_{1}')"),
+    "instance": ("@dataclasses.dataclass\nclass C:\n x: int = 1\nX = C()", "config.X.x = 5", "config.X.x"),
+    "attribute of a subclass": ("class C(dict):\n x = 1", "config.C.x = 5", "config.C().x"),
+    "method": ("class C:\n def __call__(self): return 1", "config.C.__call__ = lambda self: 5", "config.C()()"),
+    "function": ("def get(): return 1", "config.get = lambda: 5", "config.get()"),
+    "function with a changed global": (
+        "Y = abs(1)\nget = lambda: 1",
+        "config.Y = 5; config.get = lambda: config.Y",
+        "config.get()",
+    ),
+    "default argument": ("X = dict(a=1)\ndef get(x=X): return x['a']", "config.X['a'] = 5", "config.get()"),
+    "closure": ("def build(x): return lambda: x\nget = build(1)", "config.get = config.build(5)", "config.get()"),
+    "computing setter": ("X = 1\ndef set_x(x):\n global X\n X = x + 1", "config.set_x(4)", "config.X"),
+    "registry": ("X = []\ndef add(x): X.append(x)\nadd(1)", "config.add(4)", "sum(config.X)"),
+    "axis": ("X = hist.axis.Regular(1, 0, 1)", "config.X = hist.axis.Regular(5, 0, 1)", "config.X.size"),
+    "path": ("X = pathlib.Path(__file__).parent / '1'", "config.X = config.X.with_name('5')", "int(config.X.name)"),
+    "global of a numba function": ("X = abs(1)\n@numba.njit\ndef get(): return X", "config.X = 5", "config.get()"),
+}
+
+
+def load_analysis(project, config_source, expression):
+    project.write_file("config.py", PRELUDE + dedent(config_source))
+    return project.load_module(f"import config\ndef process(events): return {expression}")
+
+
+@pytest.mark.parametrize("case", CHANGES)
+def test_change_reaches_the_executor(project, case):
+    source, change, expression = CHANGES[case]
+    analysis = load_analysis(project, source, expression)
+    exec(f"{PRELUDE}import config\n{change}", {"__name__": "__main__"})
+    assert project.compute_outputs(analysis) == 3 * 5
+
+
+def test_setting_applies_before_dependent_modules_are_imported(project):
+    project.write_file("config.py", "YEAR = None")
+    importlib.import_module("config").YEAR = 2018
+    analysis = project.load_module("import config\nSCALE = {2018: 5}[config.YEAR]\ndef process(events): return SCALE")
+    assert project.compute_outputs(analysis) == 15
+
+
+def test_unchanged_and_unused_values_are_not_shipped(project, monkeypatch):
+    source = """
+        import enum, livehist, logging, re
+        from os import environ
+        class Year(enum.Enum):
+            FIRST = 1
+        @livehist.jit
+        def count(events): return len(events)
+        @functools.cache
+        def load(): return threading.Lock()
+        VALUES = [pathlib.Path(__file__).resolve(), threading.Lock(), {"a", "b"}, re.compile("a"), Year.FIRST]
+        VALUES += [VALUES, logging.getLogger("a"), hist.Hist.new.Reg(2, 0, 1).Weight(), numpy.random.default_rng(1)]
+        TOKEN = connection = None
+        def connect(token):
+            global TOKEN, connection
+            TOKEN, connection = token, threading.Lock()
+    """
+    analysis = load_analysis(project, source, "config.count(events), config.load(), config.VALUES, config.environ")
+    expected = build_bundle(analysis)
+    assert b"module_changes" not in expected[1][expected[0].function_digest]
+    analysis(ak.Array([{"x": 1}]))
+    sys.modules["config"].connect("private")
+    monkeypatch.setenv("PASSWORD", "private")
+    assert build_bundle(analysis) == expected
+
+
+def test_change_that_cannot_be_pickled_is_refused(project):
+    analysis = load_analysis(project, "X = dict(lock=threading.Lock(), cut=1)", "config.X['cut']")
+    sys.modules["config"].X = {"lock": threading.Lock(), "cut": 5}
+    with pytest.raises(InvalidRequestError, match=r"config\.X has changed.*cannot pickle"):
+        build_bundle(analysis)
+
+
+def test_histogram_that_the_client_has_filled_is_never_counted(project):
+    analysis = load_analysis(project, "TOTAL = hist.Hist.new.Reg(1, 0, 30).Double()", "config.TOTAL.fill(events.x)")
+    analysis(ak.Array([{"x": 1}]))
+    with pytest.raises(QueryFailedError, match=r"modifies config\.TOTAL"):
+        project.compute_outputs(analysis)
+    importlib.reload(sys.modules["config"])
+    assert project.compute_outputs(analysis).sum() == 30
+
+
+def test_assignments_survive_edits_of_other_values_and_of_data_files(project):
+    project.write_file("scale.txt", "1")
+    source = "YEAR = 2016\nCUT = {}\nSCALE = int(pathlib.Path('scale.txt').read_text())"
+    analysis = load_analysis(project, source.format(20), "{(config.YEAR, config.CUT, config.SCALE)}")
+    sys.modules["config"].YEAR = 2018
+    assert project.compute_outputs(analysis, files=["scale.txt"]) == {(2018, 20, 1)}
+    project.write_file("scale.txt", "2")
+    project.write_file("config.py", PRELUDE + source.format(30))
+    assert project.compute_outputs(analysis, files=["scale.txt"]) == {(2018, 30, 2)}
+
+
+@pytest.mark.parametrize("source", ["CUT = {}", "CUT = abs({})"])
+def test_difference_that_may_be_an_edit_or_an_assignment_is_refused(project, source):
+    analysis = load_analysis(project, source.format(1), "config.CUT")
+    project.write_file("config.py", source.format(2))
+    with pytest.raises(InvalidRequestError, match=r"config\.CUT differs.*reload\(config\)"):
+        build_bundle(analysis)
+    importlib.reload(sys.modules["config"])
+    assert project.compute_outputs(analysis) == 6
+
+
+def test_function_edited_before_the_first_submission_is_read_from_the_file(project):
+    analysis = project.load_module("def process(events): return 1")
+    project.write_file("analysis.py", "def process(events): return 2")
+    assert project.compute_outputs(analysis) == 6
+
+
+def test_reference_import_leaves_the_working_directory_unchanged(project):
+    analysis = load_analysis(project, "pathlib.Path('results.txt').write_text('')", "1")
+    project.write_file("results.txt", "saved")
+    build_bundle(analysis)
+    assert (project.directory / "results.txt").read_text() == "saved"
+
+
+def test_data_file_that_an_import_needs_is_named(project):
+    project.write_file("scale.txt", "1")
+    analysis = load_analysis(project, "SCALE = pathlib.Path('scale.txt').read_text()", "config.SCALE")
+    with pytest.raises(InvalidRequestError, match=r'(?s)files=.*File "config.py".*scale\.txt'):
+        build_bundle(analysis)
+
+
+def test_submission_during_the_import_of_its_own_module_is_refused(project):
+    with pytest.raises(InvalidRequestError, match="__main__"):
+        project.load_module(
+            "import livehist\ndef process(events): return 1\nlivehist.run_local(process, 'events.root')"
+        )
+
+
+def test_file_given_to_the_run_command_reads_the_shipped_copy_of_its_data(project, monkeypatch):
+    monkeypatch.setattr(sys, "path", list(sys.path))
+    project.write_file("analysis.py", "def process(events): return {__file__}")
+    (path,) = project.compute_outputs(cli_analysis.load_analysis("analysis.py"))
+    assert not path.startswith(str(project.directory))
