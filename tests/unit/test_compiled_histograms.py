@@ -27,6 +27,9 @@ def fill_weighted(x, y, weights, histogram):
     "histogram_axis",
     [
         axis.Regular(100, 0, 200),
+        axis.Regular(49, 0.1, 0.7),
+        axis.Regular(13, 170.3, -3.1),
+        hist.Hist.new.Reg(90, -0.3, 199.9).Double()[7:70:3j].axes[0],
         axis.Regular(100, 0, 200, flow=False),
         axis.Regular(7, 0.1, 3.3, circular=True),
         axis.Regular(30, 0.3, 170, transform=axis.transform.log),
@@ -56,6 +59,41 @@ def test_weighted_fills_by_name_equal_hist_bit_for_bit(storage_type, y_axis):
     expected = histogram.copy().fill(x, y, weight=weights)
     fill_weighted(x, y, weights, histogram)
     assert histogram == expected
+
+
+@pytest.mark.parametrize("storage_type", [storage.Double, storage.Weight])
+def test_direct_fills_of_regular_axes_equal_hist_bit_for_bit(storage_type):
+    x, y, weights = np.random.default_rng(3).normal(size=(3, SIZE))
+    x[:3], weights[3:5] = (np.nan, np.inf, -np.inf), (0.0, 1e200)
+    axes = axis.Regular(10, -0.7, 0.9, name="x"), axis.Regular(3, -1, 2, name="y")
+    histogram = hist.Hist(*axes, storage=storage_type()).fill(0.5, 1)
+    expected = histogram.copy().fill(x, y, weight=weights)
+    fill_weighted(x, y, weights, histogram)
+    assert histogram.view(flow=True).tobytes() == expected.view(flow=True).tobytes()
+    assert (histogram.variances() is None) == (expected.variances() is None)
+
+
+@pytest.mark.parametrize("minimum", [0.0, 2.0])
+def test_variances_are_unknown_only_after_a_weighted_fill(minimum):
+    @livehist.jit
+    def fill_selected(values, minimum, histogram):
+        for value in values:
+            if value > minimum:
+                histogram.fill(value, weight=value)
+
+    fill_selected(np.ones(3), minimum, histogram := hist.Hist.new.Reg(1, 0, 2).Double())
+    assert (histogram.variances() is None) == (histogram.sum() > 0) == (minimum == 0)
+
+
+def test_one_variable_may_hold_histograms_of_different_axes_and_storages():
+    @livehist.jit
+    def fill_each(histograms, last):
+        for index in range(len(histograms) + 1):
+            (histograms[index] if index < len(histograms) else last).fill(0.5)
+
+    histograms = [hist.Hist.new.Reg(1, 0, 1).Double(), hist.Hist.new.Reg(1, 0, 1).Weight()]
+    fill_each(histograms, last := hist.Hist.new.Var([0, 1]).Double())
+    assert [histogram.values()[0] for histogram in (*histograms, last)] == [1, 1, 1]
 
 
 def test_profiles_string_axes_and_containers():
@@ -95,7 +133,7 @@ def test_error_in_the_histogram_reaches_the_caller(monkeypatch, size):
 
     monkeypatch.setattr(bh.Histogram, "fill", raise_error)
     with pytest.raises(MemoryError, match="cannot grow"):
-        fill_values(np.ones(size), hist.Hist.new.Reg(1, 0, 1).Double())
+        fill_values(np.ones(size), hist.Hist.new.Reg(1, 0, 1, growth=True).Double())
 
 
 def test_label_limit_is_an_error():

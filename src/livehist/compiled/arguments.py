@@ -2,7 +2,7 @@
 
 import functools
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from typing import Any
 
@@ -14,7 +14,8 @@ import numpy as np
 
 from livehist.compiled.array_types import ListType
 from livehist.compiled.buffers import BufferTable
-from livehist.compiled.fill_buffer import FillBuffer, list_fill_parameters
+from livehist.compiled.direct_fill import count_direct_sums, open_descriptor
+from livehist.compiled.fill_buffer import FillBuffer, FillParameter, list_fill_parameters
 from livehist.compiled.histogram_types import HistogramDictType, HistogramType
 from livehist.compiled.schema import Node, RecordNode, Schema
 from livehist.events.reader import get_chunk_columns
@@ -86,16 +87,14 @@ class _ArrayArgument(Argument):
 
 
 class _HistogramArgument(Argument):
-    def __init__(self, histogram: Any) -> None:
-        super().__init__(histogram, _get_histogram_type(list_fill_parameters(histogram)))
-
     def bind_value(self, used_nodes: UsedNodes, stack: ExitStack) -> Any:
+        if self.numba_type.direct_sum_count:
+            return stack.enter_context(open_descriptor(self.value))
         return FillBuffer(self.value, self.numba_type.parameters, stack).address
 
 
 class _HistogramDictArgument(Argument):
-    def __init__(self, histograms: dict[str, Any]) -> None:
-        items = {key: _HistogramArgument(histogram) for key, histogram in histograms.items()}
+    def __init__(self, items: dict[str, Argument]) -> None:
         super().__init__(items, HistogramDictType({key: item.numba_type for key, item in items.items()}))
 
     def bind_value(self, used_nodes: UsedNodes, stack: ExitStack) -> Any:
@@ -114,22 +113,52 @@ class _TupleArgument(Argument):
         return tuple(item.bind_value(used_nodes, stack) for item in self.value)
 
 
-def convert_argument(value: Any, names: frozenset[str], label: str) -> Argument:
-    """`names` are the field names that the function may use; `label` names the argument in messages."""
+def _iter_histograms(values: Iterable[Any]) -> Iterator[Any]:
+    for value in values:
+        if isinstance(value, bh.Histogram):
+            yield value
+        elif isinstance(value, tuple | list | dict):
+            yield from _iter_histograms(value.values() if isinstance(value, dict) else value)
+
+
+def _choose_histogram_types(values: Sequence[Any]) -> dict[int, HistogramType]:
+    """Return types by `id`. Histograms with equal parameters share a type, so that one variable can hold either."""
+    parameters_by_id: dict[int, tuple[FillParameter, ...]] = {}
+    sum_counts: dict[tuple[FillParameter, ...], int] = {}
+    for histogram in _iter_histograms(values):
+        parameters = parameters_by_id[id(histogram)] = list_fill_parameters(histogram)
+        if sum_counts.setdefault(parameters, sum_count := count_direct_sums(histogram)) != sum_count:
+            sum_counts[parameters] = 0
+    return {key: _get_histogram_type(item, sum_counts[item]) for key, item in parameters_by_id.items()}
+
+
+def convert_arguments(values: Sequence[Any], names: frozenset[str], labels: Sequence[str]) -> list[Argument]:
+    """`names` are the field names that the function may use; `labels` name the arguments in messages."""
+    histogram_types = _choose_histogram_types(values)
+    return [_convert_argument(value, names, labels[index], histogram_types) for index, value in enumerate(values)]
+
+
+def _convert_argument(
+    value: Any, names: frozenset[str], label: str, histogram_types: dict[int, HistogramType]
+) -> Argument:
     if isinstance(value, ak.Array):
         return _ArrayArgument(value, names, label)
     if isinstance(value, bh.Histogram):
-        return _HistogramArgument(value)
+        return _HistogramArgument(value, histogram_types[id(value)])
     if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
         value = np.array(value)
         value.flags.writeable = False  # A write to this copy would be lost.
     if isinstance(value, tuple | list):
-        items = [convert_argument(item, names, f"{label}[{index}]") for index, item in enumerate(value)]
+        items = [
+            _convert_argument(item, names, f"{label}[{index}]", histogram_types) for index, item in enumerate(value)
+        ]
         return _TupleArgument(items, type(value) if isinstance(value, tuple) else tuple)
     if isinstance(value, dict):
         if not all(isinstance(key, str) and isinstance(item, bh.Histogram) for key, item in value.items()):
             raise TypeError(f"argument {label} is a dict, so it must map strings to histograms")
-        return _HistogramDictArgument(value)
+        return _HistogramDictArgument(
+            {key: _HistogramArgument(item, histogram_types[id(item)]) for key, item in value.items()}
+        )
     try:
         return Argument(value, numba.typeof(value))
     except ValueError:

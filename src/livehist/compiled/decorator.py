@@ -19,14 +19,14 @@ from cachetools.keys import hashkey
 from numba import typed
 from numba.core.errors import TypingError
 
-from livehist.compiled.arguments import Argument, UsedNodes, convert_argument
-from livehist.compiled.hyperbolic import register_hyperbolic_functions
+from livehist.compiled.arguments import Argument, UsedNodes, convert_arguments
+from livehist.compiled.float32_math import register_float32_functions
 from livehist.compiled.program import SOURCE_ATTRIBUTE, Program, create_dispatcher
 from livehist.compiled.schema import Schema, prune_node
 
 _UNKNOWN_FIELD_PATTERN = re.compile(r"Unknown attribute '(\w+)' of type (?:OptionalType\()?([^#\s]+)#")
 
-register_hyperbolic_functions()
+register_float32_functions()
 
 
 class _Kernel(NamedTuple):
@@ -67,8 +67,8 @@ def _call_kernel(function: FunctionType, values: tuple[Any, ...], keywords: dict
         bound = inspect.signature(function).bind(*values, **keywords)
         bound.apply_defaults()
         values = bound.args
-    program, labels = Program(function), function.__code__.co_varnames
-    arguments = [convert_argument(value, program.names, labels[index]) for index, value in enumerate(values)]
+    program = Program(function)
+    arguments = convert_arguments(values, program.names, function.__code__.co_varnames)
     kernel = _compile_kernel(function, program, arguments)
     with ExitStack() as stack:
         try:

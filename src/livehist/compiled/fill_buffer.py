@@ -11,7 +11,7 @@ import boost_histogram as bh
 import numpy as np
 
 # A buffer is an array of 64-bit words: a header, the labels of string axes, and then one column per parameter.
-ROW_COUNT_WORD, IS_WEIGHTED_WORD, FLUSH_CALLBACK_WORD, HISTOGRAM_WORD, LABELS_END_WORD, FIRST_LABEL_WORD = range(6)
+HISTOGRAM_WORD, ROW_COUNT_WORD, IS_WEIGHTED_WORD, FLUSH_CALLBACK_WORD, LABELS_END_WORD, FIRST_LABEL_WORD = range(6)
 FIRST_COLUMN_WORD = 8192
 ROW_CAPACITY = 16384
 
@@ -47,7 +47,7 @@ class FillBuffer:
     def __init__(self, histogram: Any, parameters: tuple[FillParameter, ...], stack: ExitStack) -> None:
         self._histogram, self._parameters = histogram, parameters
         self._words = np.empty(FIRST_COLUMN_WORD + len(parameters) * ROW_CAPACITY, np.int64)
-        self._words[:FIRST_LABEL_WORD] = 0, 0, _FLUSH_CALLBACK_ADDRESS, id(histogram), FIRST_LABEL_WORD
+        self._words[:FIRST_LABEL_WORD] = id(histogram), 0, 0, _FLUSH_CALLBACK_ADDRESS, FIRST_LABEL_WORD
         self.address = self._words.ctypes.data
         self.error: BaseException | None = None
         _open_buffers[self.address] = self

@@ -1,4 +1,4 @@
-"""numba types for a histogram, whose `fill` appends a row to a `FillBuffer`, and for a dict of histograms."""
+"""numba types for a histogram with its `fill` method, and for a dict of histograms."""
 
 import inspect
 import operator
@@ -11,6 +11,7 @@ from numba.cpython.unicode import _get_code_point
 from numba.extending import NativeValue, box, infer_getattr, lower_builtin, models, register_model, unbox
 
 from livehist.compiled.array_types import TABLE_TYPE, raise_if, unbox_table
+from livehist.compiled.direct_fill import emit_direct_fill
 from livehist.compiled.fill_buffer import (
     FIRST_COLUMN_WORD,
     FIRST_LABEL_WORD,
@@ -34,15 +35,16 @@ _LABEL_LIMIT_MESSAGE = f"the labels filled into one histogram exceed {FIRST_COLU
 
 
 class HistogramType(types.Type):
-    """A value is the address of a `FillBuffer`."""
+    """A value is the address of a `FillBuffer`, or of a descriptor for direct fills if `direct_sum_count` is not 0."""
 
-    def __init__(self, parameters: tuple[FillParameter, ...]) -> None:
-        self.parameters = parameters
-        super().__init__(f"histogram({', '.join(f'{name!r}: {kind}' for name, kind in parameters)})")
+    def __init__(self, parameters: tuple[FillParameter, ...], direct_sum_count: int) -> None:
+        self.parameters, self.direct_sum_count = parameters, direct_sum_count
+        names = ", ".join(f"{name!r}: {kind}" for name, kind in parameters)
+        super().__init__(f"histogram({names}, {direct_sum_count=})")
 
 
 class HistogramDictType(types.Type):
-    """A value is the address of a table with one `FillBuffer` address per key."""
+    """A value is the address of a table with one `HistogramType` value per key."""
 
     def __init__(self, item_types: dict[str, HistogramType]) -> None:
         self.item_types = item_types
@@ -112,6 +114,14 @@ def _intern_label(words: Any, label: str) -> int:
 @lower_builtin("livehist.fill", HistogramType, types.VarArg(types.Any))
 def _lower_fill(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     words, *values = arguments
+    if signature.args[0].direct_sum_count:
+        emit_direct_fill(builder, signature.args[0], words, values, cgutils.true_bit)
+    else:
+        _emit_buffered_fill(context, builder, signature, words, values)
+    return context.get_dummy_value()
+
+
+def _emit_buffered_fill(context: Any, builder: Any, signature: Any, words: Any, values: list[Any]) -> None:
     row_count_pointer = cgutils.gep(builder, words, ROW_COUNT_WORD)
     row = builder.load(row_count_pointer)
     for index, value in enumerate(values):
@@ -132,7 +142,6 @@ def _lower_fill(context: Any, builder: Any, signature: Any, arguments: Any) -> A
         callback = builder.inttoptr(builder.load(cgutils.gep(builder, words, FLUSH_CALLBACK_WORD)), callback_type)
         has_failed = builder.icmp_signed("!=", builder.call(callback, [words]), row.type(1))
         raise_if(context, builder, has_failed, FlushError, "the histogram's fill method failed")
-    return context.get_dummy_value()
 
 
 @infer_global(operator.getitem)

@@ -13,6 +13,8 @@ import xxhash
 from numba.core.registry import cpu_target
 from numba.extending import is_jitted
 
+from livehist.compiled.pipeline import EventLoopCompiler
+
 SOURCE_ATTRIBUTE = "__livehist_source__"  # The undecorated function, on the result of `jit`.
 _LIBRARY_NAMES = sys.stdlib_module_names | {"awkward", "numba", "numpy", "vector"}
 
@@ -124,7 +126,7 @@ def create_dispatcher(function: FunctionType, dispatchers: dict[FunctionType, An
     copy = FunctionType(function.__code__, {"__name__": __name__}, None, function.__defaults__, cells)
     # The numpy error model makes a division by zero give inf or NaN, as it does in awkward code.
     options: Any = {"error_model": "numpy", "no_cfunc_wrapper": True, "no_cpython_wrapper": bool(dispatchers)}
-    dispatchers[function] = numba.njit(copy, boundscheck=True, **options)
+    dispatchers[function] = numba.njit(copy, boundscheck=True, pipeline_class=EventLoopCompiler, **options)
     for name, value in _select_items(function.__globals__, names.global_names).items():
         copy.__globals__[name] = _replace_helpers(value, names.attribute_names, dispatchers)
     for cell, original in zip(cells, function.__closure__ or (), strict=True):
