@@ -36,3 +36,11 @@ append-only log would need one fsync, but also compaction, and was not built. Th
 
 The cache of names first took the result of each directory scan as it was, and so listed blobs that were deleted during
 the scan. Each difference is now checked under the lock.
+
+## Scrubbing
+
+A corrupt copy of a blob that nobody read stayed in the listing, so the leader never replaced it, and a read that failed
+with EIO did not remove it either. A scrub by the leader would send every blob over the WAN. Each master therefore
+verifies its own disk and moves corrupt files aside; the leader's count of blobs then triggers the ordinary repair, with
+no new message. The limits of 10 MB and 20 blobs a second were chosen, not tuned: a pass over 100,000 small blobs takes
+83 minutes, and one over 1 TB takes 28 hours. A sole master has no second copy, and does not scrub.

@@ -114,6 +114,33 @@ def test_partition_of_the_leading_site_elects_another_master(tmp_path, require_p
         assert cluster.connect().get_query(query.id).result(TIMEOUT).outputs == EXPECTED_OUTPUTS
 
 
+def test_corrupt_copy_of_a_blob_that_nobody_reads_is_replaced(tmp_path, require_program):
+    require_program("etcd")
+    with LocalCluster(generate_roots(tmp_path, ["cern"]), 0, master_count=3) as cluster:
+        client = cluster.connect()
+        blob = client.register_dataset("dy", "dy/*.root").manifest_blob
+        leader = client.get_cluster_status().leader
+        follower = next(node for node in cluster.nodes if node.role == "master" and node.name != leader)
+        path = follower.state_directory / "blobs" / blob
+        wait_until(path.exists)
+        expected = path.read_bytes()
+        path.write_bytes(expected[:-1] + bytes([expected[-1] ^ 1]))
+        cluster.restart_node(follower.name)  # A pass of the scrub begins at each start.
+        wait_until(lambda: path.with_name(f".corrupt-{blob}").exists() and path.exists())
+        assert path.read_bytes() == expected
+
+
+def test_sole_master_without_its_metadata_keeps_its_blobs(tmp_path):
+    sites = generate_roots(tmp_path, ["cern"])
+    with LocalCluster(sites, 0, state_directory=tmp_path / "state") as cluster:
+        blob = cluster.connect().register_dataset("dy", "dy/*.root").manifest_blob
+        directory = cluster.get_node("master-0").state_directory
+    (directory / "metadata.sqlite").unlink()
+    with pytest.raises(LivehistError, match="missing or empty"):
+        LocalCluster(sites, 0, state_directory=tmp_path / "state").close()
+    assert (directory / "blobs" / blob).exists()
+
+
 def test_no_process_outlives_a_killed_parent(tmp_path):
     script = (
         "import livehist, signal\n"

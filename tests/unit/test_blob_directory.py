@@ -93,3 +93,31 @@ def test_listing_reflects_every_completed_write_and_deletion(store):
         await asyncio.gather(*map(check_listings, "abcdef"))
 
     asyncio.run(check_concurrently())
+
+
+@pytest.mark.parametrize(("error_number", "expected_names"), [(errno.EIO, []), (errno.EMFILE, ["name"])])
+def test_only_a_media_error_removes_a_blob_from_the_listing(store, monkeypatch, error_number, expected_names):
+    def fail_read(path):
+        raise OSError(error_number, os.strerror(error_number))
+
+    asyncio.run(store.write("name", [b"content"]))
+    monkeypatch.setattr(blobs, "_read_verified_content", fail_read)
+    with pytest.raises((NotFoundError, OSError)):
+        asyncio.run(store.read("name"))
+    assert asyncio.run(store.list_names()) == expected_names
+
+
+def test_scrub_is_limited_in_bytes_and_in_blobs_per_second(store, monkeypatch):
+    delays = []
+
+    async def record_delay(seconds):
+        if seconds == blobs.SCRUB_PAUSE_SECONDS:
+            raise StopAsyncIteration
+        delays.append(seconds)
+
+    asyncio.run(store.write("small", [b"content"]))
+    asyncio.run(store.write("large", [bytes(2_000_000)]))
+    monkeypatch.setattr(asyncio, "sleep", record_delay)
+    with pytest.raises(StopAsyncIteration):
+        asyncio.run(store.scrub_blobs())
+    assert sorted(delays) == [1 / blobs.SCRUB_BLOBS_PER_SECOND, 2_000_000 / blobs.SCRUB_BYTES_PER_SECOND]

@@ -47,11 +47,10 @@ async def assemble_node(config: NodeConfig, network: Network, resources: AsyncEx
 def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     directory = Path(config.state_directory)
     member = None if config.etcd is None else _create_etcd_member(config.name, config.etcd, directory / "etcd")
-    other_store = directory / ("etcd" if member is None else "metadata.sqlite")
-    if other_store.exists():  # With an empty metadata store, the master would delete every blob as unreferenced.
-        raise InvalidRequestError(f"{other_store} belongs to a cluster with a different number of masters")
+    _check_metadata_store(directory, uses_etcd=member is not None)
     metadata = SqliteStore(directory / "metadata.sqlite") if member is None else member.create_store()
     resources.push_async_callback(metadata.close)
+    blobs = DirectoryBlobStore(directory / "blobs")
     server = MasterServer(
         name=config.name,
         address=config.address,
@@ -61,11 +60,22 @@ def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExi
         profile=get_profile(),
         network=network,
         metadata=metadata,
-        blobs=DirectoryBlobStore(directory / "blobs"),
+        blobs=blobs,
         memory_limit_bytes=config.memory_limit_bytes or psutil.virtual_memory().total // 2,
         retention_seconds=config.retention_seconds,
     )
-    return Assembly(server, [server.run] if member is None else [member.run, server.run])
+    return Assembly(server, [server.run] if member is None else [member.run, server.run, blobs.scrub_blobs])
+
+
+def _check_metadata_store(directory: Path, *, uses_etcd: bool) -> None:
+    """With an empty metadata store, the master would delete every blob as unreferenced."""
+    database = directory / "metadata.sqlite"
+    if (other_store := database if uses_etcd else directory / "etcd").exists():
+        raise InvalidRequestError(f"{other_store} belongs to a cluster with a different number of masters")
+    if not (uses_etcd or (database.exists() and database.stat().st_size)) and any(directory.glob("blobs/[!.]*")):
+        raise InvalidRequestError(
+            f"{database} is missing or empty; restore it, or delete {directory / 'blobs'} to start an empty cluster"
+        )
 
 
 def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> "EtcdMember":

@@ -1,8 +1,11 @@
 """A blob store with one checksummed file per blob."""
 
 import asyncio
+import contextlib
+import errno
 import logging
 import os
+import random
 import re
 import struct
 import threading
@@ -14,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-from livehist.errors import InvalidRequestError, NotFoundError
+from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
 from livehist.model.codec import Buffer, check_format_version, count_bytes
 from livehist.system.durable_files import create_directory, delete_temporary_files, write_file
 
@@ -27,6 +30,9 @@ _NAME_PATTERN = re.compile(r"\w[\w.:@+=-]{0,199}", re.ASCII)
 _THREAD_COUNT = 8
 # A directory scan finds files that another program removed. It takes about 1 microsecond per name.
 _SCAN_INTERVAL_SECONDS_PER_NAME = 0.002
+SCRUB_BYTES_PER_SECOND = 10e6
+SCRUB_BLOBS_PER_SECOND = 20
+SCRUB_PAUSE_SECONDS = 3600.0
 
 
 def compute_checksum(content: Sequence[Buffer], seed: int = 0) -> int:
@@ -63,6 +69,28 @@ class DirectoryBlobStore:
     async def list_names(self) -> list[str]:
         return await asyncio.wrap_future(self._executor.submit(self._list_names))
 
+    async def scrub_blobs(self) -> None:
+        """Verify every blob, again and again. A corrupt one leaves the listing, so the leader replaces it."""
+        while True:
+            names = await self.list_names()
+            random.shuffle(names)  # A master that restarts often still reaches all of them.
+            for name in names:
+                byte_count = await asyncio.wrap_future(self._executor.submit(self._scrub_blob, self._get_path(name)))
+                await asyncio.sleep(max(byte_count / SCRUB_BYTES_PER_SECOND, 1 / SCRUB_BLOBS_PER_SECOND))
+            await asyncio.sleep(SCRUB_PAUSE_SECONDS)
+
+    def _scrub_blob(self, path: Path) -> int:
+        """Return the number of bytes verified."""
+        try:
+            with path.open("rb") as file:  # The page cache can hold an intact copy of a corrupt file.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            return len(self._read_blob(path))
+        except (FileNotFoundError, NotFoundError):
+            return 0
+        except (OSError, ProtocolError) as error:
+            logger.error("cannot verify blob %s: %s", path.name, error)
+            return 0
+
     def _get_path(self, name: str) -> Path:
         if not _NAME_PATTERN.fullmatch(name):
             raise InvalidRequestError(f"blob name {name[:250]!r} does not match {_NAME_PATTERN.pattern}")
@@ -80,8 +108,14 @@ class DirectoryBlobStore:
         except FileNotFoundError:
             self._remove_name(path.name)
             raise NotFoundError(f"blob {path.name} does not exist") from None
+        except OSError as error:
+            if error.errno != errno.EIO:  # A bad sector, or a file system's own checksum.
+                raise
+            content = None
         if content is None:
-            quarantine_path = path.replace(path.with_name(f".corrupt-{path.name}"))
+            quarantine_path = path.with_name(f".corrupt-{path.name}")
+            with contextlib.suppress(FileNotFoundError):  # A concurrent read has moved it.
+                path.replace(quarantine_path)
             self._remove_name(path.name)
             logger.error("blob %s is corrupt and was moved to %s", path.name, quarantine_path)
             raise NotFoundError(f"blob {path.name} is corrupt")
