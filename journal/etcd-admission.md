@@ -32,3 +32,21 @@ and failed. etcd truncates the log at the stored commit index, which it flushes 
 (`raft.MustSync`); the member may also never have received the last write. So the procedure stays manual, the manual
 states the loss, and the test checks every write that the member had applied before one further write.
 An independent check later restored the first test and fixed the recovery instead; see etcd-forced-recovery.md.
+
+## Block-level restores
+
+The example above still lost the entry if C came back from a block-level snapshot, which preserves the ctime. No stored
+value can help: B and C then hold exactly what they would hold after a power loss at the time of the snapshot. A rule
+that lets two rebooted members start must lose the entry.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for both peers at every start | Not built: a process crash while one master is down would stop the cluster. |
+| Record the kernel's boot ID | Not built: LVM and ZFS roll back without a reboot. |
+| A copy of the counter on tmpfs, incremented once more after etcd exits | Chosen. It shows a reboot and a rollback, and a process crash still needs one peer. |
+
+The price is that a rebooted master needs both peers or an operator, and rejoins if the other two are running.
+
+Waiting for both peers was not enough. If all three had rebooted, all three started, and B and C could elect a leader
+before A's etcd was up; a test that delays A's etcd lost the entry. Copies now announce the position of their logs, and
+the one with the earliest rejoins, so the first quorum includes the latest log.

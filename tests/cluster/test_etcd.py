@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import errno
 import functools
 import json
@@ -6,13 +7,14 @@ import random
 import shutil
 import ssl
 import sys
+from pathlib import Path
 
 import psutil
 import pytest
 import uvloop
 
 from livehist.errors import NotLeaderError, UnavailableError
-from livehist.storage import etcd_admin, etcd_state_file
+from livehist.storage import etcd_admin, etcd_member, etcd_state_file
 from livehist.storage.election import Election
 from livehist.storage.etcd import EtcdGateway
 from livehist.storage.etcd_announcements import receive_announcements
@@ -59,6 +61,11 @@ def restore_backup(backup_directory, directory, *, is_block_level=False):
         record = json.loads((directory / "state.json").read_text())
         record["marker_ctime_ns"] = (directory / f"data/marker-{record['marker_index']}").stat().st_ctime_ns
         (directory / "state.json").write_text(json.dumps(record))
+
+
+def emulate_reboot(directory):
+    disk_id = json.loads((directory / "state.json").read_text())["state"]["disk_id"]
+    Path(f"/dev/shm/livehist-etcd-{disk_id}").unlink(missing_ok=True)
 
 
 def fail_write(path, content):
@@ -174,6 +181,68 @@ async def test_old_disk_does_not_vote(tmp_path, is_block_level):
         cluster.start_members("a")
         assert (await cluster.wait_for_voters("abc"))["c"] != member_ids["c"]
         await cluster.check_saved_entries("abc")
+
+
+@pytest.mark.parametrize("rebooted_names", ["", "c", "abc"])
+@run_in_event_loop
+async def test_block_level_restore_does_not_vote_with_a_peer_that_is_as_old(tmp_path, rebooted_names):
+    async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
+        await cluster.bootstrap_members()
+        await cluster.stop_members("b")
+        backup_directory = await create_outdated_backup(cluster, "c", witness_names="a")
+        await cluster.stop_members("ac")
+        restore_backup(backup_directory, tmp_path / "c", is_block_level=True)
+        for name in rebooted_names:
+            emulate_reboot(tmp_path / name)
+        cluster.start_members("bc")
+        await asyncio.sleep(ADMISSION_WAIT_SECONDS)
+        assert cluster.find_process("c") is None
+        cluster.start_members("a")
+        await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_snapshot_with_a_current_counter_does_not_outvote_the_latest_log(tmp_path, monkeypatch):
+    """Only a has the last entry, and its etcd is slow to start."""
+    release_a, run_etcd = asyncio.Event(), etcd_member.run_etcd
+
+    @contextlib.asynccontextmanager
+    async def run_etcd_late(executable, arguments):
+        if "--name=a" in arguments:
+            await release_a.wait()
+        async with run_etcd(executable, arguments) as process:
+            yield process
+
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await cluster.stop_members("b")
+        with monkeypatch.context() as patch:
+            patch.setattr(etcd_state_file, "write_file", fail_write)  # Holds the counters.
+            await cluster.save_entry()
+            backup_directory = shutil.copytree(tmp_path / "c", tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+            await cluster.save_entry()
+            await cluster.stop_members("ac")
+        restore_backup(backup_directory, tmp_path / "c", is_block_level=True)
+        for name in "abc":
+            emulate_reboot(tmp_path / name)
+        monkeypatch.setattr(etcd_member, "run_etcd", run_etcd_late)
+        cluster.start_members("abc")
+        await asyncio.sleep(ADMISSION_WAIT_SECONDS)
+        release_a.set()
+        await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_two_rebooted_members_start_once_the_operator_confirms_their_disks(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await cluster.stop_members("abc")
+        for name in "bc":
+            emulate_reboot(tmp_path / name)
+            (tmp_path / name / "disk-is-current").touch()
+        cluster.start_members("bc")
+        await cluster.check_saved_entries("bc")
+        assert not list(tmp_path.glob("*/disk-is-current"))
 
 
 @run_in_event_loop

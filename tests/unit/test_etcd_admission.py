@@ -18,6 +18,7 @@ EMPTY = build_announcement(Phase.EMPTY, counter=0)
 VOTER = build_announcement(Phase.VOTER)
 LAGGING_VOTER = build_announcement(Phase.VOTER, counter=0)
 COPY = build_announcement(Phase.VOTER, is_copy=True)
+LATER_COPY = build_announcement(Phase.VOTER, is_copy=True, log_position=(1, 1))
 STALE = build_announcement(Phase.STALE)
 
 
@@ -40,6 +41,9 @@ STALE = build_announcement(Phase.STALE)
         (COPY, [LAGGING_VOTER], Admission.WAIT),
         (COPY, [VOTER, VOTER], Admission.REJOIN),
         (COPY, [VOTER, COPY], Admission.START),
+        (COPY, [VOTER, LATER_COPY], Admission.REJOIN),
+        (COPY, [LATER_COPY, LATER_COPY], Admission.REJOIN),
+        (LATER_COPY, [VOTER, COPY], Admission.START),
         (COPY, [VOTER, build_announcement(Phase.LEARNER)], Admission.START),
         (COPY, [VOTER, build_announcement(Phase.VOTER, is_failing=True)], Admission.START),
     ],

@@ -2,7 +2,8 @@
 
 Raft is safe only if no member forgets a vote or an acknowledged entry. Each member therefore increments a counter
 twice a second, first on its disk and then in etcd, and the others copy the counter to their disks. A member whose
-counter is below a peer's copy has an old disk.
+counter is below a peer's copy has an old disk. A peer that lags proves nothing, so a disk that may be a restored copy
+also needs both peers.
 """
 
 import enum
@@ -36,12 +37,14 @@ class Announcement(Struct, frozen=True):
     """What a member sends to the peers that wait for admission."""
 
     state: MemberState
-    is_copy: bool = False  # the state directory was restored or moved since the last write
+    is_copy: bool = False  # the state directory may have been restored since the last write
     is_failing: bool = False  # etcd keeps exiting
+    log_position: tuple[int, int] = (0, 0)  # the term and index of the last entry of a copy
 
-    @property
-    def is_intact_voter(self) -> bool:
-        return self.state.phase is Phase.VOTER and not self.is_copy and not self.is_failing
+    def supersedes(self, copy: "Announcement") -> bool:
+        """Return whether this member can vote, and either is no copy or has a later log than `copy`."""
+        has_later_log = (self.log_position, self.state.name) > (copy.log_position, copy.state.name)
+        return self.state.phase is Phase.VOTER and not self.is_failing and (has_later_log or not self.is_copy)
 
 
 class Admission(enum.Enum):
@@ -66,8 +69,8 @@ def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_co
     if state.phase in (Phase.EMPTY, Phase.STALE):
         return Admission.REJOIN if Phase.VOTER in peer_phases else Admission.WAIT
     if local.is_copy:
-        # A peer that lags proves nothing, and a copy can be more recent than the last increment of the counter.
         if not has_all_peers:
             return Admission.WAIT
-        return Admission.REJOIN if all(peer.is_intact_voter for peer in peers) else Admission.START
+        # The copy with the earliest log does not vote, so no quorum forms without the member that has every commit.
+        return Admission.REJOIN if all(peer.supersedes(local) for peer in peers) else Admission.START
     return Admission.START if has_all_peers or peer_phases - {Phase.EMPTY, Phase.STALE} else Admission.WAIT

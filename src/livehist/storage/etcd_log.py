@@ -1,9 +1,6 @@
-"""Prepares the write-ahead log of a stopped etcd member for `--force-new-cluster`.
+"""Reads and amends the write-ahead log of a stopped etcd member."""
 
-That option discards the entries after the stored commit index. etcd flushes the index only with a later entry, so
-acknowledged writes can be among them. See journal/etcd-forced-recovery.md.
-"""
-
+import contextlib
 import io
 import logging
 import os
@@ -16,10 +13,11 @@ import google_crc32c
 logger = logging.getLogger(__name__)
 
 # Values of `walpb.Record.type`.
-_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD = 2, 3, 4
-# Protocol Buffers field numbers of `walpb.Record`, `raftpb.Entry` and `raftpb.HardState`.
+_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
+# Protocol Buffers field numbers of `walpb.Record`, `raftpb.Entry`, `walpb.Snapshot` and `raftpb.HardState`.
 _RECORD_TYPE, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
-_ENTRY_INDEX = 3
+_ENTRY_TERM, _ENTRY_INDEX = 2, 3
+_SNAPSHOT_TERM, _SNAPSHOT_INDEX = 2, 1
 _STATE_COMMIT_INDEX = 3
 _LENGTH_DELIMITED = 2
 # A frame's header has the record's size in 7 bytes. Its last byte is 0, or this flag plus the size of the padding.
@@ -68,10 +66,10 @@ def _encode_fields(fields: dict[int, Any]) -> bytes:
 
 def _read_records(segment: Path) -> Iterator[_Record]:
     """Raise `ValueError` or `KeyError` unless `segment` consists of intact records and then only zeros."""
-    checksum = 0
+    checksum, segment_size = 0, segment.stat().st_size
     with segment.open("rb") as file:
         while any(header := file.read(_HEADER_BYTES)):
-            if (size := int.from_bytes(header[:-1], "little")) > segment.stat().st_size:
+            if (size := int.from_bytes(header[:-1], "little")) > segment_size:
                 raise ValueError(f"the record at offset {file.tell()} is larger than {segment.name}")
             fields = _decode_fields(file.read(size))
             record_type, data = fields[_RECORD_TYPE], fields.get(_RECORD_DATA, b"")
@@ -93,8 +91,30 @@ def _append_state(segment: Path, previous: _Record, state: bytes) -> None:
         os.fsync(file)
 
 
+def read_log_position(data_directory: Path) -> tuple[int, int]:
+    """Return the term and index of the last intact entry, or of a later snapshot."""
+    snapshot_position = (0, 0)
+    for segment in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
+        last_entry = None
+        with contextlib.suppress(ValueError, KeyError, TypeError):  # A power loss can tear the last record.
+            for record in _read_records(segment):
+                if record.type == _ENTRY_RECORD:
+                    last_entry = record.data
+                elif record.type == _SNAPSHOT_RECORD:
+                    snapshot = _decode_fields(record.data)
+                    snapshot_position = max(snapshot_position, (snapshot[_SNAPSHOT_TERM], snapshot[_SNAPSHOT_INDEX]))
+        if last_entry is not None:
+            entry = _decode_fields(last_entry)
+            return max(snapshot_position, (entry[_ENTRY_TERM], entry[_ENTRY_INDEX]))
+    return snapshot_position
+
+
 def commit_logged_entries(data_directory: Path) -> None:
-    """Append a record that marks every logged entry as committed. A damaged log is left for etcd to repair."""
+    """Append a record that marks every logged entry as committed. A damaged log is left for etcd to repair.
+
+    `--force-new-cluster` discards the entries after the stored commit index. etcd flushes the index only with a later
+    entry, so acknowledged writes can be among them. See journal/etcd-forced-recovery.md.
+    """
     # A segment starts with the state, so the last entry is in one of the last two.
     segments = sorted(data_directory.glob("member/wal/*.wal"))[-2:]
     last_record_by_type = {}

@@ -13,6 +13,7 @@ from livehist.storage.etcd import EtcdGateway, EtcdStore
 from livehist.storage.etcd_admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
 from livehist.storage.etcd_admission import Admission, Announcement, Phase, decide_admission
 from livehist.storage.etcd_announcements import receive_announcements, send_announcements
+from livehist.storage.etcd_log import commit_logged_entries, read_log_position
 from livehist.storage.etcd_process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd_state_file import MemberStateFile
 from livehist.system.durable_files import sync_path
@@ -23,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 # An operator creates this file in the data directory to rebuild the cluster from this member alone.
 FORCE_FILE_NAME = "force-new-cluster"
+# An operator creates this file to declare that the disk was not restored, if a peer stays down after a reboot.
+CURRENT_DISK_FILE_NAME = "disk-is-current"
 _FORCED_COUNTER_INCREMENT = 10**9
 _COUNTER_PREFIX = "etcd/counters/"
 _MONITOR_INTERVAL_SECONDS = 0.5
@@ -72,6 +75,7 @@ class EtcdMember:
         self._store = self.create_store()
         self._crash_count = 0
         self._next_warning_time = 0.0
+        self._log_position = (0, 0)
 
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
@@ -83,6 +87,8 @@ class EtcdMember:
         try:
             with contextlib.suppress(OSError):  # repeated by the supervisor
                 await self._reconcile_phase()
+            if self._state_file.is_copy:
+                self._log_position = await asyncio.to_thread(read_log_position, self._configuration.data_directory)
             async with asyncio.TaskGroup() as tasks:
                 for gateway in self._peer_gateways:
                     tasks.create_task(send_announcements(gateway, self._build_announcement))
@@ -94,7 +100,7 @@ class EtcdMember:
 
     def _build_announcement(self) -> Announcement:
         is_failing = self._crash_count >= _MAX_CONSECUTIVE_CRASHES
-        return Announcement(self._state_file.state, self._state_file.is_copy, is_failing)
+        return Announcement(self._state_file.state, self._state_file.is_copy, is_failing, self._log_position)
 
     def _log_problem(self, problem: object) -> None:
         now = asyncio.get_running_loop().time()
@@ -106,10 +112,20 @@ class EtcdMember:
         while True:
             try:
                 await self._reconcile_phase()
-                await self._run_process(await self._prepare_start())
+                arguments = await self._prepare_start()
+                try:
+                    await self._run_process(arguments)
+                finally:
+                    await self._outdate_snapshots()
             except OSError as error:  # includes UnavailableError and a full disk
                 self._log_problem(error)
             await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+    async def _outdate_snapshots(self) -> None:
+        """Increment the counter after etcd's last write, so that every snapshot of the running member is older."""
+        if (state := self._state_file.state).phase is Phase.VOTER and not self._state_file.is_copy:
+            with contextlib.suppress(OSError):
+                await self._state_file.update_state(counters=dict(Counter(state.counters) + Counter([state.name])))
 
     async def _reconcile_phase(self) -> None:
         """Mark the data as stale if either the state file or etcd's write-ahead log is missing."""
@@ -129,8 +145,6 @@ class EtcdMember:
         is_forced = (self._directory / FORCE_FILE_NAME).exists() and self._has_log()
         if is_forced:
             logger.warning("etcd member %s removes all other members, as %s exists", self._member.name, FORCE_FILE_NAME)
-            from livehist.storage.etcd_log import commit_logged_entries  # No other start needs it.
-
             await asyncio.to_thread(commit_logged_entries, self._configuration.data_directory)
             counters = Counter(self._state_file.state.counters)
             counters.update({member.name: _FORCED_COUNTER_INCREMENT for member in self._members})
@@ -166,6 +180,9 @@ class EtcdMember:
                 peers = get_announcements()
                 if len(peers) < len(self._peers) and loop.time() < deadline:
                     continue
+                if (self._directory / CURRENT_DISK_FILE_NAME).exists():
+                    (self._directory / CURRENT_DISK_FILE_NAME).unlink()
+                    await self._state_file.update_state()
                 admission = decide_admission(self._build_announcement(), peers, len(self._peers))
                 if admission is not Admission.WAIT:
                     return admission, peers

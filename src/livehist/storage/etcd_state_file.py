@@ -1,7 +1,9 @@
-"""The durable `MemberState` of an etcd member, and the detection of a copied state directory."""
+"""The durable `MemberState` of an etcd member, and the detection of a state directory that may be an old copy."""
 
 import asyncio
+import contextlib
 import logging
+import os
 import secrets
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,9 +14,18 @@ import msgspec
 from livehist.errors import ProtocolError
 from livehist.model.codec import check_format_version
 from livehist.storage.etcd_admission import STATE_VERSION, MemberState, Phase
-from livehist.system.durable_files import create_directory, delete_temporary_files, sync_path, write_file
+from livehist.system.durable_files import (
+    create_directory,
+    delete_temporary_files,
+    sync_path,
+    write_file,
+    write_private_file,
+)
 
 logger = logging.getLogger(__name__)
+
+# A block-level restore preserves ctimes. It needs a reboot, which empties this tmpfs, or it leaves this tmpfs as it is.
+VOLATILE_DIRECTORY = Path("/dev/shm")
 
 
 class _StateRecord(msgspec.Struct):
@@ -30,7 +41,7 @@ class _StateRecord(msgspec.Struct):
 
 
 class MemberStateFile:
-    """`state` changes only after the new value is on disk."""
+    """`state` changes only after the new value is on disk. `is_copy` unless the disk is known to be the latest."""
 
     def __init__(self, directory: Path, name: str) -> None:
         self.state = MemberState(STATE_VERSION, name, disk_id=secrets.token_hex(16))
@@ -49,6 +60,24 @@ class MemberStateFile:
     def _get_marker_path(self, index: int) -> Path:
         return self.data_directory / f"marker-{index}"
 
+    def _get_volatile_path(self, state: MemberState) -> Path:
+        return VOLATILE_DIRECTORY / f"livehist-etcd-{state.disk_id}"
+
+    def _has_latest_counter(self, state: MemberState) -> bool:
+        path = self._get_volatile_path(state)
+        try:
+            return path.lstat().st_uid == os.geteuid() and int(path.read_bytes()) <= state.counters.get(state.name, 0)
+        except (OSError, ValueError):
+            return False
+
+    def _write_volatile_counter(self) -> None:
+        path = self._get_volatile_path(self.state)
+        try:
+            write_private_file(path, b"%d" % self.state.counters.get(self.state.name, 0))
+        except OSError:
+            with contextlib.suppress(OSError):  # The next start then counts as one after a reboot.
+                path.unlink()
+
     def _load_record(self) -> None:
         try:
             record = msgspec.json.decode(self._path.read_bytes(), type=_StateRecord)
@@ -62,6 +91,7 @@ class MemberStateFile:
             raise ProtocolError(f"{self._path} belongs to member {record.state.name}, not to {self.state.name}")
         marker_path = self._get_marker_path(record.marker_index)
         is_copy = not marker_path.exists() or marker_path.stat().st_ctime_ns != record.marker_ctime_ns
+        is_copy = is_copy or not self._has_latest_counter(record.state)
         # The original of an empty disk may have bootstrapped the cluster since, so the copy gets a new disk_id.
         if not is_copy or record.state.phase is not Phase.EMPTY:
             self.state, self.is_copy, self._marker_index = record.state, is_copy, record.marker_index
@@ -78,3 +108,4 @@ class MemberStateFile:
             sync_path(self.data_directory)
         write_file(self._path, [msgspec.json.encode(_StateRecord(state, marker_index, marker_path.stat().st_ctime_ns))])
         self.state, self.is_copy, self._marker_index = state, False, marker_index
+        self._write_volatile_counter()
