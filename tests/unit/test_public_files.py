@@ -76,11 +76,12 @@ def test_missing_tree_error_lists_the_trees(public_files, tree):
         describe_file(str(public_files / "pduneana.root"), "a.root", tree, None)
 
 
-def test_rntuple_page_with_an_incorrect_checksum_is_a_read_error(public_files, tmp_path):
+@pytest.mark.parametrize("name", ["Muon_pt", "_collection0"], ids=["indexed", "read by uproot"])
+def test_rntuple_page_with_an_incorrect_checksum_is_a_read_error(public_files, tmp_path, name):
     path = Path(shutil.copyfile(public_files / RNTUPLE_NAME, tmp_path / RNTUPLE_NAME))
     with uproot.open(path) as file:
         locators = [page.locator for column in file["Events"].page_link_list[0][1:] for page in column.pages]
     for locator in locators:
         invert_byte(path, locator.offset + locator.num_bytes // 2)
     with open_file(path, tmp_path) as (record, open_chunk), pytest.raises(ReadError, match="incorrect checksum"):
-        open_chunk(0, record.entry_count).read_column("Muon_pt")
+        open_chunk(0, record.entry_count).read_layout(name)

@@ -14,7 +14,7 @@ from livehist.events.schema import PAGE_CHECKSUM_SIZE, Stream
 from livehist.model.codec import Buffer
 
 
-def _verify_page(block: memoryview) -> memoryview:
+def verify_page(block: memoryview) -> memoryview:
     """Return `block` without its checksum."""
     page, checksum = block[:-PAGE_CHECKSUM_SIZE], block[-PAGE_CHECKSUM_SIZE:]
     if xxhash.xxh3_64_intdigest(page) != int.from_bytes(checksum, "little"):
@@ -30,7 +30,7 @@ def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
 
 def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> None:
     if stream.has_checksums:
-        payload = _verify_page(payload)
+        payload = verify_page(payload)
     value_bytes, unsigned = values.view(np.uint8), values.view(f"u{values.itemsize}")
     if values.dtype == np.bool_:
         bits = _decompress_page(payload, (len(values) + 7) // 8)

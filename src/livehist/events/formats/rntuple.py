@@ -1,15 +1,20 @@
 """RNTuple metadata, and the field types that only uproot reads."""
 
+import functools
 import itertools
 import json
 import re
+from collections.abc import Sequence
 from typing import Any
 
 import awkward as ak
 
-from livehist.events.formats.interface import UnsupportedTypeError
+from livehist.events.backends.interface import ByteRange
+from livehist.events.formats.interface import ReadRanges, SourceFile, UnsupportedTypeError
 from livehist.events.index import IndexBuilder
+from livehist.events.pages import verify_page
 from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Layout, Stream
+from livehist.model.codec import Buffer
 
 _COLUMN_KEY = re.compile(r"column-(\d+)(-cardinality)?")  # uproot's form key for a physical column
 _UNINDEXED_TYPES = ("real32trunc", "real32quant", "switch")
@@ -24,8 +29,11 @@ def _drop_form_key(node: dict[str, Any]) -> dict[str, Any]:
 
 
 class ParsedRNTuple:
-    def __init__(self, ntuple: Any) -> None:
-        self._ntuple = ntuple
+    def __init__(self, ntuple: Any, file: SourceFile) -> None:
+        for group in ntuple.footer.cluster_group_records:  # uproot verifies only the header and the footer.
+            envelope, _ = ntuple.read_locator(group.page_list_link.locator, group.page_list_link.env_uncomp_size)
+            verify_page(memoryview(envelope.raw_data))
+        self._ntuple, self._file = ntuple, file
         self._field_by_name = {field.name: field for field in ntuple.fields}
         self._stream_by_column: dict[int, Stream] = {}
 
@@ -71,6 +79,8 @@ class ParsedRNTuple:
             self._ntuple.column_records[column].first_element_index == 0
             and self._ntuple.get_field_metadata(column).dtype_str not in _UNINDEXED_TYPES
             and all(column < len(cluster) and not cluster[column].suppressed for cluster in self._ntuple.page_link_list)
+            and len({page.has_checksum for pages in self._list_pages(column) for page in pages if page.num_elements})
+            < 2
         )
         return column if is_indexable else None
 
@@ -94,8 +104,24 @@ class ParsedRNTuple:
             )
         return self._stream_by_column[column]
 
+    @functools.cached_property
+    def _checksummed_ranges(self) -> set[ByteRange]:
+        pages = (page for cluster in self._ntuple.page_link_list for column in cluster for page in column.pages)
+        return {(page.locator.offset, page.locator.num_bytes) for page in pages if page.has_checksum}
+
+    def _read_verified_ranges(self, read_ranges: ReadRanges, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        """uproot reads one page at a time, without the checksum that follows it."""
+        ((offset, size),) = ranges
+        if (offset, size) not in self._checksummed_ranges:
+            return read_ranges(ranges)
+        return [verify_page(memoryview(read_ranges([(offset, size + PAGE_CHECKSUM_SIZE)])[0]))]
+
     def read_branch(self, path: str, start: int, stop: int) -> ak.Array:
+        read_ranges = self._file.read_ranges
+        self._file.read_ranges = functools.partial(self._read_verified_ranges, read_ranges)
         try:
             return self._field_by_name[path].array(entry_start=start, entry_stop=stop)
         except NotImplementedError as error:
             raise UnsupportedTypeError(str(error)) from error
+        finally:
+            self._file.read_ranges = read_ranges

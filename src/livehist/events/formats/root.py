@@ -23,6 +23,6 @@ def parse_root_tree(file: SourceFile, tree: str) -> ParsedTree:
         if key.fClassName in _TTREE_CLASS_NAMES:
             return ParsedTTree(key)
         if isinstance(found := key.get(), uproot.behaviors.RNTuple.RNTuple):
-            return ParsedRNTuple(found)
+            return ParsedRNTuple(found, file)
     tree_names = directory.keys(filter_classname=[*_TTREE_CLASS_NAMES, "ROOT::RNTuple"], cycle=False)
     raise ReadError(f"{file.name} has no tree {tree!r}; its trees are: {', '.join(tree_names) or 'none'}")
