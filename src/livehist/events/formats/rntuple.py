@@ -34,6 +34,10 @@ class ParsedRNTuple:
             envelope, _ = ntuple.read_locator(group.page_list_link.locator, group.page_list_link.env_uncomp_size)
             verify_page(memoryview(envelope.raw_data))
         self._ntuple, self._file = ntuple, file
+        pages = (page for cluster in ntuple.page_link_list for column in cluster for page in column.pages)
+        self._checksummed_ranges = {
+            (page.locator.offset, page.locator.num_bytes) for page in pages if page.has_checksum
+        }
         self._field_by_name = {field.name: field for field in ntuple.fields}
         self._stream_by_column: dict[int, Stream] = {}
 
@@ -79,8 +83,7 @@ class ParsedRNTuple:
             self._ntuple.column_records[column].first_element_index == 0
             and self._ntuple.get_field_metadata(column).dtype_str not in _UNINDEXED_TYPES
             and all(column < len(cluster) and not cluster[column].suppressed for cluster in self._ntuple.page_link_list)
-            and len({page.has_checksum for pages in self._list_pages(column) for page in pages if page.num_elements})
-            < 2
+            and len({page.has_checksum for pages in self._list_pages(column) for page in pages}) < 2
         )
         return column if is_indexable else None
 
@@ -103,11 +106,6 @@ class ParsedRNTuple:
                 stream_id, metadata.dtype.name, metadata.split, metadata.zigzag, metadata.delta, has_checksums
             )
         return self._stream_by_column[column]
-
-    @functools.cached_property
-    def _checksummed_ranges(self) -> set[ByteRange]:
-        pages = (page for cluster in self._ntuple.page_link_list for column in cluster for page in column.pages)
-        return {(page.locator.offset, page.locator.num_bytes) for page in pages if page.has_checksum}
 
     def _read_verified_ranges(self, read_ranges: ReadRanges, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """uproot reads one page at a time, without the checksum that follows it."""
