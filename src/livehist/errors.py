@@ -48,6 +48,10 @@ class ReadError(LivehistError, OSError):
     """A replica is unreachable, corrupt or differs from the registered file."""
 
 
+class InternalReadError(ReadError):
+    """A defect of livehist or of its installation prevented a read. The file may be intact."""
+
+
 class OutputError(LivehistError, TypeError):
     """An output cannot be merged exactly. The message names its key."""
 

@@ -5,13 +5,14 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from livehist.catalog import read_queue, remote, scanner_pool
+from livehist.catalog import read_queue, remote, scanner, scanner_pool
 from livehist.catalog.file_service import FileService
 from livehist.catalog.patterns import make_relative
-from livehist.errors import AuthenticationError, InvalidRequestError, ReadError
+from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file
 from livehist.events.generator import write_file
-from livehist.model.catalog_messages import ReadRanges
+from livehist.events.index import IndexBuilder
+from livehist.model.catalog_messages import DescribeFiles, ReadRanges
 from livehist.model.codec import encode
 from livehist.model.files import StorageRoot
 from livehist.transport.interface import Request, Response
@@ -131,3 +132,14 @@ def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, mo
 )
 def test_absolute_pattern_is_made_relative(pattern, location, expected):
     assert make_relative(pattern, location) == expected
+
+
+def test_internal_error_is_not_reported_as_a_corrupt_file(network, tmp_path, monkeypatch):
+    async def run_task_in_process(pool, task):
+        return scanner.run_task(task)
+
+    write_file(tmp_path / "disk/a.root", seed=1, file_index=0, event_count=100)
+    monkeypatch.setattr(scanner_pool.ScannerPool, "run_task", run_task_in_process)
+    monkeypatch.delattr(IndexBuilder, "build_index")
+    with pytest.raises(RegistrationError, match=r"internal error while reading .*AttributeError"):
+        asyncio.run(network.call("server:1", DescribeFiles("disk"), [encode([("a.root", "Events")])], timeout=60))

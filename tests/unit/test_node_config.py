@@ -32,7 +32,7 @@ def build_topology(site_count, worker_count, **settings):
             submaster=f"head{site}",
             workers=[f"node{site}-{worker}" for worker in range(worker_count)],
             local_roots={"disk": "/data"},
-            shared_roots=[StorageRoot(f"shared{site}", "/shared/data", "/shared/indexes")],
+            shared_roots=[StorageRoot(f"shared{site}", "/shared/data", "/shared/indexes", 12)],
         )
         for site in range(site_count)
     }
@@ -84,6 +84,7 @@ def test_six_sites_get_three_masters_and_distinct_roots(tmp_path):
     worker = configs["worker-node4-7"]
     assert worker.submaster_addresses == [configs[f"submaster-site{site}"].address for site in (4, 5, 0, 1, 2, 3)]
     assert [root.name for root in worker.storage_roots] == ["worker-node4-7-disk", "shared4"]
+    assert worker.storage_roots[1].data_server_count == 12
     assert [root.name for root in configs["submaster-site4"].storage_roots] == ["shared4"]
 
 

@@ -7,11 +7,14 @@ import numpy as np
 import pytest
 import uproot
 
+from livehist.catalog.scanner import run_task
+from livehist.catalog.scanner_pool import ListTask
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends import retries
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import list_files
 from livehist.events.sources import join_location
+from livehist.model.files import StorageRoot
 from tests.event_files import (
     build_columns,
     invert_byte,
@@ -172,5 +175,18 @@ def test_glob_at_a_redirector_finds_the_files_of_every_data_server(require_progr
         for server, name in [(first, "dy/a"), (second, "dy/b"), (first, "dy/c"), (second, "dy/c"), (second, "dy/x/d")]:
             (server.directory / name).parent.mkdir(exist_ok=True)
             (server.directory / name).touch()
-        assert list_files(redirector.url, "dy/**") == ["dy/a", "dy/b", "dy/c", "dy/x/d"]
-        assert list_files(redirector.url, "absent/*") == []
+        assert list_files(redirector.url, "dy/**", 2) == ["dy/a", "dy/b", "dy/c", "dy/x/d"]
+        assert list_files(redirector.url, "absent/*", 2) == []
+
+
+def test_glob_at_a_redirector_fails_without_one_of_its_data_servers(require_program):
+    def list_root(data_server_count):
+        return run_task(ListTask(StorageRoot("root", redirector.url, None, data_server_count), ["*"]))
+
+    with start_xrootd_cluster(require_program) as (redirector, first, _):
+        (first.directory / "a").touch()
+        with pytest.raises(ReadError, match=r"2 connected data servers.*data_server_count"):
+            list_files(redirector.url, "*")
+        assert list_files(redirector.url, "a") == ["a"]
+        assert list_root(2).matches == [(0, "a")]
+        assert "data_server_count is 3" in list_root(3).error

@@ -125,3 +125,9 @@ def test_executors_compile_a_function_that_numba_cannot_cache():
     dispatcher = SharingDispatcher(eval("lambda value: value + 1"), targetoptions={"nopython": True})
     dispatcher.enable_caching()
     assert dispatcher(1) == 2
+
+
+def test_glob_fails_for_a_broken_symbolic_link_as_on_a_cluster(project):
+    (project.directory / "other.root").symlink_to("unmounted/other.root")
+    with pytest.raises(livehist.RegistrationError, match=r"other\.root"):
+        livehist.run_local(len, "*.root")

@@ -10,7 +10,7 @@ from livehist.catalog.read_queue import ReadQueue
 from livehist.catalog.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
 from livehist.catalog.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.catalog.url_scanner import UrlScanner
-from livehist.errors import AuthenticationError, InvalidRequestError, ReadError
+from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.sources import Source, join_location, open_source
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
@@ -106,6 +106,8 @@ class FileService:
         remaining_tasks = iter(tasks)
 
         def add_result(task: DescribeTask, result: TaskResult) -> None:
+            if result.is_internal_error:  # As a problem of the file, it would let `check_files` omit intact events.
+                raise RegistrationError(f"{task.name}{origin}: {result.error}")
             if result.file is None:
                 descriptions.problems.append(f"{task.name}{origin}: {result.error}")
             else:

@@ -14,7 +14,7 @@ import msgspec
 
 from livehist.catalog.patterns import is_absolute, make_relative
 from livehist.catalog.scanner_pool import DescribeTask, ListTask, TaskResult
-from livehist.errors import LivehistError, ReadError
+from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.files import describe_file, list_files
 from livehist.events.sources import join_location
 from livehist.model.files import StorageRoot, is_url
@@ -48,7 +48,7 @@ def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple
         (index, name)
         for index, pattern in enumerate(patterns)
         for relative_pattern in translate_pattern(pattern)
-        for name in list_files(location, relative_pattern)
+        for name in list_files(location, relative_pattern, root.data_server_count)
     ]
 
 
@@ -63,7 +63,7 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
             file=describe_file(location, task.name, task.tree, task.root.index_directory, refresh=task.refresh)
         )
     except (LivehistError, OSError) as error:
-        return TaskResult(error=str(error))
+        return TaskResult(error=str(error), is_internal_error=isinstance(error, InternalReadError))
 
 
 def _read_tasks(lines: queue.SimpleQueue[bytes]) -> None:

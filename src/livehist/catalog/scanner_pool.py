@@ -35,6 +35,7 @@ class TaskResult(Struct):
     matches: list[tuple[int, str]] = []
     file: FileRecord | None = None
     error: str | None = None
+    is_internal_error: bool = False
 
 
 async def start_scanner_process(module: str, working_directory: str | None = None) -> Process:

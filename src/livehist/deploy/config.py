@@ -8,7 +8,7 @@ from typing import Annotated, Any, ClassVar, Literal, cast
 
 import msgspec
 from msgspec import Meta, Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from livehist.errors import InvalidRequestError
 from livehist.model.files import StorageRoot, is_url
@@ -119,7 +119,11 @@ class SiteNodeConfig(NodeConfig, kw_only=True):
         super().resolve_paths(resolve)
         self.hidden_paths = list(map(resolve, self.hidden_paths))
         self.storage_roots = [
-            StorageRoot(root.name, resolve(root.location), root.index_directory and resolve(root.index_directory))
+            replace(
+                root,
+                location=resolve(root.location),
+                index_directory=root.index_directory and resolve(root.index_directory),
+            )
             for root in self.storage_roots
         ]
 

@@ -199,4 +199,5 @@ class TopologyPlanner:
             root.name,
             resolve_location(self._base_directory, root.location),
             resolve_location(self._base_directory, index_directory),
+            root.data_server_count,
         )

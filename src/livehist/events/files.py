@@ -26,7 +26,7 @@ def _matches_part(name: str, pattern_part: str) -> bool:
     return name == pattern_part or (not is_hidden and fnmatch.fnmatchcase(name, pattern_part))
 
 
-def list_files(location: str, pattern: str) -> list[str]:
+def list_files(location: str, pattern: str, data_server_count: int | None = None) -> list[str]:
     """Return the sorted logical names under the storage root `location` that match a glob or equal a name."""
     join_location(location, pattern.replace("?", "*"))  # Refuses a pattern that leaves the root.
     if not is_url(location) and not os.path.isdir(location):
@@ -39,7 +39,7 @@ def list_files(location: str, pattern: str) -> list[str]:
 
     @functools.lru_cache(maxsize=MAX_DIRECTORY_DEPTH)
     def list_directory(directory: str) -> list[DirectoryEntry]:
-        return backend.list_directory(join_location(location, directory))
+        return backend.list_directory(join_location(location, directory), data_server_count)
 
     def match_parts(directory: str, index: int) -> Iterator[str]:
         if (directory, index) in visited:

@@ -25,6 +25,17 @@ def locate_file(name: str, root: str | None) -> str:
     return os.path.abspath(name) if root is None else join_location(root, name)
 
 
+def _expand_local_glob(pattern: str) -> list[str]:
+    """`glob.glob` would omit unreadable directories and broken symbolic links without an error."""
+    directory = os.path.dirname(pattern)
+    while glob.has_magic(directory):
+        directory = os.path.dirname(directory)
+    names = (
+        list_files(directory or ".", pattern[len(directory) :].lstrip("/")) if os.path.isdir(directory or ".") else []
+    )
+    return [os.path.join(directory, name) for name in names]
+
+
 def _expand_pattern(pattern: str, root: str | None) -> list[str]:
     if root is not None and is_url(root):
         pattern = pattern.removeprefix(f"{root.rstrip('/')}/")
@@ -34,7 +45,7 @@ def _expand_pattern(pattern: str, root: str | None) -> list[str]:
     pattern = os.path.normpath(os.path.expanduser(pattern))
     if root is not None and not pattern.startswith(("/", "../")) and (names := list_files(root, pattern)):
         return names
-    paths = [pattern] if os.path.isfile(pattern) else list(filter(os.path.isfile, glob.glob(pattern, recursive=True)))
+    paths = [pattern] if os.path.isfile(pattern) else _expand_local_glob(pattern)
     names = paths if root is None else [os.path.relpath(path, root) for path in paths]
     if root is not None and any(name.startswith("../") for name in names):
         raise InvalidRequestError(f"pattern {pattern!r} matches files outside root={root!r}")
@@ -65,8 +76,8 @@ def describe_datasets(
     """Return each data set's files. A logical name is relative to `root` or, without one, the path as given."""
     files_by_dataset = {}
     for dataset, specification in datasets.items():
-        trees = _find_files(specification.patterns, root)
         try:
+            trees = _find_files(specification.patterns, root)
             files = [
                 describe_file(locate_file(name, root), name, tree, index_directory) for name, tree in trees.items()
             ]

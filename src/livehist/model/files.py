@@ -11,12 +11,14 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     """A directory or URL prefix that a node reads directly.
 
     `name` is unique in the cluster: nodes that declare the same name share one file system.
-    `index_directory` holds the basket indexes of the root's files.
+    `index_directory` holds the basket indexes of the root's files. `data_server_count` is the number of data servers
+    behind an XRootD redirector, all of which a glob must reach.
     """
 
     name: str
     location: str
     index_directory: str | None = None
+    data_server_count: int | None = None
 
 
 class FileRecord(Struct, frozen=True, array_like=True, gc=False):

@@ -151,5 +151,5 @@ def is_file(location: str) -> bool:
     return True
 
 
-def list_directory(location: str) -> list[DirectoryEntry]:
+def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:
     raise InvalidRequestError(f"cannot expand a glob under {location}: HTTP has no directory listing; name each file")

@@ -46,8 +46,8 @@ class Backend(Protocol):
 
     def is_file(self, location: str) -> bool: ...
 
-    def list_directory(self, location: str) -> list[DirectoryEntry]:
-        """Return the directory's entries, or none if it does not exist."""
+    def list_directory(self, location: str, data_server_count: int | None) -> list[DirectoryEntry]:
+        """Return the directory's entries, or none if it does not exist. Only a redirector needs the count."""
 
 
 def get_backend(location: str) -> Backend:

@@ -75,7 +75,7 @@ def _links_to_ancestor(entry: os.DirEntry[str]) -> bool:
     return os.path.commonpath([target, os.path.realpath(os.path.dirname(entry.path))]) == target
 
 
-def list_directory(location: str) -> list[DirectoryEntry]:
+def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:
     try:
         with os.scandir(location) as entries:
             return [DirectoryEntry(entry.name, entry.is_dir()) for entry in entries if not _links_to_ancestor(entry)]

@@ -136,18 +136,27 @@ def is_file(location: str) -> bool:
     return status is not None and not _is_directory(status)
 
 
-def _locate_directory(location: str) -> list[str]:
+def _locate_directory(location: str, data_server_count: int | None) -> list[str]:
     """Return the URL of `location` at each data server. A redirector's own listing has at most one server's files."""
     url = URL(location)
     host_type = call_with_retries(lambda: _call_server(location, _open_file_system(url).protocol), location).hostinfo
     if not host_type & HostTypes.IS_MANAGER:
         return [location]
     # The prefix selects every server that exports the path, without the redirector's cache of file locations.
-    if not (servers := list(_query_file_system(location, "deeplocate", _PREFER_HOST_NAMES, prefix="*") or ())):
-        raise ReadError(f"cannot list {location}: the redirector has no data server for it")
-    return [f"{url.protocol}://{server.address}/{url.path_with_params}" for server in servers]
+    servers = _query_file_system(location, "deeplocate", _PREFER_HOST_NAMES, prefix="*")
+    addresses = sorted({server.address for server in servers or ()})
+    if not addresses or len(addresses) != data_server_count:  # A redirector forgets a server that has disconnected.
+        problem = f"cannot expand a glob at {location}: the redirector has {len(addresses)} connected data servers"
+        if data_server_count is not None:
+            raise ReadError(f"{problem}, but the storage root's data_server_count is {data_server_count}")
+        raise ReadError(
+            f"{problem}, and the files of any other would be missing; "
+            "name each file, or declare a storage root with data_server_count"
+        )
+    return [f"{url.protocol}://{address}/{url.path_with_params}" for address in addresses]
 
 
-def list_directory(location: str) -> list[DirectoryEntry]:
-    listings = (_query_file_system(url, "dirlist", DirListFlags.STAT) or () for url in _locate_directory(location))
+def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:
+    urls = _locate_directory(location, data_server_count)
+    listings = (_query_file_system(url, "dirlist", DirListFlags.STAT) or () for url in urls)
     return sorted({DirectoryEntry(entry.name, _is_directory(entry.statinfo)) for entry in itertools.chain(*listings)})

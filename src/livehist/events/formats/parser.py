@@ -1,11 +1,16 @@
 """Format detection and index construction. uproot and pyarrow are imported only when a file needs them."""
 
 import contextlib
+import struct
+import traceback
 from collections.abc import Iterator
 
-from livehist.errors import InvalidRequestError, ReadError
+from livehist.errors import InternalReadError, InvalidRequestError, ReadError
 from livehist.events.formats.interface import ParsedTree, SourceFile, UnsupportedTypeError
 from livehist.events.index import FileIndex, IndexBuilder
+
+# What livehist's own parsers raise for corrupt input.
+_INPUT_ERRORS = (ValueError, OverflowError, struct.error)
 
 
 @contextlib.contextmanager
@@ -18,8 +23,14 @@ def translate_errors(subject: str) -> Iterator[None]:
     except UnsupportedTypeError as error:
         raise InvalidRequestError(f"{subject} has an unsupported type: {error}") from error
     except Exception as error:
-        summary = " ".join(str(error).split())[-300:]
-        raise ReadError(f"{subject} is corrupt: {type(error).__name__}: {summary}") from error
+        summary = f"{type(error).__name__}: {' '.join(str(error).split())[-300:]}"
+        *_, (frame, line_number) = traceback.walk_tb(error.__traceback__)
+        module_name = frame.f_globals.get("__name__", "")
+        is_defect = module_name.startswith("livehist.") and not isinstance(error, _INPUT_ERRORS)
+        if is_defect or isinstance(error, ImportError):
+            origin = f"{module_name}, line {line_number}"
+            raise InternalReadError(f"internal error while reading {subject}: {summary} ({origin})") from error
+        raise ReadError(f"{subject} is corrupt: {summary}") from error
 
 
 def parse_tree(file: SourceFile, tree: str) -> ParsedTree:
