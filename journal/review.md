@@ -18,6 +18,19 @@ caveats in the docs. Each fix has a test.
 | Any user could read a node's key on a kernel without isolation | The worker only logged a warning | It runs only the administrator's analyses, unless `allow_unconfined_executors` is set |
 | An etcd member could vote with a restored log | The marker files were outside etcd's data directory | They are inside it |
 
+## Caveats that were faults
+
+Release 0.1.0 documented these instead of fixing them. module-changes.md, etcd-admission.md and blob-replication.md have
+three more.
+
+| Fault | Options | Choice |
+| --- | --- | --- |
+| A glob omitted a data server that was disconnected from its redirector | Remembering the servers seen earlier misses one that is down at the first glob. | The administrator declares their number, and a glob without it is refused. |
+| uproot verifies neither RNTuple pages nor page lists | Reading each page a second time doubles remote requests. | The file object extends a page's read by its checksum. |
+| Our own exceptions were reported as corrupt files, which `skipbadfiles` left out | The class alone decides nothing: on about 3,900 randomly damaged files, the libraries raised ten classes, `AttributeError` among them, while our frames raised only `ValueError` and `ReadError`. | Other classes from our frames, and import errors, fail the whole scan. A defect of ours that raises `ValueError`, or fails inside a library, still looks like corruption. |
+| Sub-masters fetched users' URLs, and so did unconfined nodes | An address filter would not cover XRootD redirects, and on a worker an analysis can open any socket anyway. | Only confined workers fetch them. The systemd units block metadata addresses; `systemd-analyze verify` accepts the units, but they have not been run. |
+| A removed node kept its certificate for five years | | `ca.pem` carries a revocation list. |
+
 ## What did not work
 
 - XRootD's own `Locate` flag for listings reports partial success both for a server that is down and for one that

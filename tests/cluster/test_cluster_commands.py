@@ -1,8 +1,10 @@
 import contextlib
 import http.client
 import os
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -10,8 +12,9 @@ import livehist
 from livehist.client.settings import read_settings
 from livehist.deploy.hosting import read_cluster_record
 from livehist.deploy.ports import PortReservations
-from livehist.events.generator import generate_dataset
+from livehist.events.generator import generate_dataset, write_file
 from livehist.transport.addresses import split_address
+from tests.storage_servers import start_https_server
 
 COMMAND = [sys.executable, "-m", "livehist"]
 TIMEOUT = 300
@@ -88,6 +91,27 @@ def test_initialized_cluster_runs_with_tls_and_three_masters(tmp_path, require_p
     with contextlib.closing(http.client.HTTPConnection(host, 7407)) as connection:
         connection.request("GET", "/metrics")
         assert b"livehist_" in connection.getresponse().read()
+
+
+def test_only_workers_fetch_the_urls_of_users(tmp_path, monkeypatch, require_program):
+    (tmp_path / "server").mkdir()
+    (tmp_path / "data" / "cern").mkdir(parents=True)
+    with start_https_server(tmp_path / "server", monkeypatch, require_program) as server:
+        write_file(server.directory / "a.root", seed=1, file_index=0, event_count=10)
+        host = write_topology(tmp_path, master_count=1)
+        run_command("cluster init topology.toml -o config")
+        run_command("cluster up --config-directory config")
+        with livehist.connect() as client:
+            assert client.register_dataset("url", f"{server.url}/a.root").event_count == 10
+            nodes = read_cluster_record(tmp_path / "livehist-state").nodes
+            os.kill(next(node for node in nodes if node.role == "worker").process.pid, signal.SIGKILL)
+            while client.get_cluster_status().sites[0].slots_by_worker:
+                time.sleep(0.1)
+            client.forget_storage_root(f"worker-{host}-disk")
+            server.response_sizes.clear()
+            with pytest.raises(livehist.RegistrationError, match="only a worker"):
+                client.register_dataset("url", f"{server.url}/a.root")
+            assert server.response_sizes == []
 
 
 def test_node_command_locks_its_state_and_stops_on_sigterm(tmp_path):

@@ -12,10 +12,11 @@ from livehist.errors import AuthenticationError, InvalidRequestError, ReadError,
 from livehist.events.files import describe_file
 from livehist.events.generator import write_file
 from livehist.events.index import IndexBuilder
-from livehist.model.catalog_messages import DescribeFiles, ReadRanges
+from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges
 from livehist.model.codec import encode
 from livehist.model.files import StorageRoot
 from livehist.transport.interface import Request, Response
+from tests.storage_servers import start_https_server
 
 
 class DirectNetwork:
@@ -143,3 +144,14 @@ def test_internal_error_is_not_reported_as_a_corrupt_file(network, tmp_path, mon
     monkeypatch.delattr(IndexBuilder, "build_index")
     with pytest.raises(RegistrationError, match=r"internal error while reading .*AttributeError"):
         asyncio.run(network.call("server:1", DescribeFiles("disk"), [encode([("a.root", "Events")])], timeout=60))
+
+
+def test_url_is_not_fetched_on_a_kernel_without_isolation(network, tmp_path, monkeypatch, require_program):
+    (tmp_path / "sitecustomize.py").write_text("from livehist.system import isolation\nisolation.MECHANISMS.clear()")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with start_https_server(tmp_path, monkeypatch, require_program) as server:
+        write_file(server.directory / "a.root", seed=1, file_index=0, event_count=10)
+        payload = [encode([(f"{server.url}/a.root", "Events")])]
+        with pytest.raises(RegistrationError, match="allow_unconfined_executors"):
+            asyncio.run(network.call("server:1", DescribeFiles(EXTERNAL_ROOT), payload, timeout=60))
+        assert server.response_sizes == []

@@ -1,10 +1,15 @@
+import contextlib
 import re
+import shutil
+import ssl
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from livehist.client.settings import read_settings
 from livehist.deploy.config import load_config, read_toml
+from livehist.deploy.daemon import load_credentials
 from livehist.deploy.files import lock_state_directory
 from livehist.deploy.provisioning import initialize_cluster
 from livehist.deploy.topology import SiteSpec, Topology
@@ -140,3 +145,48 @@ def test_state_directory_has_one_user_at_a_time(tmp_path):
     for _ in range(2):
         with lock_state_directory(tmp_path), pytest.raises(LivehistError, match="already in use"):
             lock_state_directory(tmp_path).__enter__()
+
+
+def complete_handshake(caller, listener, listener_host):
+    to_caller, to_listener = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = caller.client_context.wrap_bio(to_caller, to_listener, server_hostname=listener_host)
+    server = listener.server_context.wrap_bio(to_listener, to_caller, server_side=True)
+    for side in (client, server, client):
+        with contextlib.suppress(ssl.SSLWantReadError):
+            side.do_handshake()
+    server.do_handshake()
+
+
+def test_removed_and_revoked_nodes_are_refused_in_both_directions(tmp_path):
+    def load_worker(host):
+        return load_credentials(load_config(tmp_path / f"nodes/worker-{host}/node.toml"))
+
+    initialize_cluster(build_topology(1, 6), tmp_path)
+    shutil.rmtree(tmp_path / "secrets/node.issued")  # As release 0.1.0 left the directory.
+    original = {host: load_worker(host) for host in ("node0-3", "node0-4", "node0-5")}
+    initialize_cluster(build_topology(1, 6), tmp_path)
+    initialize_cluster(build_topology(1, 5), tmp_path, revoked_names=["worker-node0-4"])
+    initialize_cluster(build_topology(1, 5), tmp_path)
+    peer = load_worker("node0-2")
+    complete_handshake(original["node0-3"], peer, "node0-2")
+    complete_handshake(load_worker("node0-4"), peer, "node0-2")
+    for host in ("node0-4", "node0-5"):
+        for arguments in ((original[host], peer, "node0-2"), (peer, original[host], host)):
+            with pytest.raises(ssl.SSLError, match="certificate revoked"):
+                complete_handshake(*arguments)
+
+
+@pytest.mark.parametrize(("name", "expected_text"), [("master-head0", "admin token"), ("worker-x", "no such node")])
+def test_ineffective_revocation_is_refused(tmp_path, name, expected_text):
+    initialize_cluster(build_topology(1, 2), tmp_path)
+    with pytest.raises(InvalidRequestError, match=expected_text):
+        initialize_cluster(build_topology(1, 2), tmp_path, revoked_names=[name])
+
+
+def test_systemd_accepts_every_unit(tmp_path, require_program):
+    (executable := tmp_path / "100% $HOME livehist").touch(0o755)
+    initialize_cluster(build_topology(1, 1, executable=str(executable), masters=["head0"]), tmp_path / "config")
+    units = list(tmp_path.glob("config/nodes/*/*.service"))
+    result = subprocess.run([require_program("systemd-analyze"), "verify", *units], capture_output=True, text=True)
+    assert (len(units), result.returncode) == (3, 0), result.stderr
+    assert "livehist" not in result.stderr

@@ -9,7 +9,7 @@ from livehist.catalog.patterns import normalize_pattern
 from livehist.catalog.read_queue import ReadQueue
 from livehist.catalog.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
 from livehist.catalog.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
-from livehist.catalog.url_scanner import UrlScanner
+from livehist.catalog.url_scanner import UrlPolicy, UrlScanner
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.sources import Source, join_location, open_source
 from livehist.model.catalog_messages import (
@@ -42,13 +42,21 @@ class FileService:
     URLs under no storage root are scanned by as many further subprocesses, which cannot read `hidden_paths`.
     """
 
-    def __init__(self, storage_roots: list[StorageRoot], process_count: int, hidden_paths: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        storage_roots: list[StorageRoot],
+        process_count: int,
+        hidden_paths: Sequence[str] = (),
+        url_policy: UrlPolicy = UrlPolicy.REQUIRE_ISOLATION,
+    ) -> None:
         self._roots = {root.name: root for root in storage_roots}
         self.root_names = list(self._roots)
         self._process_count = process_count
         self._scanners = ScannerPool(process_count)
         root_paths = [path for root in storage_roots for path in (root.location, root.index_directory) if path]
-        self._url_scanner = UrlScanner(process_count, hidden_paths, [path for path in root_paths if not is_url(path)])
+        self._url_scanner = UrlScanner(
+            process_count, hidden_paths, [path for path in root_paths if not is_url(path)], url_policy
+        )
         self._read_queues = {name: ReadQueue() for name in self._roots}
 
     async def handle_request(self, request: Request) -> Reply:

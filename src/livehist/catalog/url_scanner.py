@@ -7,6 +7,7 @@ user's analysis could do.
 
 import asyncio
 import contextlib
+import enum
 import os
 from collections.abc import Sequence
 
@@ -20,6 +21,15 @@ from livehist.catalog.scanner_pool import (
     TaskResult,
     start_scanner_process,
 )
+from livehist.errors import UnavailableError
+
+
+class UrlPolicy(enum.Enum):
+    """A node fetches users' URLs only where it would run their analyses."""
+
+    REFUSE = enum.auto()
+    REQUIRE_ISOLATION = enum.auto()
+    ALLOW = enum.auto()
 
 
 class UrlScan(Struct):
@@ -29,18 +39,24 @@ class UrlScan(Struct):
     hidden_paths: Sequence[str]
     readable_paths: Sequence[str]
     tasks: Sequence[ListTask | DescribeTask]
+    requires_isolation: bool
 
 
 class UrlScanner:
     """Runs at most `process_count` processes, which cannot read `hidden_paths` or modify `readable_paths`."""
 
-    def __init__(self, process_count: int, hidden_paths: Sequence[str], readable_paths: Sequence[str]) -> None:
+    def __init__(
+        self, process_count: int, hidden_paths: Sequence[str], readable_paths: Sequence[str], policy: UrlPolicy
+    ) -> None:
+        self._policy = policy
         self._free_slots = asyncio.Semaphore(process_count)
         self._hidden_paths = hidden_paths
         self._readable_paths = readable_paths
 
     async def run_tasks(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
         """Return one result per task. A crash or timeout fails only its own task."""
+        if self._policy is UrlPolicy.REFUSE:
+            raise UnavailableError("only a worker may fetch a URL that is under no storage root, and none is attached")
         results: list[TaskResult] = []
         async with self._free_slots:
             while remaining_tasks := tasks[len(results) :]:
@@ -53,9 +69,10 @@ class UrlScanner:
         assert process.stdin is not None and process.stdout is not None
         results = []
         try:
-            process.stdin.write(
-                msgspec.json.encode(UrlScan(os.getpid(), self._hidden_paths, self._readable_paths, tasks))
+            scan = UrlScan(
+                os.getpid(), self._hidden_paths, self._readable_paths, tasks, self._policy is not UrlPolicy.ALLOW
             )
+            process.stdin.write(msgspec.json.encode(scan))
             process.stdin.close()
             for _ in tasks:
                 line = await asyncio.wait_for(process.stdout.readuntil(b"\n"), DESCRIBE_TIMEOUT)

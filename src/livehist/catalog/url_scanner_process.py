@@ -6,9 +6,14 @@ import sys
 
 import msgspec
 
+from livehist.catalog.scanner_pool import TaskResult
 from livehist.catalog.url_scanner import UrlScan
 from livehist.system import isolation
 from livehist.system.linux import set_parent_death_signal
+
+_REFUSAL = TaskResult(
+    error="the kernel cannot hide this node's keys, and allow_unconfined_executors is false", is_internal_error=True
+)
 
 
 def main() -> None:
@@ -23,7 +28,8 @@ def main() -> None:
     from livehist.catalog.scanner import run_task
 
     for task in scan.tasks:
-        results.write(msgspec.json.encode(run_task(task)) + b"\n")
+        result = _REFUSAL if mechanism is None and scan.requires_isolation else run_task(task)
+        results.write(msgspec.json.encode(result) + b"\n")
         results.flush()
 
 

@@ -48,6 +48,9 @@ def run_worker(config: ConfigPath) -> None:
 def write_configuration(
     topology_path: Annotated[Path, Argument(metavar="TOPOLOGY", help="A TOML file with the sites and their hosts.")],
     output_directory: Annotated[Path, Option("--output", "-o", file_okay=False)] = Path("livehist-config"),
+    revoked_names: Annotated[
+        list[str] | None, Option("--revoke", metavar="NODE", help="Revoke a node's earlier certificates. Repeatable.")
+    ] = None,
 ) -> None:
     """Write each node's configuration, certificates and systemd unit, and the administrator's client.toml."""
     from livehist.deploy.config import read_toml
@@ -55,7 +58,8 @@ def write_configuration(
     from livehist.deploy.topology import Topology
 
     try:
-        configs = initialize_cluster(read_toml(topology_path, Topology), output_directory, topology_path.parent)
+        topology = read_toml(topology_path, Topology)
+        configs = initialize_cluster(topology, output_directory, topology_path.parent, revoked_names or ())
     except OSError as error:
         raise InvalidRequestError(f"cannot write to {output_directory}: {error}") from error
     print_table(["Node", "Site", "Address"], [(config.name, config.site, config.address) for config in configs])

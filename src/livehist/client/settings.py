@@ -46,7 +46,7 @@ def read_settings(path: Path) -> ClientSettings:
         ) from None
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise InvalidRequestError(f"cannot read {path}: {error}") from error
-    ca_file = settings.ca_file and str(path.parent / Path(settings.ca_file).expanduser())
+    ca_file = settings.ca_file and str(path.resolve().parent / Path(settings.ca_file).expanduser())
     return ClientSettings(settings.url, settings.token, ca_file)
 
 

@@ -10,6 +10,7 @@ import psutil
 
 from livehist.catalog.catalog import ADMIN_USER
 from livehist.catalog.file_service import FileService
+from livehist.catalog.url_scanner import UrlPolicy
 from livehist.client.settings import get_settings_path
 from livehist.deploy.config import EtcdConfig, MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.errors import InvalidRequestError
@@ -113,7 +114,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             scratch_directory=Path(config.state_directory) / "scratch",
             hidden_paths=_list_hidden_paths(config),
             memory_limit_bytes=config.executor_memory_limit_bytes,
-            trusted_users=None if config.tls is None or config.allow_unconfined_executors else [ADMIN_USER],
+            trusted_users=None if _trusts_all_users(config) else [ADMIN_USER],
             execution_log=Path(config.execution_log) if config.execution_log else None,
         )
         pools.append(pool)
@@ -136,9 +137,22 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     return Assembly(server, [server.run])
 
 
+def _trusts_all_users(config: SiteNodeConfig) -> bool:
+    """Without a certificate, the cluster is on loopback, and every user has an account on this machine."""
+    return config.tls is None or (isinstance(config, WorkerConfig) and config.allow_unconfined_executors)
+
+
+def _select_url_policy(config: SiteNodeConfig) -> UrlPolicy:
+    if _trusts_all_users(config):
+        return UrlPolicy.ALLOW
+    return UrlPolicy.REQUIRE_ISOLATION if isinstance(config, WorkerConfig) else UrlPolicy.REFUSE
+
+
 def _create_file_service(config: SiteNodeConfig, resources: AsyncExitStack) -> FileService:
     hidden_paths = [*_list_hidden_paths(config), config.state_directory]
-    file_service = FileService(config.storage_roots, config.scan_process_count or _count_cores(), hidden_paths)
+    file_service = FileService(
+        config.storage_roots, config.scan_process_count or _count_cores(), hidden_paths, _select_url_policy(config)
+    )
     resources.callback(file_service.close)
     return file_service
 

@@ -33,16 +33,26 @@ _AUTHORITY_KEY_USAGE = x509.KeyUsage(
 
 
 class CertificateAuthority:
-    """The authority whose key and certificate are in the PEM file `path`, which is created if it is absent."""
+    """The authority whose key and certificate are in the PEM file `path`, which is created if it is absent.
+
+    Beside it, one directory lists the serial numbers issued to each name, and one file the revoked ones.
+    """
 
     def __init__(self, path: Path) -> None:
         if not path.exists():
             write_private_file(path, _create_authority(f"livehist {path.stem} authority"))
         self._key = cast(ec.EllipticCurvePrivateKey, load_pem_private_key(path.read_bytes(), None))
         self._certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        self._issued_directory, self._revoked_path = path.with_suffix(".issued"), path.with_suffix(".revoked")
+
+    def revoke_certificates(self, name: str, certificate_path: Path) -> None:
+        """Revoke the certificate at `certificate_path`, and every earlier one of `name`."""
+        self._record_certificate(name, certificate_path)
+        _add_serial_numbers(self._revoked_path, _read_serial_numbers(self._issued_directory / name))
 
     def write_certificate(self, path: Path) -> None:
-        write_private_file(path, self._certificate.public_bytes(Encoding.PEM))
+        """Write the authority's certificate, followed by its revocation list if it has revoked anything."""
+        write_private_file(path, self._certificate.public_bytes(Encoding.PEM) + self._encode_revocation_list())
         path.chmod(0o644)
 
     def issue_certificate(self, name: str, hosts: Iterable[str], directory: Path, files: TlsFiles) -> None:
@@ -59,8 +69,34 @@ class CertificateAuthority:
             .sign(self._key, hashes.SHA256())
         )
         self.write_certificate(directory / files.ca_file)
+        self._record_certificate(name, directory / files.certificate_file)  # Release 0.1.0 kept no list.
+        _add_serial_numbers(self._issued_directory / name, {certificate.serial_number})
         write_private_file(directory / files.certificate_file, certificate.public_bytes(Encoding.PEM))
         write_private_file(directory / files.key_file, _encode_key(key))
+
+    def _record_certificate(self, name: str, path: Path) -> None:
+        if path.exists():
+            serial_number = x509.load_pem_x509_certificate(path.read_bytes()).serial_number
+            _add_serial_numbers(self._issued_directory / name, {serial_number})
+
+    def _encode_revocation_list(self) -> bytes:
+        if not (serial_numbers := _read_serial_numbers(self._revoked_path)):
+            return b""
+        start, end = self._certificate.not_valid_before_utc, self._certificate.not_valid_after_utc
+        builder = x509.CertificateRevocationListBuilder().issuer_name(self._certificate.subject)
+        for serial_number in sorted(serial_numbers):
+            entry = x509.RevokedCertificateBuilder().serial_number(serial_number).revocation_date(start)
+            builder = builder.add_revoked_certificate(entry.build())
+        return builder.last_update(start).next_update(end).sign(self._key, hashes.SHA256()).public_bytes(Encoding.PEM)
+
+
+def _read_serial_numbers(path: Path) -> set[int]:
+    return set(map(int, path.read_text().split())) if path.exists() else set()
+
+
+def _add_serial_numbers(path: Path, serial_numbers: set[int]) -> None:
+    if not serial_numbers <= (stored_numbers := _read_serial_numbers(path)):
+        write_private_file(path, b"".join(b"%d\n" % number for number in sorted(stored_numbers | serial_numbers)))
 
 
 def _create_authority(name: str) -> bytes:

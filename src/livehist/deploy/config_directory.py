@@ -31,6 +31,13 @@ class ConfigDirectory:
     def list_config_paths(self) -> list[Path]:
         return sorted(self.path.glob("nodes/*/node.toml"))
 
+    def list_certified_nodes(self) -> set[str]:
+        return {path.parent.name for path in self.path.glob(f"nodes/*/{NODE_TLS_FILES.certificate_file}")}
+
+    def revoke_node(self, name: str) -> None:
+        """Make the nodes that are written from now on refuse every certificate that `name` has had."""
+        self._node_authority.revoke_certificates(name, self.path / "nodes" / name / NODE_TLS_FILES.certificate_file)
+
     def write_node(self, config: NodeConfig) -> Path:
         """Write `config` and the certificates that it names. Return the path of the configuration file."""
         directory = self.path / "nodes" / config.name

@@ -6,6 +6,7 @@ import faulthandler
 import gc
 import logging
 import signal
+import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -56,11 +57,19 @@ def _serve_metrics(config: NodeConfig) -> None:
             raise LivehistError(f"cannot listen on metrics_port {config.metrics_port}: {error}") from error
 
 
+def load_credentials(config: NodeConfig) -> Credentials:
+    """The TLS contexts enforce the revocation list in `ca_file`, if it has one."""
+    credentials = load_node_credentials(config.tls) if config.tls else Credentials(cluster_secret=config.cluster_secret)
+    for context in (credentials.client_context, credentials.server_context):
+        if context is not None and context.cert_store_stats()["crl"]:
+            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    return credentials
+
+
 async def _serve_node(config: NodeConfig) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT, "livehist-compute"))
     _cancel_on_signals()
-    credentials = load_node_credentials(config.tls) if config.tls else Credentials(cluster_secret=config.cluster_secret)
-    network = TcpNetwork(credentials, config.routes)
+    network = TcpNetwork(load_credentials(config), config.routes)
     async with contextlib.AsyncExitStack() as resources:
         assembly, _ = await asyncio.gather(assemble_node(config, network, resources), asyncio.to_thread(warm_up))
         gc.freeze()

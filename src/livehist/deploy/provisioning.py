@@ -1,5 +1,6 @@
 """`livehist cluster init`: writes everything that the machines of a topology need."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,7 @@ StartLimitIntervalSec=0
 
 [Service]
 User={user}
-ExecStartPre=+/usr/bin/install -d -m 700 -o {user} {state_directory}
+ExecStartPre=:+/usr/bin/install -d -m 700 -o {user} {state_directory}
 ExecStart={executable} {role} --config {config_path}
 Restart=always
 RestartSec=1
@@ -27,17 +28,22 @@ TimeoutStopSec=30
 OOMPolicy=continue
 LimitNOFILE=524288
 NoNewPrivileges=yes
+# Cloud metadata services, which would give the machine's credentials to any analysis.
+IPAddressDeny=169.254.0.0/16 fd00:ec2::254 fd20:ce::254 fe80::a9fe:a9fe
 
 [Install]
 WantedBy=multi-user.target
 """
 
 
-def initialize_cluster(topology: Topology, output_directory: Path, base_directory: Path = Path()) -> list[NodeConfig]:
+def initialize_cluster(
+    topology: Topology, output_directory: Path, base_directory: Path = Path(), revoked_names: Collection[str] = ()
+) -> list[NodeConfig]:
     """Write client.toml and nodes/NAME/, with node.toml, certificates and a systemd unit, for every node.
 
     A node's directory is self-contained and can be moved. Relative paths in `topology` are relative to
-    `base_directory`. A repeated call keeps the authorities and the admin token, and replaces the nodes.
+    `base_directory`. A repeated call keeps the authorities and the admin token, and replaces the nodes. It revokes
+    the certificates of the nodes that `topology` no longer has, and the previous ones of `revoked_names`.
     """
     try:
         topology = msgspec.convert(msgspec.to_builtins(topology), Topology)
@@ -49,6 +55,7 @@ def initialize_cluster(topology: Topology, output_directory: Path, base_director
     configs = TopologyPlanner(topology, base_directory).build_configs(
         directory.load_secret("admin_token"), hidden_paths
     )
+    _revoke_nodes(directory, configs, revoked_names)
     obsolete_paths = set(directory.list_config_paths())
     for config in configs:
         config_path = directory.write_node(config)
@@ -60,17 +67,31 @@ def initialize_cluster(topology: Topology, output_directory: Path, base_director
     return configs
 
 
+def _revoke_nodes(directory: ConfigDirectory, configs: list[NodeConfig], revoked_names: Collection[str]) -> None:
+    certified_names, role_by_name = directory.list_certified_nodes(), {config.name: config.role for config in configs}
+    for name in revoked_names:
+        if name not in certified_names:
+            raise InvalidRequestError(f"cannot revoke {name!r}: {directory.path / 'nodes'} has no such node")
+        if role_by_name.get(name) == "master":
+            raise InvalidRequestError(
+                f"cannot revoke {name}: a master also has the admin token and an etcd key; "
+                f"delete {directory.path / 'secrets'} to replace every credential"
+            )
+    for name in certified_names.difference(role_by_name).union(revoked_names):
+        directory.revoke_node(name)
+
+
 def _build_systemd_unit(topology: Topology, config: NodeConfig) -> str:
     return _SYSTEMD_UNIT.format(
         name=config.name,
         role=config.role,
         user=topology.service_user,
-        executable=_quote_systemd_argument(topology.executable),
+        executable=_quote_systemd_argument(f":{topology.executable}"),  # The prefix disables "$" substitution.
         state_directory=_quote_systemd_argument(str(Path(config.state_directory).parents[1])),
         config_path=_quote_systemd_argument(f"{topology.install_directory}/{config.name}/node.toml"),
     )
 
 
 def _quote_systemd_argument(argument: str) -> str:
-    escapes = {"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%", "$": "$$"}
+    escapes = {"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%"}
     return '"' + "".join(escapes.get(character, character) for character in argument) + '"'
