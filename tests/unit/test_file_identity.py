@@ -66,6 +66,14 @@ def test_edit_of_an_open_file_is_detected(path):
             chunk.read_column("x")
 
 
+def test_corruption_that_keeps_the_stamp_is_detected(path, index_directory, monkeypatch):
+    monkeypatch.setattr("livehist.events.backends.local._encode_stamp", lambda _: b"unchanged")
+    record = register_file(path, index_directory)
+    edit_in_place(path)
+    with pytest.raises(ReadError, match=r"'x' of sample\.root is corrupt.*checksum"):
+        read_column(path, record, "x", index_directory=index_directory)
+
+
 def test_touching_an_open_file_is_harmless(path):
     with open_chunk(path, register_file(path)) as chunk:
         path.touch()

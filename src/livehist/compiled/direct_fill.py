@@ -16,21 +16,21 @@ from numba.core import cgutils
 _STORAGE_WORD, _IS_WEIGHTED_WORD, _SCRATCH_WORD, _FIRST_AXIS_WORD = 1, 2, 3, 5
 _FLOAT64, _INT64 = ir.DoubleType(), ir.IntType(64)
 _AXIS_WORD_TYPES = (_FLOAT64, _FLOAT64, _FLOAT64, _INT64)  # lower edge, width, bin count, stride in sums
-_SUM_COUNT_BY_STORAGE = {bh.storage.Double: 1, bh.storage.Weight: 2}
+_SUM_COUNT_BY_CLASS = {bh._core.hist.any_double: 1, bh._core.hist.any_weight: 2}
 
 
 def count_direct_sums(histogram: Any) -> int:
     """Return the number of sums per bin, or 0 if `histogram` needs a `FillBuffer`."""
     # This class has both flow bins, and neither a transform nor growth.
     if histogram.ndim and all(type(axis._ax) is bh._core.axis.regular_uoflow for axis in histogram.axes):
-        return _SUM_COUNT_BY_STORAGE.get(histogram.storage_type, 0)
+        return _SUM_COUNT_BY_CLASS.get(type(histogram._hist), 0)
     return 0
 
 
 @contextmanager
 def open_descriptor(histogram: Any) -> Iterator[int]:
     """Yield the address through which compiled code fills `histogram`."""
-    storage = np.asarray(histogram.view(flow=True))
+    storage = histogram._hist.view(True)
     words = [id(histogram), storage.ctypes.data, 0, 0, 0]
     for axis, stride in zip(histogram.axes, storage.strides, strict=True):
         *_, lower_edge, width = axis._ax.__getstate__()  # The difference of the edges may be rounded differently.

@@ -36,7 +36,8 @@ def list_fill_parameters(histogram: Any) -> tuple[FillParameter, ...]:
             parameters.append(
                 FillParameter(name, "float" if isinstance(axis, bh.axis.Regular | bh.axis.Variable) else "integer")
             )
-    if issubclass(histogram.storage_type, bh.storage.Mean | bh.storage.WeightedMean):
+    # `storage_type` searches a class hierarchy, which takes as long as 50,000 fills.
+    if isinstance(histogram._hist, bh._core.hist.any_mean | bh._core.hist.any_weighted_mean):
         parameters.append(FillParameter("sample", "float"))
     return (*parameters, FillParameter("weight", "float"))
 

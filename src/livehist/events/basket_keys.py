@@ -1,12 +1,13 @@
 """The key that precedes a basket's payload. Unlike `baskets`, this module does not load numba, which takes a second."""
 
 import struct
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.events.index import Block
+from livehist.events.index import Blocks
 from livehist.model.codec import Buffer
 
 _KEY_START = struct.Struct(">i2xi4xh")  # fNbytes, fObjlen, fKeylen
@@ -14,21 +15,34 @@ _KEY_END = struct.Struct(">iix")  # fNevBuf, fLast
 POSITION_DTYPE = np.dtype(">i4")
 
 
-class Basket(NamedTuple):
-    payload: memoryview
-    key_size: int
-    uncompressed_size: int
-    data_size: int
-    entry_count: int
+class Baskets(NamedTuple):
+    """Consecutive baskets of a branch. A NanoAOD chunk has thousands, so there is no object per basket."""
+
+    boundaries: list[int]  # Basket i holds the entries [boundaries[i], boundaries[i + 1]).
+    payloads: list[memoryview]
+    key_sizes: list[int]
+    uncompressed_sizes: list[int]
+    data_sizes: list[int]
 
 
-def parse_basket(block: Block, content: Buffer) -> Basket:
-    record_size, uncompressed_size, key_size = _KEY_START.unpack_from(content)
-    entry_count, data_end = _KEY_END.unpack_from(content, key_size - _KEY_END.size)
-    data_size = data_end - key_size
-    if record_size != block.size or entry_count != block.stop - block.start or not 0 <= data_size <= uncompressed_size:
-        raise ValueError(f"the basket at offset {block.offset} has an invalid key")
-    return Basket(memoryview(content)[key_size:], key_size, uncompressed_size, data_size, entry_count)
+def parse_baskets(blocks: Blocks, contents: Sequence[Buffer]) -> Baskets:
+    boundaries, payloads, key_sizes, uncompressed_sizes, data_sizes = baskets = Baskets(
+        blocks.boundaries, [], [], [], []
+    )
+    for index, content in enumerate(contents):
+        record_size, uncompressed_size, key_size = _KEY_START.unpack_from(content)
+        entry_count, data_end = _KEY_END.unpack_from(content, key_size - _KEY_END.size)
+        if (
+            record_size != len(content)
+            or entry_count != boundaries[index + 1] - boundaries[index]
+            or not 0 <= data_end - key_size <= uncompressed_size
+        ):
+            raise ValueError(f"the basket at offset {blocks.ranges[index][0]} has an invalid key")
+        payloads.append(memoryview(content)[key_size:])
+        key_sizes.append(key_size)
+        uncompressed_sizes.append(uncompressed_size)
+        data_sizes.append(data_end - key_size)
+    return baskets
 
 
 def encode_basket(data: bytes, entry_count: int, entry_positions: NDArray[Any] | None) -> bytes:

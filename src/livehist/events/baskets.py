@@ -4,16 +4,19 @@ A basket is a key followed by a payload. The decompressed payload has the entrie
 vary in size, a trailer: a 32-bit count and the position of each entry, measured from the start of the key.
 """
 
+import itertools
 import math
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.events.basket_keys import POSITION_DTYPE, Basket
+from livehist.events.basket_keys import POSITION_DTYPE, Baskets
 from livehist.events.compression import decompress_into
 from livehist.events.kernels import COPY_SIZE, accumulate_counts, extract_lists
+
+_VECTOR_HEADER_SIZE = 10  # A byte count, a class version and an item count.
+_NO_POSITIONS = np.empty(0, np.int64)
 
 
 def compute_item_size(dtype: str, item_shape: tuple[int, ...]) -> int:
@@ -27,58 +30,56 @@ def compute_offsets(counts: NDArray[Any]) -> NDArray[np.int64]:
     return offsets
 
 
-def _swap_bytes(values: NDArray[Any]) -> None:
+def _convert_values(content: NDArray[np.uint8], dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
     """Convert from big-endian in place. numpy vectorizes this cast, but not `byteswap`."""
+    values = content.view(dtype)
     if values.itemsize > 1:
         values[:] = values.view(values.dtype.newbyteorder(">"))
+    return values.reshape(-1, *item_shape)
 
 
-def decode_values(baskets: Sequence[Basket], dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
-    """Return the baskets' data. Each is decompressed into the result and swapped while it is in the CPU cache."""
-    content = np.empty(sum(basket.data_size for basket in baskets), np.uint8)
-    position = 0
-    for basket in baskets:
-        destination = content[position : position + basket.data_size]
-        decompress_into(basket.payload, basket.uncompressed_size, destination.data)
-        _swap_bytes(destination.view(dtype))
-        position += basket.data_size
-    return content.view(dtype).reshape(-1, *item_shape)
+def decode_values(baskets: Baskets, dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
+    """Return the baskets' data. Each is decompressed directly into the result."""
+    content = np.empty(sum(baskets.data_sizes), np.uint8)
+    destination, position = content.data, 0
+    for payload, size, data_size in zip(baskets.payloads, baskets.uncompressed_sizes, baskets.data_sizes, strict=True):
+        decompress_into(payload, size, destination[position : position + data_size])
+        position += data_size
+    return _convert_values(content, dtype, item_shape)
 
 
-def _read_entry_positions(basket: Basket, content: memoryview) -> NDArray[np.int64]:
-    """Return the boundaries of the entries in `content`."""
-    positions = np.empty(basket.entry_count + 1, np.int64)
-    positions[:-1] = np.frombuffer(
-        content, POSITION_DTYPE, basket.entry_count, basket.data_size + POSITION_DTYPE.itemsize
-    )
-    positions[-1] = basket.key_size + basket.data_size
-    if positions[0] != basket.key_size:
-        raise ValueError(f"a basket's first entry is at position {positions[0]}, expected {basket.key_size}")
-    return positions - basket.key_size
+def _read_entry_ends(content: memoryview, key_size: int, data_size: int, entry_count: int) -> NDArray[np.int64]:
+    """Return the position in `content` of the end of each entry."""
+    starts = np.frombuffer(content, POSITION_DTYPE, entry_count, data_size + POSITION_DTYPE.itemsize)
+    if starts[0] != key_size:
+        raise ValueError(f"a basket's first entry is at position {starts[0]}, expected {key_size}")
+    return np.append(starts[1:].astype(np.int64) - key_size, data_size)
 
 
 def decode_lists(
-    baskets: Sequence[Basket], dtype: str, item_shape: tuple[int, ...], header_size: int
+    baskets: Baskets, dtype: str, item_shape: tuple[int, ...], header_size: int
 ) -> tuple[NDArray[np.int64], NDArray[Any]]:
-    """Return (offsets, values), taking the list sizes from the baskets' trailers."""
-    data = np.empty(sum(basket.data_size for basket in baskets) + COPY_SIZE, np.uint8)
-    counts = np.empty(sum(basket.entry_count for basket in baskets), np.uint32)
-    position = entry = 0
-    for basket in baskets:
-        if basket.entry_count == 0:
+    """Return (offsets, values). The list sizes are in the headers of a `std::vector`, and otherwise in the trailers."""
+    data = np.empty(sum(baskets.data_sizes) + COPY_SIZE, np.uint8)
+    first_entry, position = baskets.boundaries[0], 0
+    counts = np.empty(baskets.boundaries[-1] - first_entry, np.uint32)
+    buffer = np.empty(max(baskets.uncompressed_sizes, default=0) + COPY_SIZE, np.uint8)
+    for index, (start, stop) in enumerate(itertools.pairwise(baskets.boundaries)):
+        if start == stop:
             continue
-        padded_content = np.empty(basket.uncompressed_size + COPY_SIZE, np.uint8)
-        content = padded_content.data[:-COPY_SIZE]
-        decompress_into(basket.payload, basket.uncompressed_size, content)
-        positions, sizes = _read_entry_positions(basket, content), counts[entry : entry + basket.entry_count]
-        if (size := extract_lists(padded_content, positions, header_size, data[position:], sizes)) < 0:
-            raise ValueError("a basket's entry positions do not ascend")
-        position += size
-        entry += basket.entry_count
+        size, data_size, ends = baskets.uncompressed_sizes[index], baskets.data_sizes[index], _NO_POSITIONS
+        if header_size == _VECTOR_HEADER_SIZE:
+            decompress_into(baskets.payloads[index], size, buffer.data[:data_size])
+        else:
+            decompress_into(baskets.payloads[index], size, content := buffer.data[:size])
+            ends = _read_entry_ends(content, baskets.key_sizes[index], data_size, stop - start)
+        list_sizes = counts[start - first_entry : stop - first_entry]
+        total_size = extract_lists(buffer[: data_size + COPY_SIZE], ends, header_size, data[position:], list_sizes)
+        if total_size < 0:
+            raise ValueError(f"the entry sizes of a basket do not add up to its {data_size} bytes")
+        position += total_size
     counts //= compute_item_size(dtype, item_shape)
-    values = data[:position].view(dtype)
-    _swap_bytes(values)
-    offsets, values = compute_offsets(counts), values.reshape(-1, *item_shape)
+    offsets, values = compute_offsets(counts), _convert_values(data[:position], dtype, item_shape)
     if offsets[-1] != len(values):
         raise ValueError(f"an entry's size is not a multiple of the size of {dtype}")
     return offsets, values

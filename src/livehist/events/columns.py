@@ -1,7 +1,6 @@
 """The columns of one chunk, each read at most once."""
 
 import contextlib
-import struct
 import threading
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any
@@ -114,7 +113,7 @@ class ChunkColumns:
                     suspects = [branch]
                     self._buffers[branch.name] = self._decoder.decode_branch(branch)
                     self._used_names.add(branch.name)
-            except (*DECOMPRESSION_ERRORS, struct.error) as error:
+            except DECOMPRESSION_ERRORS as error:
                 names = " or ".join(repr(branch.name) for branch in suspects)
                 raise ReadError(f"branch {names} of {self.file.name} is corrupt: {error}") from error
 

@@ -1,6 +1,7 @@
 """ROOT's compression container: a sequence of frames, each with a 9-byte header that names its codec."""
 
 import lzma
+import struct
 import threading
 from collections.abc import Callable
 
@@ -13,9 +14,16 @@ from livehist.events.frame_cache import get_active_cache
 from livehist.model.codec import Buffer
 
 # What decoding raises for corrupt input.
-DECOMPRESSION_ERRORS = (ValueError, deflate.DeflateError, lz4.block.LZ4BlockError, lzma.LZMAError, zstandard.ZstdError)
+DECOMPRESSION_ERRORS = (
+    ValueError,
+    struct.error,
+    deflate.DeflateError,
+    lz4.block.LZ4BlockError,
+    lzma.LZMAError,
+    zstandard.ZstdError,
+)
 
-_HEADER_SIZE = 9
+_HEADER = struct.Struct("<2sI3s")  # The codec; a method byte and the 24-bit frame size; the content size.
 _LZ4_CHECKSUM_SIZE = 8
 
 
@@ -30,7 +38,7 @@ _thread_state = _ThreadState()
 def _decompress_zstd(frame: memoryview, size: int, destination: memoryview) -> None:
     # With all input available and a large enough destination, libzstd decodes in one pass without a copy.
     # With a shorter destination, it stops after the block that fills it.
-    reader = _thread_state.zstd_decompressor.stream_reader(frame, read_size=len(frame))
+    reader = _thread_state.zstd_decompressor.stream_reader(frame, len(frame))
     if reader.readinto(destination) != len(destination):
         raise ValueError(f"a zstd frame has fewer than the {size} bytes in its header")
 
@@ -82,11 +90,13 @@ def decompress_into(payload: memoryview, uncompressed_size: int, destination: me
         _copy_prefix(payload, uncompressed_size, destination)
         return
     while destination:
-        header = bytes(payload[:_HEADER_SIZE])
-        frame_end = _HEADER_SIZE + int.from_bytes(header[3:6], "little")
-        size = int.from_bytes(header[6:], "little")
-        decompress = _DECOMPRESSOR_BY_TAG.get(header[:2])
-        if decompress is None or size == 0 or not _HEADER_SIZE < frame_end <= len(payload):
-            raise ValueError(f"unsupported or invalid compression header {header!r}")
-        decompress(payload[_HEADER_SIZE:frame_end], size, destination[:size])
+        tag, frame_size, size = _HEADER.unpack_from(payload)
+        frame_end, size = _HEADER.size + (frame_size >> 8), int.from_bytes(size, "little")
+        decompress = _DECOMPRESSOR_BY_TAG.get(tag)
+        if decompress is None or size == 0 or not _HEADER.size < frame_end <= len(payload):
+            raise ValueError(f"unsupported or invalid compression header {bytes(payload[: _HEADER.size])!r}")
+        if size >= len(destination):
+            decompress(payload[_HEADER.size : frame_end], size, destination)
+            return
+        decompress(payload[_HEADER.size : frame_end], size, destination[:size])
         payload, destination = payload[frame_end:], destination[size:]

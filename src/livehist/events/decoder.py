@@ -8,9 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.events import baskets
-from livehist.events.basket_keys import Basket, parse_basket
-from livehist.events.fetcher import BlockFetcher
-from livehist.events.index import Block, FileIndex
+from livehist.events.backends.interface import ByteRange
+from livehist.events.basket_keys import Baskets, parse_baskets
+from livehist.events.fetcher import BlockFetcher, StreamRange
+from livehist.events.index import EMBEDDED_OFFSET, FileIndex
 from livehist.events.pages import decode_pages
 from livehist.events.schema import Branch, Layout, Schema, Stream
 
@@ -18,28 +19,32 @@ Offsets = NDArray[np.int64]
 ColumnBuffers = tuple[Offsets | None, NDArray[Any]]
 
 
-def plan_blocks(index: FileIndex, schema: Schema, branches: Iterable[Branch], start: int, stop: int) -> list[Block]:
-    """Return the blocks of entries [start, stop) that can be located without decoding anything."""
-    blocks: list[Block] = []
-    counter_ranges: set[tuple[str, int, int]] = set()
+def plan_ranges(
+    index: FileIndex, schema: Schema, branches: Iterable[Branch], start: int, stop: int, planned: set[StreamRange]
+) -> list[ByteRange]:
+    """Return the file's blocks of entries [start, stop) that can be located without decoding, in decoding order.
+
+    Stream ranges in `planned` are omitted, and the others are added to it.
+    """
+    ranges: list[ByteRange] = []
+
+    def add_blocks(stream: Stream | None, first: int, end: int, counter: str | None = None) -> None:
+        if stream is not None and (stream.id, first, end) not in planned:
+            planned.add((stream.id, first, end))
+            blocks = index.find_blocks(stream.id, first, end)
+            if counter is not None:
+                add_blocks(schema[counter].values, blocks.boundaries[0], blocks.boundaries[-1])
+            ranges.extend(blocks.ranges)
+
     for branch in branches:
-        if branch.offsets is not None:
-            blocks += index.find_blocks(branch.offsets.id, max(start - 1, 0), stop)
-            if branch.values is not None:
-                blocks += _plan_whole_clusters(index, branch.offsets, branch.values, start, stop)
-        elif branch.values is not None and (found := index.find_blocks(branch.values.id, start, stop)):
-            blocks += found
-            if branch.counter is not None:
-                counter_ranges.add((branch.counter, found[0].start, found[-1].stop))
-    for counter, counter_start, counter_stop in counter_ranges:
-        blocks += plan_blocks(index, schema, [schema[counter]], counter_start, counter_stop)
-    return blocks
-
-
-def _plan_whole_clusters(index: FileIndex, offsets: Stream, values: Stream, start: int, stop: int) -> list[Block]:
-    boundaries = zip(index.cluster_boundaries, index.cluster_offsets[offsets.id], strict=True)
-    elements = [element for entry, element in boundaries if start <= entry <= stop]
-    return index.find_blocks(values.id, elements[0], elements[-1]) if elements else []
+        if branch.offsets is None:
+            add_blocks(branch.values, start, stop, branch.counter)
+            continue
+        add_blocks(branch.offsets, max(start - 1, 0), stop)
+        boundaries = zip(index.cluster_boundaries, index.cluster_offsets[branch.offsets.id], strict=True)
+        if elements := [element for entry, element in boundaries if start <= entry <= stop]:
+            add_blocks(branch.values, elements[0], elements[-1])  # Only whole clusters have known element ranges.
+    return [byte_range for byte_range in ranges if byte_range[0] < EMBEDDED_OFFSET]
 
 
 def _rebase_offsets(offsets: Offsets) -> Offsets:
@@ -63,8 +68,9 @@ class RangeDecoder:
         self._offsets_by_collection: dict[str | int, Offsets] = {}
 
     def fetch_branches(self, branches: list[Branch]) -> None:
-        """Read the blocks of `branches` in one request."""
-        self._fetcher.fetch_new_blocks(plan_blocks(self._index, self._schema, branches, self._start, self._stop))
+        """Request the blocks of `branches` that have not been requested yet, all at once."""
+        if ranges := plan_ranges(self._index, self._schema, branches, self._start, self._stop, self._fetcher.planned):
+            self._fetcher.request_ranges(ranges)
 
     def decode_branch(self, branch: Branch) -> ColumnBuffers:
         if branch.offsets is not None:
@@ -76,42 +82,39 @@ class RangeDecoder:
             return None, self._decode_flat_baskets(branch, self._start, self._stop)
         return self._decode_list_baskets(branch, branch.values)
 
-    def _load_baskets(self, stream: Stream, start: int, stop: int) -> tuple[list[Basket], list[int]]:
-        """Return the baskets that overlap [start, stop), and their entry boundaries."""
+    def _load_baskets(self, stream: Stream, start: int, stop: int) -> Baskets:
         blocks = self._index.find_blocks(stream.id, start, stop)
-        boundaries = [blocks[0].start if blocks else start, *(block.stop for block in blocks)]
-        return list(map(parse_basket, blocks, self._fetcher.take_payloads(blocks))), boundaries
+        return parse_baskets(blocks, self._fetcher.take_payloads(blocks))
 
     def _decode_flat_baskets(self, branch: Branch, start: int, stop: int) -> NDArray[Any]:
         assert branch.values is not None
         key = branch.name, start, stop
         if key not in self._flat_values:
-            loaded, boundaries = self._load_baskets(branch.values, start, stop)
+            loaded = self._load_baskets(branch.values, start, stop)
             item_size = baskets.compute_item_size(branch.values.dtype, branch.item_shape)
-            if any(basket.data_size != basket.entry_count * item_size for basket in loaded):
+            if loaded.data_sizes != [(end - first) * item_size for first, end in itertools.pairwise(loaded.boundaries)]:
                 raise ValueError(f"a basket does not have {item_size} bytes per entry")
             values = baskets.decode_values(loaded, branch.values.dtype, branch.item_shape)
-            self._flat_values[key] = values[start - boundaries[0] : stop - boundaries[0]]
+            self._flat_values[key] = values[start - loaded.boundaries[0] : stop - loaded.boundaries[0]]
         return self._flat_values[key]
 
-    def _read_counter_offsets(
-        self, counter: str, item_size: int, loaded: list[Basket], boundaries: list[int]
-    ) -> Offsets | None:
+    def _read_counter_offsets(self, counter: str, item_size: int, loaded: Baskets) -> Offsets | None:
         """Return the offsets of the lists in `loaded`, or None if `counter` disagrees with a basket's size."""
+        boundaries = loaded.boundaries
         key = counter, boundaries[0], boundaries[-1]
         if key not in self._offsets_by_range:
             counts = self._decode_flat_baskets(self._schema[counter], boundaries[0], boundaries[-1])
             self._offsets_by_range[key] = baskets.compute_offsets(counts)
         offsets = self._offsets_by_range[key]
         expected_ends = [offsets.item(boundary - boundaries[0]) * item_size for boundary in boundaries[1:]]
-        return offsets if expected_ends == list(itertools.accumulate(basket.data_size for basket in loaded)) else None
+        return offsets if expected_ends == list(itertools.accumulate(loaded.data_sizes)) else None
 
     def _decode_list_baskets(self, branch: Branch, stream: Stream) -> ColumnBuffers:
-        loaded, boundaries = self._load_baskets(stream, self._start, self._stop)
-        selected = slice(self._start - boundaries[0], self._stop - boundaries[0] + 1)
+        loaded = self._load_baskets(stream, self._start, self._stop)
+        selected = slice(self._start - loaded.boundaries[0], self._stop - loaded.boundaries[0] + 1)
         if branch.counter is not None:
             item_size = baskets.compute_item_size(stream.dtype, branch.item_shape)
-            offsets = self._read_counter_offsets(branch.counter, item_size, loaded, boundaries)
+            offsets = self._read_counter_offsets(branch.counter, item_size, loaded)
             if offsets is not None:
                 offsets = offsets[selected]
                 values = baskets.decode_values(loaded, stream.dtype, branch.item_shape)
@@ -127,10 +130,8 @@ class RangeDecoder:
 
     def _decode_elements(self, stream: Stream, start: int, stop: int) -> NDArray[Any]:
         blocks = self._index.find_blocks(stream.id, start, stop)
-        if not blocks:
-            return np.empty(0, stream.dtype)
-        values = decode_pages(stream, blocks, self._fetcher.take_payloads(blocks))
-        return values[start - blocks[0].start : stop - blocks[0].start]
+        values = decode_pages(stream, blocks.boundaries, self._fetcher.take_payloads(blocks))
+        return values[start - blocks.boundaries[0] : stop - blocks.boundaries[0]]
 
     def _decode_page_offsets(self, stream: Stream) -> Offsets:
         """Return offsets from the start of the file. A page stores the end of each list relative to its cluster."""

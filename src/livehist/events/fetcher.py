@@ -4,32 +4,40 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 
 from livehist.events.backends.interface import ByteRange
-from livehist.events.index import EMBEDDED_OFFSET, Block
-from livehist.events.sources import Source
+from livehist.events.index import EMBEDDED_OFFSET, Blocks
+from livehist.events.sources import Source, is_local
 from livehist.model.codec import Buffer
 
 Payloads = dict[ByteRange, Buffer]
+StreamRange = tuple[int, int, int]  # (stream ID, start, stop)
 
 
-def list_byte_ranges(blocks: Iterable[Block]) -> list[ByteRange]:
-    """Return the distinct ranges of the file that `blocks` occupy, in ascending order."""
-    return sorted({block[:2] for block in blocks if block.offset < EMBEDDED_OFFSET})
+def _are_dense(ranges: Sequence[ByteRange]) -> bool:
+    """Reading such ranges in file order triggers the kernel's own readahead, whose larger pages cost less."""
+    return 2 * sum(size for _, size in ranges) > sum(max(ranges)) - min(ranges)[0]
 
 
 class BlockFetcher:
     """Holds compressed blocks from when they are read until they are decoded.
 
     `await_prefetch` returns blocks that were requested ahead of need. It is called before the first read.
+    `planned` has the stream ranges that need no further request.
     """
 
-    def __init__(self, source: Source, embedded_baskets: memoryview, await_prefetch: Callable[[], Payloads]) -> None:
+    def __init__(
+        self,
+        source: Source,
+        embedded_baskets: memoryview,
+        await_prefetch: Callable[[], Payloads],
+        planned: set[StreamRange],
+    ) -> None:
+        self.planned = planned
         self.bytes_read = 0
         self.read_seconds = 0.0
         self._source = source
         self._embedded_baskets = embedded_baskets
         self._await_prefetch: Callable[[], Payloads] | None = await_prefetch
         self._payloads: Payloads = {}
-        self._requested_blocks: set[Block] = set()
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         start_time = time.perf_counter()
@@ -41,31 +49,33 @@ class BlockFetcher:
         self.read_seconds += time.perf_counter() - start_time
         self.bytes_read += sum(map(len, buffers))
 
-    def fetch_new_blocks(self, blocks: Iterable[Block]) -> None:
-        """Read the blocks that no earlier call has named, in one request."""
-        new_blocks = set(blocks) - self._requested_blocks
-        self._requested_blocks |= new_blocks
-        self._fetch_blocks(new_blocks)
+    def request_ranges(self, ranges: Sequence[ByteRange]) -> None:
+        """Read `ranges` in one request, or have the kernel read them while the first ones are decoded."""
+        if is_local(self._source) and not _are_dense(ranges):
+            start_time = time.perf_counter()
+            self._source.start_readahead(ranges)
+            self._count_read([], start_time)
+        else:
+            self._fetch_ranges(ranges)
 
-    def _fetch_blocks(self, blocks: Iterable[Block]) -> None:
-        """Read the blocks that are not held yet, in one request."""
+    def _fetch_ranges(self, ranges: Iterable[ByteRange]) -> None:
+        """Read the ranges that are not held yet, in one request."""
         if self._await_prefetch is not None:
             start_time = time.perf_counter()
             self._payloads, self._await_prefetch = self._await_prefetch(), None
             self._count_read(self._payloads.values(), start_time)
-        if ranges := [byte_range for byte_range in list_byte_ranges(blocks) if byte_range not in self._payloads]:
-            self._payloads.update(zip(ranges, self.read_ranges(ranges), strict=True))
+        missing = sorted(byte_range for byte_range in dict.fromkeys(ranges) if byte_range not in self._payloads)
+        while missing and missing[-1][0] >= EMBEDDED_OFFSET:
+            offset, size = missing.pop()
+            self._payloads[offset, size] = self._embedded_baskets[offset - EMBEDDED_OFFSET :][:size]
+        if missing:
+            self._payloads.update(zip(missing, self.read_ranges(missing), strict=True))
 
-    def take_payloads(self, blocks: Sequence[Block]) -> list[Buffer]:
-        """Return the bytes of `blocks`, and stop holding them."""
-        if not all(block[:2] in self._payloads for block in blocks):
-            self._fetch_blocks(blocks)
-        payloads = [self._get_payload(*block[:2]) for block in blocks]
-        for block in blocks:  # Identical RNTuple pages may share one range.
-            self._payloads.pop(block[:2], None)
+    def take_payloads(self, blocks: Blocks) -> list[Buffer]:
+        """Return the verified bytes of `blocks`, and stop holding them."""
+        self._fetch_ranges(blocks.ranges)
+        payloads = [self._payloads[byte_range] for byte_range in blocks.ranges]
+        for byte_range in blocks.ranges:  # Identical RNTuple pages may share one range.
+            self._payloads.pop(byte_range, None)
+        blocks.verify_payloads(payloads)
         return payloads
-
-    def _get_payload(self, offset: int, size: int) -> Buffer:
-        if offset < EMBEDDED_OFFSET:
-            return self._payloads[offset, size]
-        return self._embedded_baskets[offset - EMBEDDED_OFFSET :][:size]

@@ -50,10 +50,9 @@ class FileCache:
     def load_index(self, source: Source, file: FileRecord) -> FileIndex:
         if (index := self.find_index(source, file)) is None:
             index = build_index(SourceFile(source.read_ranges, file.size, file.name), file.tree, file.fingerprint)
-            encoded = encode_record(index)
-            self._indexes.put(get_file_key(file), index, len(encoded))
             if isinstance(source, FileSource):
-                source.write_index(encoded)
+                index = source.write_index(index)
+            self._indexes.put(get_file_key(file), index, len(encode_record(index)))
         return index
 
     def get_schema(self, index: FileIndex) -> Schema:

@@ -13,7 +13,7 @@ from livehist.events.backends.interface import DirectoryEntry, get_backend
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index import FileIndex
-from livehist.events.index_store import decode_record, encode_record
+from livehist.events.index_store import decode_record
 from livehist.events.sources import FileSource, join_location
 from livehist.model.files import FileRecord, is_url
 
@@ -71,7 +71,7 @@ def describe_file(
         index = decode_record(identity.index, FileIndex)
         if index is None:
             index = build_index(SourceFile(source.read_ranges, size, location), tree, identity.fingerprint)
-            source.write_index(encode_record(index))
+            source.write_index(index)
     return FileRecord(
         name=name,
         tree=tree,

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -10,20 +10,27 @@ import numpy as np
 import xxhash
 import zstandard
 
+from livehist.events.backends.interface import ByteRange
 from livehist.events.schema import Branch, Schema
+from livehist.model.codec import Buffer
 
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
 
 _INTEGER = np.dtype("<i8")
+_CHECKSUM_BATCH_BYTES = 512 << 10
 
 
-class Block(NamedTuple):
-    """A basket or page of `size` bytes at `offset`. It holds the entries, or page elements, [start, stop)."""
+class Blocks(NamedTuple):
+    """Consecutive baskets or pages. Block i holds the entries, or page elements, [boundaries[i], boundaries[i + 1])."""
 
-    offset: int
-    size: int
-    start: int
-    stop: int
+    ranges: list[ByteRange]
+    boundaries: list[int]
+    checksums: Sequence[int]  # Empty if the index has none.
+
+    def verify_payloads(self, payloads: Sequence[Buffer]) -> None:
+        for (offset, _), payload, checksum in zip(self.ranges, payloads, self.checksums, strict=False):
+            if xxhash.xxh3_64_intdigest(payload) != checksum and offset < EMBEDDED_OFFSET:
+                raise ValueError(f"the block at offset {offset} differs from its checksum at registration")
 
 
 class FileIndex(msgspec.Struct, frozen=True, array_like=True):
@@ -31,6 +38,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
 
     `block_table` has one row (offset, size, stop) per block; stream i has the rows [first_rows[i], first_rows[i + 1]).
     `cluster_offsets` has, per RNTuple offset stream, the number of list elements before each cluster.
+    `checksums` has the XXH3-64 of each block, or is empty. ROOT itself stores none for zstd and uncompressed baskets.
     """
 
     fingerprint: bytes
@@ -42,24 +50,36 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
     block_table: memoryview
     embedded_baskets: memoryview
     cluster_offsets: dict[int, list[int]]
+    checksums: memoryview = memoryview(b"")
 
     def decode_schema(self) -> Schema:
         return Schema(msgspec.msgpack.decode(zstandard.decompress(self.compressed_branches), type=list[Branch]))
 
-    def find_blocks(self, stream_id: int, start: int, stop: int) -> list[Block]:
+    def find_blocks(self, stream_id: int, start: int, stop: int) -> Blocks:
         """Return the blocks that overlap [start, stop). Raise `ValueError` if they do not cover it."""
         if start == stop:
-            return []
+            return Blocks([], [start], ())
         first_row, stop_row = self.first_rows.cast("q")[stream_id : stream_id + 2]
-        table = self.block_table.cast("q")[3 * first_row : 3 * stop_row]
+        table = self.block_table.cast("q")
         stops = table[2::3]
-        first, last = bisect.bisect_right(stops, start), bisect.bisect_left(stops, stop)
-        if last == len(stops):
-            raise ValueError(f"it has {stops[-1] if stops else 0} entries, expected at least {stop}")
-        return [
-            Block(table[3 * row], table[3 * row + 1], stops[row - 1] if row else 0, stops[row])
-            for row in range(first, last + 1)
-        ]
+        first = bisect.bisect_right(stops, start, first_row, stop_row)
+        end = bisect.bisect_left(stops, stop, first, stop_row) + 1
+        if end > stop_row:
+            entry_count = stops[stop_row - 1] if first_row < stop_row else 0
+            raise ValueError(f"it has {entry_count} entries, expected at least {stop}")
+        rows = table[3 * first : 3 * end].tolist()
+        boundaries = [stops[first - 1] if first > first_row else 0, *rows[2::3]]
+        return Blocks(list(zip(rows[::3], rows[1::3], strict=True)), boundaries, self.checksums.cast("Q")[first:end])
+
+    def add_checksums(self, read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]]) -> "FileIndex":
+        """Return a copy with `checksums`. This reads every block, in file order."""
+        rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
+        order = np.argsort(rows[:, 0])[: np.count_nonzero(rows[:, 0] < EMBEDDED_OFFSET)]
+        batch_numbers = np.cumsum(rows[order, 1]) // _CHECKSUM_BATCH_BYTES
+        checksums = np.zeros(len(rows), "<u8")
+        for batch in np.split(order, np.flatnonzero(np.diff(batch_numbers)) + 1):
+            checksums[batch] = list(map(xxhash.xxh3_64_intdigest, read_ranges(rows[batch, :2].tolist())))
+        return msgspec.structs.replace(self, checksums=memoryview(checksums.tobytes()))
 
 
 def _encode_integers(values: Iterable[int]) -> memoryview:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 # `extract_lists` copies in units of this many bytes, so both of its buffers need this much padding.
 COPY_SIZE = 32
+_BYTE_COUNT_FLAG = 0x40000000
 
 
 def _can_cache() -> bool:
@@ -41,20 +42,33 @@ def _define_copy_unit(typing_context: Any, destination_address: Any, source_addr
 _copy_unit: Any = intrinsic(_define_copy_unit)  # memcpy of a constant size: one vector load and store
 
 
+def _define_big_endian_load(typing_context: Any, address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, addresses: Any) -> Any:
+        word = builder.load(builder.inttoptr(addresses[0], cgutils.int32_t.as_pointer()), align=1)
+        return builder.zext(builder.bswap(word), addresses[0].type)
+
+    return types.int64(types.int64), generate_code
+
+
+_load_big_endian: Any = intrinsic(_define_big_endian_load)  # An unaligned uint32.
+
+
 @numba.njit("int64(uint8[::1], int64[::1], int64, uint8[::1], uint32[::1])", cache=_can_cache(), nogil=True)
 def extract_lists(
-    content: NDArray[Any], positions: NDArray[Any], header_size: int, destination: NDArray[Any], sizes: NDArray[Any]
+    content: NDArray[Any], ends: NDArray[Any], header_size: int, destination: NDArray[Any], sizes: NDArray[Any]
 ) -> int:
-    """Concatenate the entries between `positions`, each without its header, and store their `sizes` in bytes.
+    """Concatenate the entries of `content`, each without its header, and store their `sizes` in bytes.
 
-    Return the total size, or -1 if the positions are out of order or out of bounds.
+    `ends` has the end of each entry, or is empty if each header starts with ROOT's byte count. Return the total size,
+    or -1 if the entries are out of order or do not end where the padding of `content` starts.
     """
     source_address, destination_address = np.int64(content.ctypes.data), np.int64(destination.ctypes.data)
-    total = 0
+    data_size, total, stop = len(content) - COPY_SIZE, 0, 0
     for index in range(len(sizes)):
-        start, stop = positions[index] + header_size, positions[index + 1]
+        start = stop + header_size
+        stop = ends[index] if len(ends) else stop + 4 + (_load_big_endian(source_address + stop) ^ _BYTE_COUNT_FLAG)
         size = stop - start
-        if start < 0 or size < 0 or stop + COPY_SIZE > len(content) or total + size + COPY_SIZE > len(destination):
+        if size < 0 or stop > data_size or total + size + COPY_SIZE > len(destination):
             return -1
         # Most lists fit in one unit. Copying it unconditionally avoids a mispredicted branch per list.
         _copy_unit(destination_address + total, source_address + start)
@@ -62,14 +76,14 @@ def extract_lists(
             _copy_unit(destination_address + total + offset, source_address + start + offset)
         sizes[index] = size
         total += size
-    return total
+    return total if stop == data_size else -1
 
 
 @numba.njit([f"void(uint8[:, ::1], uint{bits}[::1])" for bits in (16, 32, 64)], cache=_can_cache(), nogil=True)
 def join_byte_planes(planes: NDArray[Any], values: NDArray[Any]) -> None:
     """Set byte k of each value from `planes[k]`."""
-    values[:] = 0
-    for byte_index in range(len(planes)):
-        plane, shift = planes[byte_index], np.uint8(8 * byte_index)
-        for index in range(len(values)):
-            values[index] |= plane[index] << shift
+    for index in range(len(values)):
+        value = np.uint64(0)
+        for byte_index in range(np.iinfo(values.dtype).bits // 8):  # A constant, so the outer loop is vectorized.
+            value |= np.uint64(planes[byte_index, index]) << np.uint64(8 * byte_index)
+        values[index] = value

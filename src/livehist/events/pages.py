@@ -1,5 +1,6 @@
 """Decoding of RNTuple pages that hold numbers or list offsets."""
 
+import itertools
 from collections.abc import Sequence
 from typing import Any
 
@@ -8,7 +9,6 @@ import xxhash
 from numpy.typing import NDArray
 
 from livehist.events.compression import decompress_into
-from livehist.events.index import Block
 from livehist.events.kernels import join_byte_planes
 from livehist.events.schema import PAGE_CHECKSUM_SIZE, Stream
 from livehist.model.codec import Buffer
@@ -46,10 +46,10 @@ def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> N
         np.cumsum(values, out=values)
 
 
-def decode_pages(stream: Stream, blocks: Sequence[Block], payloads: Sequence[Buffer]) -> NDArray[Any]:
+def decode_pages(stream: Stream, boundaries: list[int], payloads: Sequence[Buffer]) -> NDArray[Any]:
     """Return all elements of consecutive pages."""
-    first = blocks[0].start
-    values = np.empty(blocks[-1].stop - first, stream.dtype)
-    for block, payload in zip(blocks, payloads, strict=True):
-        _decode_page(stream, memoryview(payload), values[block.start - first : block.stop - first])
+    first = boundaries[0]
+    values = np.empty(boundaries[-1] - first, stream.dtype)
+    for (start, stop), payload in zip(itertools.pairwise(boundaries), payloads, strict=True):
+        _decode_page(stream, memoryview(payload), values[start - first : stop - first])
     return values

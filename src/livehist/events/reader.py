@@ -1,6 +1,5 @@
 """The entry point for reading chunks."""
 
-import contextlib
 import functools
 import itertools
 from collections import deque
@@ -12,15 +11,15 @@ import numpy as np
 
 from livehist.errors import InvalidRequestError
 from livehist.events.backends.interface import ByteRange
-from livehist.events.backends.local import LocalFile
 from livehist.events.backends.retries import start_call
 from livehist.events.baskets import compute_offsets
+from livehist.events.cache import LruCache
 from livehist.events.columns import ChunkColumns
-from livehist.events.decoder import plan_blocks
-from livehist.events.fetcher import BlockFetcher, Payloads, list_byte_ranges
+from livehist.events.decoder import plan_ranges
+from livehist.events.fetcher import BlockFetcher, Payloads, StreamRange
 from livehist.events.file_cache import FileCache, get_file_key
 from livehist.events.lazy_events import get_chunk_columns
-from livehist.events.sources import FileSource, Source
+from livehist.events.sources import Source, is_local
 from livehist.model.files import FileRecord
 
 __all__ = ["ChunkColumns", "EventReader", "get_chunk_columns", "warm_up"]
@@ -37,10 +36,6 @@ def warm_up() -> None:
     ak.Array(ak.contents.ListOffsetArray(offsets, ak.contents.NumpyArray(np.zeros(1))))
 
 
-def _get_local_file(source: Source) -> LocalFile | None:
-    return source.handle if isinstance(source, FileSource) and isinstance(source.handle, LocalFile) else None
-
-
 class EventReader:
     """Reads the chunks of one executor. It predicts that a chunk needs the branches that the last few chunks used."""
 
@@ -48,6 +43,7 @@ class EventReader:
         self._cache = FileCache(index_cache_bytes)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
         self._prefetches: dict[Hashable, tuple[Source, Future[Payloads]]] = {}
+        self._readaheads: LruCache[set[StreamRange]] = LruCache(MAX_PREFETCH_COUNT)
 
     def open_chunk(self, source: Source, file: FileRecord, start: int, stop: int) -> ChunkColumns:
         """Return the columns of entries [start, stop). `source` must stay open while they are read."""
@@ -57,16 +53,18 @@ class EventReader:
         index = self._cache.load_index(source, file)
         used_names: set[str] = set()
         self._usage_history.append(used_names)
-        fetcher = BlockFetcher(source, index.embedded_baskets, await_prefetch)
+        planned = self._readaheads.get((get_file_key(file), start, stop)) if is_local(source) else None
+        fetcher = BlockFetcher(source, index.embedded_baskets, await_prefetch, set(planned or ()))
         return ChunkColumns(file, start, stop, index, fetcher, self._cache, used_names)
 
     def prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> None:
         """Start to read the predicted baskets of a chunk. Errors are left for the read that needs them."""
         names = self._predict_names()
         key = get_file_key(file), start, stop
-        if (local_file := _get_local_file(source)) is not None:
-            with contextlib.suppress(OSError):
-                local_file.start_readahead(self._plan_prefetch(source, file, names, start, stop))
+        if is_local(source):
+            planned: set[StreamRange] = set()
+            source.start_readahead(self._plan_prefetch(source, file, names, start, stop, planned))
+            self._readaheads.put(key, planned)
         elif key not in self._prefetches:
             if len(self._prefetches) >= MAX_PREFETCH_COUNT:
                 oldest_key = next(iter(self._prefetches))
@@ -79,26 +77,26 @@ class EventReader:
         return set().union(*self._usage_history)
 
     def _plan_prefetch(
-        self, source: Source, file: FileRecord, names: set[str], start: int, stop: int
+        self, source: Source, file: FileRecord, names: set[str], start: int, stop: int, planned: set[StreamRange]
     ) -> list[ByteRange]:
         if (index := self._cache.find_index(source, file)) is None:
             return []
         schema = self._cache.get_schema(index)
         try:
-            blocks = plan_blocks(index, schema, (schema[name] for name in names if name in schema), start, stop)
+            branches = (schema[name] for name in names if name in schema)
+            ranges = sorted(set(plan_ranges(index, schema, branches, start, stop, planned)))
         except ValueError:  # A branch is too short, which matters only if this chunk reads it.
             return []
-        ranges = list_byte_ranges(blocks)
         totals = itertools.accumulate(size for _, size in ranges)
         return [byte_range for byte_range, total in zip(ranges, totals, strict=True) if total <= MAX_PREFETCH_BYTES]
 
     def _read_ahead(self, source: Source, file: FileRecord, names: set[str], start: int, stop: int) -> Payloads:
-        ranges = self._plan_prefetch(source, file, names, start, stop)
+        ranges = self._plan_prefetch(source, file, names, start, stop, set())
         return dict(zip(ranges, source.read_ranges(ranges), strict=True)) if ranges else {}
 
     def _take_prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> Callable[[], Payloads]:
         """Return a function that gives the predicted baskets. Without a prefetch, it reads them in one round trip."""
-        if _get_local_file(source) is not None:
+        if is_local(source):
             return dict
         prefetch_source, future = self._prefetches.pop((get_file_key(file), start, stop), (None, None))
         if future is not None and (future.exception() is None if future.done() else prefetch_source is source):

@@ -5,16 +5,20 @@ import os
 import time
 import urllib.parse
 from collections.abc import Sequence
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol, TypeGuard
 
 import msgspec
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
+from livehist.events.backends.local import LocalFile
 from livehist.events.identity import compute_fingerprint, compute_revision, have_conflict
-from livehist.events.index_store import IndexStore, StoredIndex
+from livehist.events.index_store import IndexStore, StoredIndex, encode_record
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
+
+if TYPE_CHECKING:
+    from livehist.events.index import FileIndex
 
 _KERNEL_TICK_SECONDS = 0.02
 _MAX_STAMP_DELAY_SECONDS = 2.0
@@ -106,15 +110,27 @@ class FileSource:
             self._reopen_file()
         return self.handle.read_ranges(ranges)
 
+    def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
+        assert isinstance(self.handle, LocalFile)
+        self.handle.start_readahead(ranges)
+
     def read_index(self) -> Buffer | None:
         return self.identity.index or None
 
-    def write_index(self, index: bytes) -> None:
-        self.identity = msgspec.structs.replace(self.identity, index=memoryview(index))
+    def write_index(self, index: "FileIndex") -> "FileIndex":
+        """Store and return `index`; with checksums, unless that would download the file."""
+        if is_local(self):
+            index = index.add_checksums(self.read_ranges)
+        self.identity = msgspec.structs.replace(self.identity, index=memoryview(encode_record(index)))
         self._store.save(self.identity)
+        return index
 
     def close(self) -> None:
         self.handle.close()
+
+
+def is_local(source: Source) -> TypeGuard[FileSource]:
+    return isinstance(source, FileSource) and isinstance(source.handle, LocalFile)
 
 
 def open_source(location: str, file: FileRecord, index_directory: str | None) -> Source:

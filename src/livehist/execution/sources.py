@@ -69,6 +69,10 @@ class _TrackedFileSource(FileSource):
         with self._track_read():
             return super().read_ranges(ranges)
 
+    def start_readahead(self, ranges: Sequence[tuple[int, int]]) -> None:
+        with self._track_read():  # It blocks while the disk's queue is full.
+            super().start_readahead(ranges)
+
 
 class _DeferredSource:
     """A file on the network. It opens on first use, which may be in the reader's prefetch thread."""

@@ -1,5 +1,6 @@
 """Files on a local or shared file system."""
 
+import contextlib
 import os
 import stat
 from collections.abc import Sequence
@@ -46,8 +47,11 @@ class LocalFile:
         return buffers
 
     def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
-        for offset, size in ranges:
-            os.posix_fadvise(self._file.fileno(), offset, size, os.POSIX_FADV_WILLNEED)
+        """Have the kernel read `ranges` in the background. Errors are left for the read that needs them."""
+        with contextlib.suppress(OSError, ValueError):
+            descriptor = self._file.fileno()
+            for offset, size in ranges:
+                os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_WILLNEED)
 
     def close(self) -> None:
         self._file.close()
