@@ -11,7 +11,7 @@ import xxhash
 import zstandard
 
 from livehist.events.backends.interface import ByteRange
-from livehist.events.schema import Branch, Schema
+from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Schema
 from livehist.model.codec import Buffer
 
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
@@ -31,6 +31,14 @@ class Blocks(NamedTuple):
         for (offset, _), payload, checksum in zip(self.ranges, payloads, self.checksums, strict=False):
             if xxhash.xxh3_64_intdigest(payload) != checksum and offset < EMBEDDED_OFFSET:
                 raise ValueError(f"the block at offset {offset} differs from its checksum at registration")
+
+
+def verify_page(block: memoryview) -> memoryview:
+    """Return `block` without its checksum."""
+    page, checksum = block[:-PAGE_CHECKSUM_SIZE], block[-PAGE_CHECKSUM_SIZE:]
+    if xxhash.xxh3_64_intdigest(page) != int.from_bytes(checksum, "little"):
+        raise ValueError("a page has an incorrect checksum")
+    return page
 
 
 class FileIndex(msgspec.Struct, frozen=True, array_like=True):

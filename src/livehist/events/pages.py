@@ -5,21 +5,13 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from livehist.events.compression import decompress_into
+from livehist.events.index import verify_page
 from livehist.events.kernels import join_byte_planes
-from livehist.events.schema import PAGE_CHECKSUM_SIZE, Stream
+from livehist.events.schema import Stream
 from livehist.model.codec import Buffer
-
-
-def verify_page(block: memoryview) -> memoryview:
-    """Return `block` without its checksum."""
-    page, checksum = block[:-PAGE_CHECKSUM_SIZE], block[-PAGE_CHECKSUM_SIZE:]
-    if xxhash.xxh3_64_intdigest(page) != int.from_bytes(checksum, "little"):
-        raise ValueError("a page has an incorrect checksum")
-    return page
 
 
 def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:

@@ -11,8 +11,7 @@ import awkward as ak
 
 from livehist.events.backends.interface import ByteRange
 from livehist.events.formats.interface import ReadRanges, SourceFile, UnsupportedTypeError
-from livehist.events.index import IndexBuilder
-from livehist.events.pages import verify_page
+from livehist.events.index import IndexBuilder, verify_page
 from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Layout, Stream
 from livehist.model.codec import Buffer
 
