@@ -18,6 +18,7 @@ import pytest
 import uproot
 import uvloop
 
+from benchmarks.timing import wait_until
 from livehist.catalog.file_service import FileService
 from livehist.errors import UnavailableError
 from livehist.events.files import describe_file
@@ -169,6 +170,42 @@ def test_least_recently_used_executor_is_evicted(node):
     pids = [node.compute_outputs(collect_pids, user=f"user{index}") for index in range(MAX_IDLE_COUNT + 1)]
     wait_until_exited(pids[0].pop())
     assert node.compute_outputs(collect_pids, user="user1") == pids[1]
+
+
+def test_executor_returns_its_free_heap_when_another_takes_its_slot(node):
+    def analysis(events):
+        np.ones(100 << 20, np.uint8)
+        return {os.getpid()}
+
+    process = psutil.Process(node.compute_outputs(analysis).pop())
+    trimmed_bytes = process.memory_info().rss - (80 << 20)
+    for user in ("bob", "carol"):
+        node.compute_outputs(collect_pids, user=user)
+    wait_until(lambda: process.memory_info().rss < trimmed_bytes)
+    assert node.compute_outputs(analysis) == {process.pid}
+
+
+def wait_for_spare_pids(node):
+    def has_all_spares():
+        node.runner.run(asyncio.sleep(0.05))
+        return not node.pool._spares.missing_count
+
+    wait_until(has_all_spares)
+    return {executor._pid for executor in node.pool._spares._executors}
+
+
+def test_spare_executor_serves_one_user_and_is_replaced_when_the_pool_is_idle(node):
+    spare_pids = wait_for_spare_pids(node)
+    pids = [node.compute_outputs(collect_pids, user=f"new{index}").pop() for index in range(len(spare_pids) + 1)]
+    assert set(pids[:-1]) == spare_pids and pids[-1] not in spare_pids
+    assert wait_for_spare_pids(node).isdisjoint(pids)
+
+
+def test_killed_spare_executors_fail_no_chunk(node):
+    for pid in (spare_pids := wait_for_spare_pids(node)):
+        os.kill(pid, signal.SIGKILL)
+        wait_until_exited(pid)
+    assert node.compute_outputs(collect_pids, user="after_kill").isdisjoint(spare_pids)
 
 
 def test_executor_that_retains_memory_is_recycled_without_losing_work(node):

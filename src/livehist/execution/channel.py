@@ -97,6 +97,11 @@ class AsyncChannel:
                 if view:
                     await self._wait_until_ready(is_writing=True)
 
+    def send_hint(self, message: object) -> None:
+        """Send a `message` of a few bytes, which the kernel takes whole or not at all, unless that would block."""
+        with suppress(OSError):
+            self.socket.sendmsg(_build_frame(message, ()))
+
     async def receive(self, message_type: type[T], max_payload_bytes: int = 0) -> tuple[T, memoryview]:
         message_size, payload_size = _LENGTHS.unpack(await self._receive_exactly(_LENGTHS.size))
         if message_size > MAX_MESSAGE_BYTES or payload_size > max_payload_bytes:

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import hashlib
+import os
 import shutil
 import tempfile
 from collections import OrderedDict
@@ -24,7 +25,7 @@ MAX_STORED_BYTES = 2 << 30
 
 class CodeDirectory(NamedTuple):
     path: Path
-    libraries: list[str]
+    libraries: frozenset[str]  # Those that the template imports on demand.
     byte_count: int
 
 
@@ -76,16 +77,16 @@ class CodeStore:
             for name in (protocol.FILES_DIRECTORY, protocol.NUMBA_DIRECTORY, protocol.TEMPORARY_DIRECTORY):
                 (directory / name).mkdir()
             byte_count = (directory / protocol.ANALYSIS_FILE).write_bytes(artifacts[code.function_digest])
-            for relative_path, digest in code.files:
-                path = directory / protocol.FILES_DIRECTORY / relative_path
-                path.parent.mkdir(parents=True, exist_ok=True)
-                byte_count += path.write_bytes(artifacts[digest])
+            files = [(directory.joinpath(protocol.FILES_DIRECTORY, name), digest) for name, digest in code.files]
+            for parent in {os.path.dirname(path) for path, _ in files}:
+                os.makedirs(parent, exist_ok=True)
+            byte_count += sum(path.write_bytes(artifacts[digest]) for path, digest in files)
         except OSError as error:
             shutil.rmtree(directory, ignore_errors=True)
             if error.errno in (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR):
                 raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
             raise
-        return CodeDirectory(directory, header.libraries, byte_count)
+        return CodeDirectory(directory, frozenset(protocol.MODULES_BY_LIBRARY.keys() & header.libraries), byte_count)
 
 
 def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> protocol.AnalysisHeader:

@@ -22,7 +22,14 @@ from livehist.events.reader import ChunkColumns, EventReader
 from livehist.execution import failures
 from livehist.execution.channel import BlockingChannel
 from livehist.execution.loader import AnalysisLoader
-from livehist.execution.protocol import FILES_DIRECTORY, PacketReport, RunPacket, SharedStatus, TemplateSettings
+from livehist.execution.protocol import (
+    FILES_DIRECTORY,
+    PacketReport,
+    RunPacket,
+    SharedStatus,
+    TemplateSettings,
+    TrimHeap,
+)
 from livehist.execution.snapshot import LibraryObjects
 from livehist.execution.sources import PacketSources
 from livehist.model.chunks import Chunk
@@ -31,7 +38,7 @@ from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.system.linux import libc
 
-_IDLE_TRIM_SECONDS = 5.0
+_REQUEST_TYPES: Any = RunPacket | TrimHeap
 
 
 def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
@@ -77,10 +84,11 @@ class Executor:
     def serve_packets(self, channel: BlockingChannel) -> None:
         """Run until the daemon closes `channel`, which raises `ConnectionError`."""
         while True:
-            if not channel.wait_until_readable(_IDLE_TRIM_SECONDS):
+            if isinstance(request := channel.receive(_REQUEST_TYPES)[0], RunPacket):
+                self._run_packet(request, channel)
+            else:
                 gc.collect()
                 libc.malloc_trim(0)
-            self._run_packet(channel.receive(RunPacket)[0], channel)
 
     def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()

@@ -21,12 +21,14 @@ from livehist.execution.code_store import CodeKey, CodeStore
 from livehist.execution.interface import FetchArtifacts, PacketResult
 from livehist.execution.processes import ExecutorProcess, ReadHandler, TemplateProcess
 from livehist.execution.protocol import FileLocation, ReadRemote, RunPacket, TemplateSettings
+from livehist.execution.spares import SpareExecutors
 from livehist.execution.supervision import PacketSupervisor
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
 from livehist.system.isolation import list_account_paths
+from livehist.tasks import run_all
 from livehist.transport.interface import Network
 
 logger = logging.getLogger(__name__)
@@ -34,6 +36,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 MAX_IDLE_SECONDS = 600.0
+MAX_UNTRIMMED_SECONDS = 60.0
+SPARE_DELAY_SECONDS = 1.0  # A spare is replaced only after this long without packets, so that it delays none.
 _COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template do not raise its resident size.
 _RETRY_DELAY_SECONDS = 0.5
 
@@ -58,7 +62,7 @@ class ExecutorPool:
         hidden_paths: Sequence[str],
         memory_limit_bytes: int,
         execution_log: Path | None = None,
-        idle_executors_per_slot: int = 32,
+        idle_executors_per_slot: int = 64,
         trusted_users: Container[str] | None = None,
     ) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known after `start`.
@@ -83,13 +87,15 @@ class ExecutorPool:
         self._template: TemplateProcess | None = None
         self._template_lock = asyncio.Lock()
         self._idle: dict[ExecutorProcess, CodeKey] = {}  # Least recently used first.
+        self._spares = SpareExecutors(slot_count, self._discard_executor)
+        self._last_used_at = -math.inf
         self._busy: set[ExecutorProcess] = set()
         self._running_keys: Counter[CodeKey] = Counter()
         self._lease_deadline = math.inf
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def start(self) -> None:
-        """Return once the template is warm. The calling thread must outlive the pool."""
+        """Return once the template and the spares are warm. The calling thread must outlive the pool."""
         # An executor takes five descriptors here, and the usual soft limit is 1,024.
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
@@ -100,17 +106,19 @@ class ExecutorPool:
         if self._settings.execution_log is not None:
             os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
         self._code_store.clear()
-        await self._get_template()
+        template = await self._get_template()
+        await run_all(self._spares.add_executor(template) for _ in range(self._spares.missing_count))
         if self.isolation is None and self._has_secrets:
             logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
         self._start_task(self._expire_idle_executors())
+        self._start_task(self._replace_spares())
 
     async def close(self) -> None:
+        self._spares.close()
         while self._idle:
             self._idle.popitem()[0].close()
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        while tasks := [task for task in self._tasks if task.cancel()]:  # A cancelled fork starts a task to reap it.
+            await asyncio.gather(*tasks, return_exceptions=True)
         if self._template is not None:
             await self._template.close()
         self._code_store.clear()
@@ -148,6 +156,7 @@ class ExecutorPool:
             result = await self._supervise_packet(executor, key, packet)
         finally:
             self._running_keys -= Counter([key])
+            self._last_used_at = time.monotonic()
         if executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0:
             return await self.run_located_packet(packet, read_handler)  # It died while idle: no chunk is at fault.
         result.usage.startup_seconds += startup_seconds
@@ -159,6 +168,9 @@ class ExecutorPool:
         executor.status.lease_deadline = self._lease_deadline
         executor.packet_count += 1
         self._busy.add(executor)
+        if executor.is_trimmed or executor.packet_count == 1:
+            executor.is_trimmed = False
+            self._trim_idle_executors()
         is_reusable = False
         try:
             result = await PacketSupervisor(executor, packet, memory_limit_bytes).run_packet()
@@ -211,12 +223,8 @@ class ExecutorPool:
             raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
         directory = await self._code_store.get_directory(key)
         await self._code_store.evict_directories({key, *self._running_keys, *self._idle.values()})
-        executor = ExecutorProcess(await self._get_template(), directory.path)
-        try:
-            await executor.start(directory.libraries)
-        except BaseException:
-            executor.close()
-            raise
+        executor = await self._spares.take_executor(await self._get_template(), directory.libraries)
+        await executor.assign_code(directory.path)
         self._idle[executor] = key
         return executor
 
@@ -245,11 +253,31 @@ class ExecutorPool:
                 del self._idle[executor]
                 self._discard_executor(executor)
 
+    def _trim_idle_executors(self) -> None:
+        """Keep one heap per slot. A virtual machine reuses pages that were just freed far faster than it gets more."""
+        oldest_time = time.monotonic() - MAX_UNTRIMMED_SECONDS
+        for count, executor in enumerate(reversed(self._idle), start=len(self._busy) + 1):
+            if count > self._slot_count or executor.last_used_at < oldest_time:
+                executor.trim_heap()
+
+    async def _replace_spares(self) -> None:
+        while True:
+            await asyncio.sleep(SPARE_DELAY_SECONDS)
+            try:
+                while self._spares.missing_count and self._is_idle():
+                    await self._spares.add_executor(await self._get_template())
+            except (LivehistError, OSError) as error:
+                logger.warning("cannot start a spare executor: %s", error)
+
+    def _is_idle(self) -> bool:
+        return not self._running_keys and time.monotonic() - self._last_used_at >= SPARE_DELAY_SECONDS
+
     async def _expire_idle_executors(self) -> None:
         while True:
             await asyncio.sleep(10)
             for executor in self._idle:
                 executor.measure_growth()
+            self._trim_idle_executors()
             self._evict_idle_executors()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:

@@ -31,6 +31,7 @@ class TemplateProcess:
     """One template process. Calls raise `ConnectionError` once it has died."""
 
     def __init__(self) -> None:
+        self.libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that it has imported.
         self._channel = AsyncChannel()
         self._lock = asyncio.Lock()
         tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
@@ -104,8 +105,9 @@ class _OutputCapture:
 class ExecutorProcess:
     """One executor. It is untrusted: so are its messages and `status`."""
 
-    def __init__(self, template: TemplateProcess, code_directory: Path) -> None:
-        self._code_directory = code_directory
+    def __init__(self, template: TemplateProcess) -> None:
+        self.libraries: frozenset[str] = frozenset()
+        self.is_trimmed = False
         self.channel = AsyncChannel()
         self.output = _OutputCapture()
         self.read_handler: ReadHandler | None = None
@@ -125,16 +127,28 @@ class ExecutorProcess:
         """Only meaningful between packets."""
         return self._pid is not None and self.channel.is_idle()
 
-    async def start(self, libraries: list[str]) -> None:
+    async def start(self, libraries: frozenset[str], is_spare: bool) -> None:
         peers = [channel.peer_socket.detach() for channel in (self.channel, *self._read_channels)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
-            request = protocol.ForkExecutor(str(self._code_directory), libraries)
-            self._pid = (await self._template.call(request, descriptors)).pid
+            self._pid = (await self._template.call(protocol.ForkExecutor(libraries, is_spare), descriptors)).pid
         finally:
             for descriptor in descriptors:
                 os.close(descriptor)
         self._initial_resident_bytes, self.grown_bytes = self.measure_growth(), 0
+        self.libraries = self._template.libraries = self._template.libraries | libraries
+        if is_spare:
+            await self.channel.receive(protocol.SpareReady)
+
+    async def assign_code(self, code_directory: Path) -> None:
+        with suppress(ConnectionError):  # The first packet reports the exit.
+            await self.channel.send(protocol.AssignCode(str(code_directory)))
+
+    def trim_heap(self) -> None:
+        """Only allowed between packets."""
+        if not self.is_trimmed:
+            self.is_trimmed = True
+            self.channel.send_hint(protocol.TrimHeap())
 
     def measure_growth(self) -> int:
         """Update and return `grown_bytes`, the increase in anonymous resident memory since the fork."""

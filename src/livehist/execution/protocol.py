@@ -15,6 +15,13 @@ FILES_DIRECTORY = "files"
 NUMBA_DIRECTORY = "numba"
 TEMPORARY_DIRECTORY = "tmp"
 
+# Imported when the first analysis needs them. The template runs unconfined, so it imports only from this table.
+MODULES_BY_LIBRARY = {
+    "coffea": ("coffea.nanoevents.methods.nanoaod", "coffea.processor", "coffea.analysis_tools"),
+    "correctionlib": ("correctionlib.highlevel",),
+    "scipy": ("scipy.special", "scipy.stats"),
+}
+
 
 class AnalysisHeader(Struct, frozen=True):
     """The part of an `AnalysisArtifact` that a daemon reads. `libraries` are the installed packages in use."""
@@ -50,10 +57,10 @@ class TemplateReady(Struct, frozen=True):
 
 
 class ForkExecutor(Struct, frozen=True, tag=True):
-    """Sent with the executor's file descriptors."""
+    """Sent with the executor's file descriptors. `libraries` are keys of `MODULES_BY_LIBRARY`."""
 
-    code_directory: str
-    libraries: list[str]
+    libraries: frozenset[str]
+    is_spare: bool
 
 
 class ReapExecutor(Struct, frozen=True, tag=True):
@@ -70,6 +77,20 @@ class ExecutorState(Struct, frozen=True):
     exit_code: int | None = None
 
 
+class SpareReady(Struct, frozen=True):
+    """From a spare executor, when it has warmed up."""
+
+
+class AssignCode(Struct, frozen=True):
+    """The first message to an executor. It confines itself to `code_directory` before it reads another."""
+
+    code_directory: str
+
+
+class TrimHeap(Struct, frozen=True, array_like=True, tag=True):
+    """To an idle executor: return free memory to the kernel. There is no reply."""
+
+
 class FileLocation(Struct, frozen=True, array_like=True):
     """A path or URL that an executor opens itself."""
 
@@ -77,7 +98,7 @@ class FileLocation(Struct, frozen=True, array_like=True):
     index_directory: str | None
 
 
-class RunPacket(Struct, frozen=True, array_like=True):
+class RunPacket(Struct, frozen=True, array_like=True, tag=True):
     """`locations` has one item per chunk; None means that the executor reads through its daemon."""
 
     job: Job

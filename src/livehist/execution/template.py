@@ -44,6 +44,9 @@ def _limit_resources(memory_limit_bytes: int) -> None:
         data_limit = min(data_limit, inherited_limit)
     resource.setrlimit(resource.RLIMIT_DATA, (data_limit, data_limit))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
+def _lower_priority() -> None:
     Path("/proc/self/oom_score_adj").write_text("1000")
     os.nice(_NICE_INCREMENT)
 
@@ -111,13 +114,13 @@ class Template:
         if len(sys.modules) != module_count:
             self._freeze_heap()
         if (pid := os.fork()) == 0:
-            self._run_executor(Path(request.code_directory), descriptors)
+            self._run_executor(request.is_spare, descriptors)
         self._children.add(pid)
         for descriptor in descriptors:
             os.close(descriptor)
         return pid
 
-    def _run_executor(self, code_directory: Path, descriptors: Sequence[int]) -> NoReturn:
+    def _run_executor(self, is_spare: bool, descriptors: Sequence[int]) -> NoReturn:
         try:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             set_parent_death_signal(signal.SIGKILL, self._pid)
@@ -127,10 +130,15 @@ class Template:
                 os.set_inheritable(descriptor, False)
             output_descriptor, status_descriptor, *channel_descriptors = descriptors
             _redirect_output(output_descriptor)
-            self._enter_code_directory(code_directory)
+            _lower_priority()
             memory = mmap.mmap(status_descriptor, ctypes.sizeof(protocol.SharedStatus))
             status = protocol.SharedStatus.from_buffer(memory)
             packet_channel, *read_channels = map(BlockingChannel, channel_descriptors)
+            if is_spare:
+                warm_up.prefault_memory()
+                packet_channel.send(protocol.SpareReady())
+            code_directory = Path(packet_channel.receive(protocol.AssignCode)[0].code_directory)
+            self._enter_code_directory(code_directory)
             Executor(
                 self._settings, code_directory, status, read_channels, self._library_objects, self._log_descriptor
             ).serve_packets(packet_channel)

@@ -1,4 +1,4 @@
-"""Work that the template does once, so that no executor repeats it: imports, first calls and kernel loading."""
+"""Work that is done before the first packet: imports, first calls, kernel loading and page faults."""
 
 import importlib
 from collections.abc import Iterable
@@ -10,23 +10,19 @@ import numpy as np
 from pyroaring import BitMap
 
 from livehist.events import reader
+from livehist.execution.protocol import MODULES_BY_LIBRARY
 from livehist.fast_awkward.patches import install_fast_paths
 from livehist.outputs import partial
 from livehist.outputs.tree import Outputs
 
 _PRELOADED_MODULES = ("livehist.compiled.decorator", "uproot", "vector", "vector.backends.awkward")
-# Imported when the first analysis needs them. The template runs unconfined, so it imports only from this table.
-_MODULES_BY_LIBRARY = {
-    "coffea": ("coffea.nanoevents.methods.nanoaod", "coffea.processor", "coffea.analysis_tools"),
-    "correctionlib": ("correctionlib.highlevel",),
-    "scipy": ("scipy.special", "scipy.stats"),
-}
+_SPARE_HEAP_BYTES = 32 << 20
 
 
 def preload_libraries(libraries: Iterable[str]) -> None:
-    for library in libraries:
+    for library in sorted(libraries):
         with suppress(ImportError):  # The executor reports it to the user.
-            for name in _MODULES_BY_LIBRARY.get(library, ()):
+            for name in MODULES_BY_LIBRARY[library]:
                 importlib.import_module(name)
 
 
@@ -36,6 +32,16 @@ def warm_up_libraries() -> None:
     install_fast_paths()
     reader.warm_up()
     partial.warm_up()
+    _run_sample_packet()
+
+
+def prefault_memory() -> None:
+    """In a new executor, copy the template's pages that every analysis writes to, and fault in a heap for arrays."""
+    _run_sample_packet()
+    np.ones(_SPARE_HEAP_BYTES, np.uint8)
+
+
+def _run_sample_packet() -> None:
     outputs = Outputs()
     for rank in range(2):
         outputs.add_user(_run_sample_analysis(), rank)
