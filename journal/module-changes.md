@@ -25,5 +25,7 @@ since the reference is the import of the files as the client imported them.
   on the imported state, which was right for an accumulator and wrong for a setting.
 - That the newest of all files could decide whether a difference may be an edit. Writing `analysis.py` after importing
   `config` then refused `config.YEAR = 2018`. Only a module's own file and its imports count.
+- That the client's fork stands for a worker. It has the client's environment, so `YEAR = os.getenv("YEAR", "2016")`
+  showed no difference. Modules that read the environment are imported a second time without it.
 
 The AST pass remains, because a constant must be assigned before the modules that derive values from it are imported.

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from livehist.errors import QueryFailedError
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 PRELUDE = """
@@ -194,3 +195,10 @@ def test_generator_beside_an_unpicklable_object_differs_between_chunks(project):
     """)
     with sys.modules["analysis"].STREAM:
         assert len(set(project.compute_outputs(analysis))) == 3
+
+
+def test_histogram_filled_in_a_notebook_can_be_read_but_not_returned(project):
+    source = PRELUDE + "total = create().fill([1, 2])\ndef process(events): return {}"
+    assert project.compute_outputs(project.load_cell(source.format("total.sum()"))) == 6
+    with pytest.raises(QueryFailedError, match=r"\['x'\] had entries"):
+        project.compute_outputs(project.load_cell(source.format("dict(x=total.fill(events.x))")))

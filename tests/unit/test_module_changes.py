@@ -157,3 +157,13 @@ def test_file_given_to_the_run_command_reads_the_shipped_copy_of_its_data(projec
     project.write_file("analysis.py", "def process(events): return {__file__}")
     (path,) = project.compute_outputs(cli_analysis.load_analysis("analysis.py"))
     assert not path.startswith(str(project.directory))
+
+
+def test_value_from_the_environment_is_shipped_only_if_the_analysis_needs_it(project, monkeypatch):
+    project.compute_outputs(len)  # The executors' environment is fixed from here on.
+    monkeypatch.setenv("ANALYSIS_SCALE", "5")
+    monkeypatch.setenv("PASSWORD", "private")
+    source = "import os\nX = int(os.getenv('ANALYSIS_SCALE', 1))\nKEY = os.getenv('PASSWORD')\nHEADERS = dict(key=KEY)"
+    analysis = load_analysis(project, source, "getattr(events, 'scale', config.X)")
+    assert project.compute_outputs(analysis) == 15
+    assert b"private" not in b"".join(build_bundle(analysis)[1].values())

@@ -10,6 +10,7 @@ from typing import Any
 
 from livehist.errors import InvalidRequestError
 from livehist.execution.behaviors import attach_behaviors
+from livehist.execution.filled_histograms import AnalysisWithFilledHistograms
 from livehist.execution.local_modules import ModuleCollector, list_directory_files, list_import_roots, list_imports
 from livehist.execution.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
 from livehist.execution.pickling import AnalysisPickler
@@ -67,7 +68,10 @@ def build_bundle(
 def _pickle_analysis(analysis: Callable[..., Any]) -> tuple[AnalysisPickler, bytes]:
     pickler = AnalysisPickler()
     try:
-        return pickler, pickler.dump_bytes(attach_behaviors(analysis))
+        content = pickler.dump_bytes(attach_behaviors(analysis))
+        if histograms := pickler.filled_histograms:
+            content = AnalysisPickler().dump_bytes(attach_behaviors(AnalysisWithFilledHistograms(analysis, histograms)))
+        return pickler, content
     except Exception as error:
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
 

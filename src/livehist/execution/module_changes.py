@@ -15,6 +15,7 @@ from livehist.execution.imported_files import HISTORY
 from livehist.execution.local_modules import ModuleCollector, get_module_name, list_import_roots
 from livehist.execution.module_settings import find_changed_settings
 from livehist.execution.module_variables import (
+    MODULE_BODY,
     REFLECTION_NAMES,
     Variable,
     find_used_names,
@@ -26,6 +27,7 @@ from livehist.execution.random_state import GENERATOR_TYPES
 from livehist.execution.reference_import import ImportRequest, Reference, import_reference
 from livehist.execution.value_digests import compute_digest
 
+_ENVIRONMENT_NAMES = ("environ", "expandvars", "getenv")
 _REMEDY = "call importlib.reload on the module to discard the change"
 
 # (variable, import time of its module) for each variable that has had its reference value at some submission.
@@ -87,6 +89,20 @@ def _find_differences(values: Mapping[Variable, Any], reference: Reference, root
     ]
 
 
+def _find_environment_values(
+    values: Mapping[Variable, Any], request: ImportRequest, needed_names: Collection[str], roots: Collection[Path]
+) -> list[Variable]:
+    """Return those of `needed_names` that come from the client's environment. Any other may be a secret."""
+    try:
+        reference = _get_reference(request._replace(keeps_environment=False))
+    except InvalidRequestError:
+        return []  # The import requires a variable, so it also fails on a worker that lacks it.
+    needed_values = {
+        variable: value for variable, value in values.items() if variable.get_source_name() in needed_names
+    }
+    return _find_differences(needed_values, reference, roots)
+
+
 def _find_pickling_problem(variable: Variable, value: Any) -> str | None:
     if variable.is_defined_as(value):
         return "an import defines it differently"
@@ -140,9 +156,8 @@ def find_module_changes(
     files = HISTORY.get_files(paths, contents)
     imported_contents = {**contents, **{path: file.content for path, file in files.items()}}
     code_names = (name for function in pickler.functions for name in iter_code_names(function.__code__))
-    used_names = find_used_names(
-        [*pickler.global_names, *code_names], map(contents.__getitem__, path_by_module.values())
-    )
+    root_names, sources = [*pickler.global_names, *code_names], [contents[path] for path in path_by_module.values()]
+    used_names = find_used_names([MODULE_BODY, *root_names], sources)
     uses_reflection = not REFLECTION_NAMES.isdisjoint(used_names)
     values = {
         variable: value
@@ -155,9 +170,12 @@ def find_module_changes(
     optional_names = [
         name for name in module_names if name in collector.root_names or name.rpartition(".")[2] in used_names
     ]
-    reference = _get_reference(ImportRequest(imported_contents, settings, required_names, optional_names))
+    request = ImportRequest(imported_contents, settings, required_names, optional_names)
+    reference, roots = _get_reference(request), list_import_roots(collector.paths)
     values = {variable: value for variable, value in values.items() if variable.module_name in reference.module_names}
-    differences = _find_differences(values, reference, list_import_roots(collector.paths))
+    differences = _find_differences(values, reference, roots)
+    if not used_names.isdisjoint(_ENVIRONMENT_NAMES):
+        differences += _find_environment_values(values, request, find_used_names(root_names, sources), roots)
 
     def get_write_time(names: Iterable[str]) -> float:
         return max(files[path_by_module[name]].written_at for name in names if name in module_names)

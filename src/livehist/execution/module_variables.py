@@ -14,7 +14,7 @@ from livehist.execution.value_digests import list_members
 
 # Code that uses one of these can reach a variable without naming it.
 REFLECTION_NAMES = frozenset({"__dict__", "attrgetter", "eval", "exec", "getattr", "getmembers", "globals", "vars"})
-_MODULE_BODY = "<module>"
+MODULE_BODY = "<module>"
 
 
 class Variable(NamedTuple):
@@ -35,7 +35,7 @@ class Variable(NamedTuple):
 
     def get_source_name(self) -> str:
         """Return the name that code must contain to use this variable. Special attributes are used implicitly."""
-        return next((name for name in reversed(self.path.split(".")) if not name.endswith("__")), _MODULE_BODY)
+        return next((name for name in reversed(self.path.split(".")) if not name.endswith("__")), MODULE_BODY)
 
     def is_defined_as(self, value: Any) -> bool:
         """Return whether `value` comes from a `def` or `class` statement at this path."""
@@ -76,6 +76,15 @@ def _iter_statement_names(statement: ast.stmt) -> Iterator[str]:
                 yield from name.split(".")
 
 
+def _iter_defined_names(node: ast.AST) -> Iterator[str]:
+    match node:
+        case ast.Name(name, ast.Store()) | ast.FunctionDef(name) | ast.ClassDef(name):
+            yield name
+        case _:
+            for child in ast.iter_child_nodes(node):
+                yield from _iter_defined_names(child)
+
+
 @functools.lru_cache(maxsize=4096)
 def _list_dependencies(source: bytes) -> dict[str, set[str]]:
     """Return the names that each definition uses. A decorator or base class can register a definition anywhere."""
@@ -90,15 +99,17 @@ def _list_dependencies(source: bytes) -> dict[str, set[str]]:
             case ast.FunctionDef(name, decorator_list=[]) | ast.ClassDef(name, [], [], decorator_list=[]):
                 dependencies[name].update(_iter_statement_names(statement))
             case _:
-                dependencies[_MODULE_BODY].update(_iter_statement_names(statement))
+                used_names = set(_iter_statement_names(statement))
+                for name in (MODULE_BODY, *_iter_defined_names(statement)):
+                    dependencies[name] |= used_names
     return dict(dependencies)
 
 
 def find_used_names(root_names: Iterable[str], sources: Iterable[bytes]) -> set[str]:
-    """Return a superset of the names that the import of `sources` and the definitions `root_names` use."""
+    """Return a superset of the names that the definitions `root_names`, or `MODULE_BODY`, use in `sources`."""
     tables = list(map(_list_dependencies, sources))
     used_names: set[str] = set()
-    new_names = {_MODULE_BODY, *root_names}
+    new_names = set(root_names)
     while new_names:
         used_names |= new_names
         new_names = {name for table in tables for key in new_names & table.keys() for name in table[key]} - used_names

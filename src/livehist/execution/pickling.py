@@ -14,6 +14,7 @@ from typing import Any
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _code_reduce, _dynamic_class_reduce
 
+from livehist.execution.filled_histograms import is_filled_histogram
 from livehist.execution.local_modules import is_local_path
 
 CachedFunction: Any = type(functools.cache(len))
@@ -79,6 +80,7 @@ class AnalysisPickler(cloudpickle.Pickler):
         self.module_names: set[str] = set()
         self.global_names: set[str] = set()
         self.functions: list[FunctionType] = []
+        self.filled_histograms: list[Any] = []
         self._source_names: dict[str, str] = {}
         self._sorted_sets: dict[int, tuple[object, tuple[type, list[str]]]] = {}
 
@@ -117,6 +119,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             if _is_dispatcher(value):
                 return _reduce_dispatcher(value)
             return _rebuild_cached_function, (value.__wrapped__, value.cache_parameters())
+        elif is_filled_histogram(value):
+            self.filled_histograms.append(value)
         return NotImplemented
 
     def _record_reference(self, value: Any) -> None:

@@ -23,6 +23,7 @@ from livehist.execution.module_variables import Variable, iter_variables
 from livehist.execution.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
+_ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR", "USER"})  # A worker has its own.
 
 
 class ImportRequest(NamedTuple):
@@ -32,6 +33,7 @@ class ImportRequest(NamedTuple):
     settings: Mapping[str, dict[str, str]]
     module_names: Sequence[str]
     optional_module_names: Sequence[str]
+    keeps_environment: bool = True
 
 
 class Reference(NamedTuple):
@@ -48,6 +50,9 @@ def _import_modules(request: ImportRequest, directory: str) -> Reference:
     client_values = dict(item for name in shipped_names & sys.modules.keys() for item in iter_variables(name))
     for name in [name for name in sys.modules if name.partition(".")[0] in top_level_names]:
         del sys.modules[name]
+    if not request.keeps_environment:
+        for name in os.environ.keys() - _ACCOUNT_VARIABLES:
+            del os.environ[name]
     os.chdir(directory)
     sys.path.insert(0, directory)
     sys.dont_write_bytecode = True
