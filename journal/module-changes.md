@@ -29,3 +29,13 @@ since the reference is the import of the files as the client imported them.
   showed no difference. Modules that read the environment are imported a second time without it.
 
 The AST pass remains, because a constant must be assigned before the modules that derive values from it are imported.
+
+## System calls per submission
+
+Each system call releases the GIL, so a client with busy threads spent most of a submission listing and reading unchanged
+files. The collected files are now cached, and validated by one `stat` per file and searched directory. Files written in
+the last 3 s are not cached, since a second write could leave their timestamps equal.
+
+A repeated `build_bundle` of a package of 53 files went from 1,095 file system calls to 75, and from 13.2 to 15.9 ms to
+1.1 to 1.8 ms (medians of 50 calls; three alternating runs against 04acd23). inotify could remove the rest, but it misses
+edits from other hosts of a network file system, and was not built.

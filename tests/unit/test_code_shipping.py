@@ -4,11 +4,12 @@ import os
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 
 from livehist.errors import InvalidRequestError, QueryFailedError
-from livehist.execution import bundle
+from livehist.execution import bundle_files
 from livehist.execution.bundle import build_bundle
 from livehist.execution.protocol import AnalysisHeader
 from livehist.model.codec import decode
@@ -56,6 +57,23 @@ def test_edited_module_and_data_file_are_never_stale(project):
         project.write_file("helper.py", f"def get(): return {factor}")
         project.write_file("t/w", str(weight))
         assert project.compute_outputs(analysis, files=["t"]) == 3 * (factor + weight)
+
+
+def test_unchanged_files_are_not_read_again_and_every_change_is_found(project, monkeypatch):
+    def list_files():
+        code, artifacts = build_bundle(analysis, files=["weights"])
+        return {name: artifacts[digest] for name, digest in code.files}
+
+    monkeypatch.setattr(bundle_files, "MIN_CACHED_AGE_SECONDS", 0.02)
+    monkeypatch.setattr(sys, "path", [str(project.directory)])  # Concurrent tests write to other entries.
+    for name in ("tools/__init__.py", "tools/empty/.keep", "weights/a", "shared/other.py"):
+        project.write_file(name, "# original")
+    analysis = project.load_cell("def process(events):\n import tools, later, shared.units")
+    for name in ("tools/__init__.py", "tools/empty/a.json", "weights/a", "weights/b", "later.py", "shared/units.py"):
+        time.sleep(0.05)
+        assert list_files()["weights/a"] is list_files()["weights/a"]
+        project.write_file(name, "# modified")
+        assert list_files()[name] == b"# modified"
 
 
 def test_constant_edited_after_import_is_read_from_the_file(project):
@@ -164,7 +182,7 @@ def test_error_in_a_module_shows_its_relative_path(project):
     ],
 )
 def test_invalid_bundle_is_refused(project, monkeypatch, arguments, expected):
-    monkeypatch.setattr(bundle, "MAX_BUNDLE_BYTES", 1000)
+    monkeypatch.setattr(bundle_files, "MAX_BUNDLE_BYTES", 1000)
     with pytest.raises(InvalidRequestError, match=expected):
         build_bundle(**arguments)
 

@@ -67,25 +67,17 @@ def _locate_top_level(name: str) -> tuple[str | None, list[str]]:
     return path, list(specification.submodule_search_locations or [])
 
 
-def list_directory_files(directory: Path) -> Iterator[Path]:
-    """Yield the files below `directory`, except hidden files and bytecode."""
-    for path in sorted(directory.iterdir()):
-        if path.name.startswith(".") or path.name == "__pycache__":
-            continue
-        if path.is_file():
-            yield path
-        elif path.is_dir() and not directory.resolve().is_relative_to(path.resolve()):
-            yield from list_directory_files(path)
-
-
 class ModuleCollector:
     """Follows imports from the given modules. A regular package is taken whole, with its small data files.
 
-    `paths` maps each file's path on the executor's `sys.path` to its local path.
+    `paths` maps each file's path on the executor's `sys.path` to its local path. It also depends on `searched_paths`,
+    and on the `locations` of top-level modules.
     """
 
     def __init__(self) -> None:
         self.paths: dict[str, Path] = {}
+        self.searched_paths: set[Path] = set()
+        self.locations: dict[str, tuple[str | None, list[str]]] = {}
         self.root_names: list[str] = []
         self._installed_names: set[str] = set()
         self._imports_by_module: dict[str, list[str]] = {}
@@ -119,9 +111,25 @@ class ModuleCollector:
     def list_libraries(self) -> list[str]:
         return sorted(self.list_reachable_names(self.root_names) & self._installed_names)
 
+    def iter_directory_files(self, directory: Path) -> Iterator[Path]:
+        """Yield the files below `directory`, except hidden files and bytecode."""
+        self.searched_paths.add(directory)
+        for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):
+            path = directory / entry.name
+            if entry.name.startswith(".") or entry.name == "__pycache__":
+                continue
+            if entry.is_file():
+                yield path
+            elif entry.is_dir() and not (entry.is_symlink() and directory.resolve().is_relative_to(path.resolve())):
+                yield from self.iter_directory_files(path)
+
     def _visit_module(self, name: str, *, is_forced: bool) -> None:
         top_level, *parts = name.split(".")
-        path, directories = _locate_top_level(top_level)
+        if top_level not in self.locations:
+            self.locations[top_level] = _locate_top_level(top_level)
+        path, directories = self.locations[top_level]
+        if top_level not in sys.modules or (path is None and directories):
+            self.searched_paths.update(map(Path, sys.path))
         directories = [directory for directory in directories if is_forced or is_local_path(name, directory)]
         if path is None:
             for directory in directories:
@@ -135,6 +143,7 @@ class ModuleCollector:
 
     def _visit_namespace_package(self, directory: Path, prefix: str, parts: list[str], *, is_forced: bool) -> None:
         """Any directory on `sys.path` can be imported, so only the named members of such a package are taken."""
+        self.searched_paths.add(directory)
         if (directory / "__init__.py").is_file() or (is_forced and not parts and directory.is_dir()):
             self._add_package(directory, prefix)
         elif parts and (path := directory / f"{parts[0]}.py").is_file():
@@ -145,10 +154,11 @@ class ModuleCollector:
     def _add_package(self, directory: Path, prefix: str) -> None:
         if f"{prefix}/__init__.py" in self.paths:
             return
-        for path in list_directory_files(directory):
-            is_data = path.name.endswith(_PACKAGE_DATA_SUFFIXES) and path.stat().st_size <= MAX_PACKAGE_DATA_FILE_BYTES
-            if is_data or path.suffix == ".py":
-                self._add_file(path, f"{prefix}/{path.relative_to(directory).as_posix()}")
+        for path in self.iter_directory_files(directory):
+            if path.name.endswith((".py", *_PACKAGE_DATA_SUFFIXES)):
+                self.searched_paths.add(path)
+                if path.suffix == ".py" or path.stat().st_size <= MAX_PACKAGE_DATA_FILE_BYTES:
+                    self._add_file(path, f"{prefix}/{path.relative_to(directory).as_posix()}")
 
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
