@@ -37,6 +37,7 @@ class RecordingSource:
 
     def __init__(self, source):
         self.read_index, self.close = source.read_index, source.close
+        self.read_index_and_blocks = source.read_index_and_blocks
         self.requests = []
         self._source = source
 
@@ -165,6 +166,23 @@ def test_remote_chunk_takes_one_request_for_the_columns_used_before(tmp_path, op
     assert len(source.requests) == 2
     assert chunk.bytes_read == sum(size for _, size in source.requests[1])
     assert ak.array_equal(chunk.read_column("event"), COLUMNS.event[1000:2000])
+
+
+@pytest.mark.parametrize("writer_name", ["zstd", "rntuple"])
+@pytest.mark.parametrize("use_prefetch", [False, True])
+@pytest.mark.parametrize(("max_bytes", "request_count"), [(1 << 20, 0), (5000, 1)])
+def test_blocks_of_a_new_remote_file_arrive_with_its_index(
+    tmp_path, open_remote, monkeypatch, writer_name, use_prefetch, max_bytes, request_count
+):
+    monkeypatch.setattr("livehist.events.sources.MAX_BLOCK_BYTES_WITH_INDEX", max_bytes)
+    reader, columns = EventReader(), ak.without_field(build_columns(2), "MET_pt")
+    reader.open_chunk(*open_remote(write_ttree(tmp_path / "a.root", COLUMNS)), 0, 9).read_buffers(["MET_pt", "Muon_pt"])
+    source, record = open_remote(WRITERS[writer_name](tmp_path / "b.root", columns))
+    del source.read_index
+    if use_prefetch:
+        reader.prefetch(source, record, 0, 2000)
+    assert ak.array_equal(reader.open_chunk(source, record, 0, 2000).read_column("Muon_pt"), columns.Muon_pt[:2000])
+    assert len(source.requests) == request_count
 
 
 def test_failed_prefetch_does_not_fail_a_read_of_another_replica(tmp_path, open_remote):

@@ -12,9 +12,10 @@ from livehist.errors import AuthenticationError, InvalidRequestError, ReadError,
 from livehist.events.files import describe_file
 from livehist.events.generator import write_file
 from livehist.events.index import IndexBuilder
+from livehist.events.sources import decode_index_and_blocks
 from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges
 from livehist.model.codec import encode
-from livehist.model.files import StorageRoot
+from livehist.model.files import ColumnPrediction, StorageRoot
 from livehist.transport.interface import Request, Response
 from tests.storage_servers import start_https_server
 
@@ -54,6 +55,20 @@ def test_read_beyond_one_request_is_split_and_concatenated(network, file, tmp_pa
     content, ranges = (tmp_path / "disk/a.root").read_bytes(), [(500, 250), (0, 4), (9, 0), (7, 1), (file.size - 5, 5)]
     assert read_ranges(network, file, ranges) == b"".join(content[offset : offset + size] for offset, size in ranges)
     assert asyncio.run(remote.read_remote_index(network, "server:1", "disk", file))
+
+
+def test_index_and_predicted_blocks_take_one_call(network, file, tmp_path):
+    def read_index(*prediction):
+        return asyncio.run(remote.read_remote_index(network, "server:1", "disk", file, *prediction))
+
+    names = frozenset({"Muon_pt", "absent"})
+    index, payloads = decode_index_and_blocks(memoryview(read_index(ColumnPrediction(names, 10, 20))))
+    assert index == read_index()
+    assert len(payloads) == 2  # Muon_pt and its counter
+    assert b"".join(payloads.values()) == read_ranges(network, file, list(payloads))
+    assert decode_index_and_blocks(memoryview(read_index(ColumnPrediction(names, 0, 101))))[1] == {}
+    with pytest.raises(ReadError, match="unexpected request"):
+        read_index(ColumnPrediction(names, 20, 10))
 
 
 def test_changed_file_is_not_served(network, file, tmp_path):

@@ -10,8 +10,8 @@ import numba
 import numpy as np
 import pytest
 
+from livehist.events.forms import BranchNotFoundError
 from livehist.events.reader import get_chunk_columns
-from livehist.events.schema import BranchNotFoundError
 from tests.event_files import build_columns, open_chunk, register_file, write_ttree
 
 START, STOP = 980, 1030

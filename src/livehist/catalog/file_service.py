@@ -11,7 +11,13 @@ from livehist.catalog.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
 from livehist.catalog.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.catalog.url_scanner import UrlPolicy, UrlScanner
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
-from livehist.events.sources import Source, join_location, open_source
+from livehist.events.sources import (
+    MAX_BLOCK_BYTES_WITH_INDEX,
+    Source,
+    encode_index_and_blocks,
+    join_location,
+    open_source,
+)
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     DescribeFiles,
@@ -20,6 +26,7 @@ from livehist.model.catalog_messages import (
     Listing,
     ProbeFileService,
     ReadIndex,
+    ReadIndexAndBlocks,
     ReadRanges,
 )
 from livehist.model.codec import Buffer, decode, encode
@@ -77,6 +84,13 @@ class FileService:
                 return await self._read_file(root, file, byte_count, lambda source: source.read_ranges(ranges))
             case ReadIndex(root, file):
                 return await self._read_file(root, file, 0, lambda source: [source.read_index() or b""])
+            case ReadIndexAndBlocks(root, file, prediction) if 0 <= prediction.start <= prediction.stop:
+                return await self._read_file(
+                    root,
+                    file,
+                    MAX_BLOCK_BYTES_WITH_INDEX,
+                    lambda source: encode_index_and_blocks(*source.read_index_and_blocks(prediction)),
+                )
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
     def close(self) -> None:

@@ -35,9 +35,9 @@ class ReadQueue:
         reserved_bytes = max(expected_byte_count, MIN_RESERVED_BYTES)
         await self._reserve_bytes(reserved_bytes)
 
-        def schedule_release() -> None:
+        def schedule_release(byte_count: int) -> None:
             with contextlib.suppress(RuntimeError):  # The loop is closed.
-                loop.call_soon_threadsafe(self._release_bytes, reserved_bytes)
+                loop.call_soon_threadsafe(self._release_bytes, byte_count)
 
         def read_content() -> Buffer:
             try:
@@ -45,9 +45,12 @@ class ReadQueue:
                 for part in read():
                     content += part
             except BaseException:
-                schedule_release()
+                schedule_release(reserved_bytes)
                 raise
-            weakref.finalize(content, schedule_release)
+            held_bytes = min(reserved_bytes, max(len(content), MIN_RESERVED_BYTES))
+            if held_bytes < reserved_bytes:
+                schedule_release(reserved_bytes - held_bytes)
+            weakref.finalize(content, schedule_release, held_bytes)
             return content
 
         # A cancelled read must still run, since only then is its reservation released.

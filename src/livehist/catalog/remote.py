@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Iterator, Sequence
 
 from livehist.errors import LivehistError, ReadError
-from livehist.model.catalog_messages import ReadIndex, ReadRanges
+from livehist.model.catalog_messages import ReadIndex, ReadIndexAndBlocks, ReadRanges
 from livehist.model.codec import Buffer, encode
-from livehist.model.files import FileRecord
+from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
 from livehist.transport.interface import Network
 
@@ -33,7 +33,9 @@ def _split_ranges(ranges: Sequence[tuple[int, int]]) -> Iterator[list[tuple[int,
     yield group
 
 
-async def _read(network: Network, address: str, message: ReadRanges | ReadIndex, payload: list[Buffer]) -> Buffer:
+async def _read(
+    network: Network, address: str, message: ReadRanges | ReadIndex | ReadIndexAndBlocks, payload: list[Buffer]
+) -> Buffer:
     try:
         return (await network.call(address, message, payload, timeout=READ_TIMEOUT)).payload
     except ReadError:
@@ -53,8 +55,11 @@ async def read_remote_ranges(
     return content
 
 
-async def read_remote_index(network: Network, address: str, root: str, file: FileRecord) -> Buffer | None:
-    return await _read(network, address, ReadIndex(root, file), []) or None
+async def read_remote_index(
+    network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction | None = None
+) -> Buffer | None:
+    message = ReadIndex(root, file) if prediction is None else ReadIndexAndBlocks(root, file, prediction)
+    return await _read(network, address, message, []) or None
 
 
 async def call_with_probes(network: Network, address: str, message: Message, payload: Buffer, probe: Message) -> Buffer:

@@ -15,8 +15,9 @@ from livehist.events.decoder import ColumnBuffers, RangeDecoder
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.file_cache import FileCache
 from livehist.events.formats.parser import translate_errors
+from livehist.events.forms import BranchNotFoundError, parse_form
 from livehist.events.index import FileIndex
-from livehist.events.schema import Branch, BranchNotFoundError, Layout, parse_form
+from livehist.events.schema import Branch, Layout
 from livehist.model.files import FileRecord
 
 
@@ -36,7 +37,7 @@ class ChunkColumns:
         self.file = file
         self.start = start
         self.stop = stop
-        self.schema = cache.get_schema(index)
+        self.schema = index.get_schema()
         self.schema_key: Hashable = index.schema_key
         self.branch_names = self.schema.names
         self.read_error: ReadError | None = None

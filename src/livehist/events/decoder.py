@@ -1,50 +1,21 @@
 """The indexed read path: from the baskets or pages of an entry range to numpy arrays."""
 
 import itertools
-from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from livehist.events import baskets
-from livehist.events.backends.interface import ByteRange
 from livehist.events.basket_keys import Baskets, parse_baskets
-from livehist.events.fetcher import BlockFetcher, StreamRange
-from livehist.events.index import EMBEDDED_OFFSET, FileIndex
+from livehist.events.fetcher import BlockFetcher
+from livehist.events.index import FileIndex
 from livehist.events.pages import decode_pages
+from livehist.events.planning import plan_ranges
 from livehist.events.schema import Branch, Layout, Schema, Stream
 
 Offsets = NDArray[np.int64]
 ColumnBuffers = tuple[Offsets | None, NDArray[Any]]
-
-
-def plan_ranges(
-    index: FileIndex, schema: Schema, branches: Iterable[Branch], start: int, stop: int, planned: set[StreamRange]
-) -> list[ByteRange]:
-    """Return the file's blocks of entries [start, stop) that can be located without decoding, in decoding order.
-
-    Stream ranges in `planned` are omitted, and the others are added to it.
-    """
-    ranges: list[ByteRange] = []
-
-    def add_blocks(stream: Stream | None, first: int, end: int, counter: str | None = None) -> None:
-        if stream is not None and (stream.id, first, end) not in planned:
-            planned.add((stream.id, first, end))
-            blocks = index.find_blocks(stream.id, first, end)
-            if counter is not None:
-                add_blocks(schema[counter].values, blocks.boundaries[0], blocks.boundaries[-1])
-            ranges.extend(blocks.ranges)
-
-    for branch in branches:
-        if branch.offsets is None:
-            add_blocks(branch.values, start, stop, branch.counter)
-            continue
-        add_blocks(branch.offsets, max(start - 1, 0), stop)
-        boundaries = zip(index.cluster_boundaries, index.cluster_offsets[branch.offsets.id], strict=True)
-        if elements := [element for entry, element in boundaries if start <= entry <= stop]:
-            add_blocks(branch.values, elements[0], elements[-1])  # Only whole clusters have known element ranges.
-    return [byte_range for byte_range in ranges if byte_range[0] < EMBEDDED_OFFSET]
 
 
 def _rebase_offsets(offsets: Offsets) -> Offsets:
@@ -69,7 +40,7 @@ class RangeDecoder:
 
     def fetch_branches(self, branches: list[Branch]) -> None:
         """Request the blocks of `branches` that have not been requested yet, all at once."""
-        if ranges := plan_ranges(self._index, self._schema, branches, self._start, self._stop, self._fetcher.planned):
+        if ranges := plan_ranges(self._index, branches, self._start, self._stop, self._fetcher.planned):
             self._fetcher.request_ranges(ranges)
 
     def decode_branch(self, branch: Branch) -> ColumnBuffers:

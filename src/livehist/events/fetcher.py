@@ -5,11 +5,9 @@ from collections.abc import Callable, Iterable, Sequence
 
 from livehist.events.backends.interface import ByteRange
 from livehist.events.index import EMBEDDED_OFFSET, Blocks
-from livehist.events.sources import Source, is_local
+from livehist.events.planning import StreamRange
+from livehist.events.sources import Payloads, Source, is_local
 from livehist.model.codec import Buffer
-
-Payloads = dict[ByteRange, Buffer]
-StreamRange = tuple[int, int, int]  # (stream ID, start, stop)
 
 
 def _are_dense(ranges: Sequence[ByteRange]) -> bool:
@@ -27,7 +25,6 @@ class BlockFetcher:
     def __init__(
         self,
         source: Source,
-        embedded_baskets: memoryview,
         await_prefetch: Callable[[], Payloads],
         planned: set[StreamRange],
     ) -> None:
@@ -35,7 +32,6 @@ class BlockFetcher:
         self.bytes_read = 0
         self.read_seconds = 0.0
         self._source = source
-        self._embedded_baskets = embedded_baskets
         self._await_prefetch: Callable[[], Payloads] | None = await_prefetch
         self._payloads: Payloads = {}
 
@@ -58,23 +54,28 @@ class BlockFetcher:
         else:
             self._fetch_ranges(ranges)
 
-    def _fetch_ranges(self, ranges: Iterable[ByteRange]) -> None:
-        """Read the ranges that are not held yet, in one request."""
+    def receive_prefetch(self) -> None:
         if self._await_prefetch is not None:
             start_time = time.perf_counter()
             self._payloads, self._await_prefetch = self._await_prefetch(), None
             self._count_read(self._payloads.values(), start_time)
-        missing = sorted(byte_range for byte_range in dict.fromkeys(ranges) if byte_range not in self._payloads)
-        while missing and missing[-1][0] >= EMBEDDED_OFFSET:
-            offset, size = missing.pop()
-            self._payloads[offset, size] = self._embedded_baskets[offset - EMBEDDED_OFFSET :][:size]
-        if missing:
-            self._payloads.update(zip(missing, self.read_ranges(missing), strict=True))
+
+    def _fetch_ranges(self, ranges: Iterable[ByteRange]) -> None:
+        """Read the ranges of the file that are not held yet, in one request."""
+        self.receive_prefetch()
+        missing = {byte_range: None for byte_range in ranges if byte_range not in self._payloads}
+        if file_ranges := sorted(byte_range for byte_range in missing if byte_range[0] < EMBEDDED_OFFSET):
+            self._payloads.update(zip(file_ranges, self.read_ranges(file_ranges), strict=True))
 
     def take_payloads(self, blocks: Blocks) -> list[Buffer]:
         """Return the verified bytes of `blocks`, and stop holding them."""
         self._fetch_ranges(blocks.ranges)
-        payloads = [self._payloads[byte_range] for byte_range in blocks.ranges]
+        payloads = [
+            self._payloads[offset, size]
+            if offset < EMBEDDED_OFFSET
+            else blocks.embedded_baskets[offset - EMBEDDED_OFFSET :][:size]
+            for offset, size in blocks.ranges
+        ]
         for byte_range in blocks.ranges:  # Identical RNTuple pages may share one range.
             self._payloads.pop(byte_range, None)
         blocks.verify_payloads(payloads)

@@ -12,11 +12,10 @@ from livehist.events.formats.interface import ParsedTree, ReadRanges, SourceFile
 from livehist.events.formats.parser import build_index, parse_tree
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record, encode_record
-from livehist.events.schema import Schema
 from livehist.events.sources import FileSource, Source
+from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord
 
-MAX_SCHEMA_COUNT = 32
 MAX_PARSED_TREE_COUNT = 2  # uproot's objects for a tree of 1,500 branches take about 30 MB.
 
 
@@ -31,15 +30,18 @@ def _refuse_read(ranges: Sequence[ByteRange]) -> NoReturn:
 class FileCache:
     def __init__(self, index_cache_bytes: int) -> None:
         self._indexes: LruCache[FileIndex] = LruCache(index_cache_bytes)
-        self._schemas: LruCache[Schema] = LruCache(MAX_SCHEMA_COUNT)
         self._trees: LruCache[tuple[SourceFile, ParsedTree]] = LruCache(MAX_PARSED_TREE_COUNT)
         self._tree_lock = threading.Lock()
 
+    def get_index(self, file: FileRecord) -> FileIndex | None:
+        return self._indexes.get(get_file_key(file))
+
     def find_index(self, source: Source, file: FileRecord) -> FileIndex | None:
         """Return the cached or stored index, if there is a valid one."""
-        if (index := self._indexes.get(get_file_key(file))) is not None:
-            return index
-        encoded = source.read_index() or b""
+        return self.get_index(file) or self.add_index(source, file, source.read_index() or b"")
+
+    def add_index(self, source: Source, file: FileRecord, encoded: Buffer) -> FileIndex | None:
+        """Decode an index that was read from `source`. Return None if it is not a valid one of `file`."""
         index = decode_record(encoded, FileIndex)
         if index is None or (index.fingerprint, index.tree) != (file.fingerprint, file.tree):
             return None
@@ -54,12 +56,6 @@ class FileCache:
                 index = source.write_index(index)
             self._indexes.put(get_file_key(file), index, len(encode_record(index)))
         return index
-
-    def get_schema(self, index: FileIndex) -> Schema:
-        if (schema := self._schemas.get(index.schema_key)) is None:
-            schema = index.decode_schema()
-            self._schemas.put(index.schema_key, schema)
-        return schema
 
     @contextlib.contextmanager
     def open_tree(self, file: FileRecord, read_ranges: ReadRanges) -> Iterator[ParsedTree]:

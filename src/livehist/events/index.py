@@ -11,13 +11,16 @@ import xxhash
 import zstandard
 
 from livehist.events.backends.interface import ByteRange
-from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Schema
+from livehist.events.cache import LruCache
+from livehist.events.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Schema
 from livehist.model.codec import Buffer
 
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
 
 _INTEGER = np.dtype("<i8")
 _CHECKSUM_BATCH_BYTES = 512 << 10
+
+_schemas: LruCache[Schema] = LruCache(MAX_SCHEMA_COUNT)
 
 
 class Blocks(NamedTuple):
@@ -26,6 +29,7 @@ class Blocks(NamedTuple):
     ranges: list[ByteRange]
     boundaries: list[int]
     checksums: Sequence[int]  # Empty if the index has none.
+    embedded_baskets: memoryview
 
     def verify_payloads(self, payloads: Sequence[Buffer]) -> None:
         for (offset, _), payload, checksum in zip(self.ranges, payloads, self.checksums, strict=False):
@@ -60,13 +64,16 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
     cluster_offsets: dict[int, list[int]]
     checksums: memoryview = memoryview(b"")
 
-    def decode_schema(self) -> Schema:
-        return Schema(msgspec.msgpack.decode(zstandard.decompress(self.compressed_branches), type=list[Branch]))
+    def get_schema(self) -> Schema:
+        if (schema := _schemas.get(self.schema_key)) is None:
+            schema = Schema(msgspec.msgpack.decode(zstandard.decompress(self.compressed_branches), type=list[Branch]))
+            _schemas.put(self.schema_key, schema)
+        return schema
 
     def find_blocks(self, stream_id: int, start: int, stop: int) -> Blocks:
         """Return the blocks that overlap [start, stop). Raise `ValueError` if they do not cover it."""
         if start == stop:
-            return Blocks([], [start], ())
+            return Blocks([], [start], (), self.embedded_baskets)
         first_row, stop_row = self.first_rows.cast("q")[stream_id : stream_id + 2]
         table = self.block_table.cast("q")
         stops = table[2::3]
@@ -77,7 +84,8 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
             raise ValueError(f"it has {entry_count} entries, expected at least {stop}")
         rows = table[3 * first : 3 * end].tolist()
         boundaries = [stops[first - 1] if first > first_row else 0, *rows[2::3]]
-        return Blocks(list(zip(rows[::3], rows[1::3], strict=True)), boundaries, self.checksums.cast("Q")[first:end])
+        ranges = list(zip(rows[::3], rows[1::3], strict=True))
+        return Blocks(ranges, boundaries, self.checksums.cast("Q")[first:end], self.embedded_baskets)
 
     def add_checksums(self, read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]]) -> "FileIndex":
         """Return a copy with `checksums`. This reads every block, in file order."""

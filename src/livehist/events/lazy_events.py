@@ -10,6 +10,7 @@ import awkward as ak
 import numpy as np
 from awkward.contents import Content, NumpyArray, RecordArray
 
+from livehist.events.forms import parse_forms
 from livehist.events.lazy_record import LazyFields, LazyRecord
 
 if TYPE_CHECKING:
@@ -27,7 +28,9 @@ class _ChunkRecord(LazyRecord):
     """Every entry and branch of a chunk. Layouts derived from it are plain `LazyRecord`s."""
 
     def __init__(self, columns: ChunkColumns) -> None:
-        fields = LazyFields(columns.file.name, columns.stop - columns.start, columns.schema.forms, columns.read_layout)
+        fields = LazyFields(
+            columns.file.name, columns.stop - columns.start, parse_forms(columns.schema), columns.read_layout
+        )
         super().__init__(fields, {"__record__": RECORD_NAME})
         self.columns = columns
 

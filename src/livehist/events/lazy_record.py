@@ -15,7 +15,7 @@ from awkward._nplikes.shape import unknown_length
 from awkward._nplikes.virtual import VirtualNDArray
 from awkward.contents import Content, ListOffsetArray, NumpyArray, RecordArray
 
-from livehist.events.schema import BranchNotFoundError
+from livehist.events.forms import BranchNotFoundError
 
 
 def _is_number(form: ak.forms.Form) -> bool:

@@ -1,7 +1,6 @@
 """The entry point for reading chunks."""
 
 import functools
-import itertools
 from collections import deque
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future
@@ -10,17 +9,16 @@ import awkward as ak
 import numpy as np
 
 from livehist.errors import InvalidRequestError
-from livehist.events.backends.interface import ByteRange
 from livehist.events.backends.retries import start_call
 from livehist.events.baskets import compute_offsets
 from livehist.events.cache import LruCache
 from livehist.events.columns import ChunkColumns
-from livehist.events.decoder import plan_ranges
-from livehist.events.fetcher import BlockFetcher, Payloads, StreamRange
+from livehist.events.fetcher import BlockFetcher
 from livehist.events.file_cache import FileCache, get_file_key
 from livehist.events.lazy_events import get_chunk_columns
-from livehist.events.sources import Source, is_local
-from livehist.model.files import FileRecord
+from livehist.events.planning import StreamRange, plan_prefetch
+from livehist.events.sources import Payloads, Source, is_local
+from livehist.model.files import ColumnPrediction, FileRecord
 
 __all__ = ["ChunkColumns", "EventReader", "get_chunk_columns", "warm_up"]
 
@@ -49,21 +47,22 @@ class EventReader:
         """Return the columns of entries [start, stop). `source` must stay open while they are read."""
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
-        await_prefetch = self._take_prefetch(source, file, start, stop)
+        planned = self._readaheads.get((get_file_key(file), start, stop)) if is_local(source) else None
+        fetcher = BlockFetcher(source, self._take_prefetch(source, file, start, stop), set(planned or ()))
+        if self._cache.get_index(file) is None:  # It arrives with the predicted baskets.
+            fetcher.receive_prefetch()
         index = self._cache.load_index(source, file)
         used_names: set[str] = set()
         self._usage_history.append(used_names)
-        planned = self._readaheads.get((get_file_key(file), start, stop)) if is_local(source) else None
-        fetcher = BlockFetcher(source, index.embedded_baskets, await_prefetch, set(planned or ()))
         return ChunkColumns(file, start, stop, index, fetcher, self._cache, used_names)
 
     def prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> None:
         """Start to read the predicted baskets of a chunk. Errors are left for the read that needs them."""
-        names = self._predict_names()
+        prediction = self._predict_columns(start, stop)
         key = get_file_key(file), start, stop
         if is_local(source):
-            planned: set[StreamRange] = set()
-            source.start_readahead(self._plan_prefetch(source, file, names, start, stop, planned))
+            index, planned = self._cache.find_index(source, file), set[StreamRange]()
+            source.start_readahead(plan_prefetch(index, prediction, MAX_PREFETCH_BYTES, planned))
             self._readaheads.put(key, planned)
         elif key not in self._prefetches:
             if len(self._prefetches) >= MAX_PREFETCH_COUNT:
@@ -71,28 +70,20 @@ class EventReader:
                 if not self._prefetches[oldest_key][1].done():
                     return
                 del self._prefetches[oldest_key]
-            self._prefetches[key] = source, start_call(lambda: self._read_ahead(source, file, names, start, stop))
+            self._prefetches[key] = source, start_call(lambda: self._read_ahead(source, file, prediction))
 
-    def _predict_names(self) -> set[str]:
-        return set().union(*self._usage_history)
+    def _predict_columns(self, start: int, stop: int) -> ColumnPrediction:
+        return ColumnPrediction(frozenset().union(*self._usage_history), start, stop)
 
-    def _plan_prefetch(
-        self, source: Source, file: FileRecord, names: set[str], start: int, stop: int, planned: set[StreamRange]
-    ) -> list[ByteRange]:
-        if (index := self._cache.find_index(source, file)) is None:
-            return []
-        schema = self._cache.get_schema(index)
-        try:
-            branches = (schema[name] for name in names if name in schema)
-            ranges = sorted(set(plan_ranges(index, schema, branches, start, stop, planned)))
-        except ValueError:  # A branch is too short, which matters only if this chunk reads it.
-            return []
-        totals = itertools.accumulate(size for _, size in ranges)
-        return [byte_range for byte_range, total in zip(ranges, totals, strict=True) if total <= MAX_PREFETCH_BYTES]
-
-    def _read_ahead(self, source: Source, file: FileRecord, names: set[str], start: int, stop: int) -> Payloads:
-        ranges = self._plan_prefetch(source, file, names, start, stop, set())
-        return dict(zip(ranges, source.read_ranges(ranges), strict=True)) if ranges else {}
+    def _read_ahead(self, source: Source, file: FileRecord, prediction: ColumnPrediction) -> Payloads:
+        payloads: Payloads = {}
+        if (index := self._cache.get_index(file)) is None and prediction.names:
+            encoded_index, payloads = source.read_index_and_blocks(prediction)
+            index = self._cache.add_index(source, file, encoded_index)
+        ranges = plan_prefetch(index, prediction, MAX_PREFETCH_BYTES, set())
+        if missing := [byte_range for byte_range in ranges if byte_range not in payloads]:
+            payloads.update(zip(missing, source.read_ranges(missing), strict=True))
+        return payloads
 
     def _take_prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> Callable[[], Payloads]:
         """Return a function that gives the predicted baskets. Without a prefetch, it reads them in one round trip."""
@@ -101,4 +92,4 @@ class EventReader:
         prefetch_source, future = self._prefetches.pop((get_file_key(file), start, stop), (None, None))
         if future is not None and (future.exception() is None if future.done() else prefetch_source is source):
             return future.result
-        return functools.partial(self._read_ahead, source, file, self._predict_names(), start, stop)
+        return functools.partial(self._read_ahead, source, file, self._predict_columns(start, stop))

@@ -1,33 +1,14 @@
-"""The names and types of a file's branches. Files with equal branches share one `Schema` object."""
+"""The names and types of a file's branches. Files with equal branches share one `Schema` object.
 
-import difflib
+Daemons import this module, so it must not import awkward.
+"""
+
 import enum
-import functools
-from collections.abc import Sequence
 
-import awkward as ak
 import msgspec
 
-from livehist.errors import NotFoundError
-
 PAGE_CHECKSUM_SIZE = 8
-
-
-class BranchNotFoundError(NotFoundError, AttributeError, ak.errors.FieldNotFoundError):
-    """The file has no such branch. The message is computed on demand, since `hasattr` discards it."""
-
-    def __init__(self, branch_name: str, file_name: str, branch_names: Sequence[str]) -> None:
-        super().__init__(branch_name, file_name, branch_names)
-
-    def __str__(self) -> str:
-        branch_name, file_name, branch_names = self.args
-        name_by_lowercase = {name.lower(): name for name in branch_names}
-        matches = difflib.get_close_matches(branch_name.lower(), name_by_lowercase)
-        suggestion = ", ".join(repr(name_by_lowercase[match]) for match in matches)
-        return f"no branch {branch_name!r} in {file_name}" + (f"; close matches: {suggestion}" if matches else "")
-
-    def __repr__(self) -> str:
-        return f"{type(self).__name__}({str(self)!r})"
+MAX_SCHEMA_COUNT = 32  # Cached per process.
 
 
 class Layout(enum.IntEnum):
@@ -71,11 +52,6 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     header_size: int = 0
 
 
-@functools.lru_cache(maxsize=4096)
-def parse_form(form_json: str) -> ak.forms.Form:
-    return ak.forms.from_json(form_json)
-
-
 class Schema:
     def __init__(self, branches: list[Branch]) -> None:
         self.names = [branch.name for branch in branches]
@@ -86,7 +62,3 @@ class Schema:
 
     def __getitem__(self, name_or_path: str) -> Branch:
         return self._branches[name_or_path]
-
-    @functools.cached_property
-    def forms(self) -> dict[str, ak.forms.Form]:
-        return {name: parse_form(self._branches[name].form) for name in self.names}

@@ -1,11 +1,13 @@
 """Byte sources: files whose identity has been checked. This module imports neither uproot nor awkward."""
 
+import itertools
 import math
 import os
+import struct
 import time
 import urllib.parse
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Protocol, TypeGuard
+from typing import Protocol, TypeGuard
 
 import msgspec
 
@@ -13,13 +15,16 @@ from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
 from livehist.events.backends.local import LocalFile
 from livehist.events.identity import compute_fingerprint, compute_revision, have_conflict
-from livehist.events.index_store import IndexStore, StoredIndex, encode_record
-from livehist.model.codec import Buffer
-from livehist.model.files import FileRecord, is_url
+from livehist.events.index import FileIndex
+from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
+from livehist.events.planning import plan_prefetch
+from livehist.model.codec import Buffer, decode, encode
+from livehist.model.files import ColumnPrediction, FileRecord, is_url
 
-if TYPE_CHECKING:
-    from livehist.events.index import FileIndex
+Payloads = dict[ByteRange, Buffer]
 
+MAX_BLOCK_BYTES_WITH_INDEX = 8 << 20
+_HEADER_SIZE = struct.Struct("<I")
 _KERNEL_TICK_SECONDS = 0.02
 _MAX_STAMP_DELAY_SECONDS = 2.0
 
@@ -32,6 +37,9 @@ class Source(Protocol):
 
     def read_index(self) -> Buffer | None:
         """Return the encoded basket index, if one is stored."""
+
+    def read_index_and_blocks(self, prediction: ColumnPrediction) -> tuple[Buffer, Payloads]:
+        """Return the encoded index, or no bytes, and up to `MAX_BLOCK_BYTES_WITH_INDEX` of the predicted blocks."""
 
     def close(self) -> None: ...
 
@@ -117,7 +125,12 @@ class FileSource:
     def read_index(self) -> Buffer | None:
         return self.identity.index or None
 
-    def write_index(self, index: "FileIndex") -> "FileIndex":
+    def read_index_and_blocks(self, prediction: ColumnPrediction) -> tuple[Buffer, Payloads]:
+        index = self.identity.index
+        ranges = plan_prefetch(decode_record(index, FileIndex), prediction, MAX_BLOCK_BYTES_WITH_INDEX, set())
+        return index, dict(zip(ranges, self.read_ranges(ranges), strict=True)) if ranges else {}
+
+    def write_index(self, index: FileIndex) -> FileIndex:
         """Store and return `index`; with checksums, unless that would download the file."""
         if is_local(self):
             index = index.add_checksums(self.read_ranges)
@@ -127,6 +140,25 @@ class FileSource:
 
     def close(self) -> None:
         self.handle.close()
+
+
+def split_content(content: memoryview, ranges: Sequence[ByteRange]) -> list[Buffer]:
+    """Return the bytes of each range, given their concatenation."""
+    boundaries = list(itertools.accumulate((size for _, size in ranges), initial=0))
+    if len(content) != boundaries[-1]:
+        raise ReadError(f"the file service returned {len(content)} bytes instead of {boundaries[-1]}")
+    return [content[start:stop] for start, stop in itertools.pairwise(boundaries)]
+
+
+def encode_index_and_blocks(index: Buffer, payloads: Payloads) -> list[Buffer]:
+    header = encode((index, list(payloads)))
+    return [_HEADER_SIZE.pack(len(header)), header, *payloads.values()]
+
+
+def decode_index_and_blocks(content: memoryview) -> tuple[Buffer, Payloads]:
+    header_end = _HEADER_SIZE.size + _HEADER_SIZE.unpack_from(content)[0]
+    index, ranges = decode(content[_HEADER_SIZE.size : header_end], tuple[bytes, list[ByteRange]])
+    return index, dict(zip(ranges, split_content(content[header_end:], ranges), strict=True))
 
 
 def is_local(source: Source) -> TypeGuard[FileSource]:

@@ -203,7 +203,7 @@ class ExecutorPool:
         if chunk is None or self._network is None or (root := chunk.file.replicas[0]) not in servers:
             raise ReadError(f"chunk {request.chunk_index} is not a remote chunk of this packet")
         if request.ranges is None:
-            return await read_remote_index(self._network, servers[root], root, chunk.file)
+            return await read_remote_index(self._network, servers[root], root, chunk.file, request.prediction)
         return await read_remote_ranges(self._network, servers[root], root, chunk.file, request.ranges)
 
     async def _acquire_executor(self, key: CodeKey) -> ExecutorProcess:

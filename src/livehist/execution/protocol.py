@@ -5,6 +5,7 @@ import ctypes
 from msgspec import Struct
 
 from livehist.model.chunks import Chunk
+from livehist.model.files import ColumnPrediction
 from livehist.model.queries import ChunkFailure, Job, Usage
 
 ANALYSIS_FORMAT_VERSION = 1
@@ -118,6 +119,7 @@ class ReadRemote(Struct, frozen=True, array_like=True):
 
     chunk_index: int
     ranges: list[tuple[int, int]] | None
+    prediction: ColumnPrediction | None = None  # Its blocks are read with the index.
 
 
 class ReadReply(Struct, frozen=True, array_like=True):

@@ -1,7 +1,6 @@
 """An executor's access to files: directly or through its daemon, and with a record of reads that are under way."""
 
 import functools
-import itertools
 import queue
 import threading
 from collections import Counter, OrderedDict
@@ -9,12 +8,12 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 
 from livehist.errors import ReadError
-from livehist.events.sources import FileSource, Source, open_source
+from livehist.events.sources import FileSource, Payloads, Source, decode_index_and_blocks, open_source, split_content
 from livehist.execution.channel import BlockingChannel
 from livehist.execution.protocol import FileLocation, ReadRemote, ReadReply, RunPacket, SharedStatus
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
-from livehist.model.files import FileRecord, is_url
+from livehist.model.files import ColumnPrediction, FileRecord, is_url
 
 _MAX_OPEN_SOURCE_COUNT = 3
 
@@ -30,22 +29,21 @@ class RemoteSource:
 
     def read_ranges(self, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
         plain_ranges = [(int(offset), int(size)) for offset, size in ranges]
-        data = self._call_daemon(plain_ranges)
-        boundaries = list(itertools.accumulate((size for _, size in plain_ranges), initial=0))
-        if len(data) != boundaries[-1]:
-            raise ReadError(f"the file service returned {len(data)} bytes instead of {boundaries[-1]}")
-        return [data[start:stop] for start, stop in itertools.pairwise(boundaries)]
+        return split_content(self._call_daemon(ReadRemote(self._chunk_index, plain_ranges)), plain_ranges)
 
     def read_index(self) -> Buffer | None:
-        return self._call_daemon(None) or None
+        return self._call_daemon(ReadRemote(self._chunk_index, None)) or None
+
+    def read_index_and_blocks(self, prediction: ColumnPrediction) -> tuple[Buffer, Payloads]:
+        return decode_index_and_blocks(self._call_daemon(ReadRemote(self._chunk_index, None, prediction)))
 
     def close(self) -> None:
         """The channels belong to the executor."""
 
-    def _call_daemon(self, ranges: list[tuple[int, int]] | None) -> memoryview:
+    def _call_daemon(self, request: ReadRemote) -> memoryview:
         channel = self._channels.get()
         try:
-            channel.send(ReadRemote(self._chunk_index, ranges))
+            channel.send(request)
             reply, data = channel.receive(ReadReply)
         except BaseException:
             channel.socket.close()  # The rest of this reply must not be taken for the next one.
@@ -92,6 +90,10 @@ class _DeferredSource:
     def read_index(self) -> Buffer | None:
         with self._use_inner() as inner:
             return inner.read_index()
+
+    def read_index_and_blocks(self, prediction: ColumnPrediction) -> tuple[Buffer, Payloads]:
+        with self._use_inner() as inner:
+            return inner.read_index_and_blocks(prediction)
 
     def close(self) -> None:
         """Close the file once no read is under way."""

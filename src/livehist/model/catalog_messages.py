@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from livehist.model.files import FileRecord
+from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
 
 # Stands in for the name of a storage root in calls about URLs that are under no storage root.
@@ -61,6 +61,14 @@ class ReadIndex(Message):
 
     root: str
     file: FileRecord
+
+
+class ReadIndexAndBlocks(Message):
+    """To a file service. `events.sources.decode_index_and_blocks` decodes the response's payload."""
+
+    root: str
+    file: FileRecord
+    prediction: ColumnPrediction
 
 
 class ScanSite(Message):

@@ -39,6 +39,14 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     revisions: tuple[bytes, ...] = ()
 
 
+class ColumnPrediction(Struct, frozen=True, array_like=True):
+    """The branches that the chunk [start, stop) of a file is expected to read. The file may lack some of them."""
+
+    names: frozenset[str]
+    start: int
+    stop: int
+
+
 class Manifest(Struct, frozen=True):
     """The immutable file list of one registration, sorted by logical name."""
 
