@@ -95,7 +95,12 @@ def reuse_lists(events, histogram):
             arrays.append(np.ones(2))
         if values:
             results.append((alias.pop(), len(alias), len(arrays)))
-    return results, values
+    append = values.append
+    append(1.0)
+    values = [2.0]
+    append(3.0 if values else 4.0)
+    [5.0].append(6.0)
+    return results, values, alias
 
 
 @pytest.fixture(scope="module")

@@ -15,7 +15,7 @@ from numba.core.compiler_machinery import register_pass
 from livehist.compiled.array_types import ListIteratorType
 from livehist.compiled.direct_fill import emit_direct_fill, emit_select
 from livehist.compiled.if_conversion import find_conditional_bodies
-from livehist.compiled.list_methods import find_list_method
+from livehist.compiled.list_methods import find_borrowed_receivers, find_list_method
 
 # One masked iteration then covers most lists. A `vectorize.width` would also permit LLVM to reorder float additions.
 _SHORT_LOOP_HINTS = (
@@ -50,6 +50,7 @@ class _EventLoopLower(lowering.Lower):
     def pre_block(self, block: Any) -> None:
         super().pre_block(block)
         self._condition, self._merged_names = self._predicate_by_block_id.get(id(block), (None, ()))
+        self._receiver_by_method = find_borrowed_receivers(self.context, block, self.fndesc.typemap)
 
     def post_block(self, block: Any) -> None:
         super().post_block(block)
@@ -67,8 +68,13 @@ class _EventLoopLower(lowering.Lower):
                 condition = self.builder.not_(condition)
             self._predicate_by_block_id[id(self.blocks[body.label])] = condition, body.merged_names
             self.builder.branch(self.blkmap[body.label])
-        elif not isinstance(statement, ir.Del) or statement.value not in self._merged_names:  # `del` would zero it.
+        elif not self._is_omitted(statement):
             super().lower_inst(statement)
+
+    def _is_omitted(self, statement: Any) -> bool:
+        if isinstance(statement, ir.Del):  # It would zero the old value of a merged variable.
+            return statement.value in self._merged_names or statement.value in self._receiver_by_method
+        return isinstance(statement, ir.Assign) and statement.target.name in self._receiver_by_method
 
     def storevar(self, value: Any, name: str, argidx: int | None = None) -> None:
         if name in self._merged_names:
@@ -79,7 +85,7 @@ class _EventLoopLower(lowering.Lower):
         list_method = find_list_method(self.context, function_type)
         if list_method is None and self._condition is None:
             return super()._lower_call_normal(function_type, call, signature)
-        receiver = self.loadvar(call.func.name)
+        receiver = self.loadvar(self._receiver_by_method.get(call.func.name, call.func.name))
         values = self.fold_call_args(function_type, signature, call.args, call.vararg, call.kws)
         if list_method is None:
             emit_direct_fill(self.builder, function_type.this, receiver, values, self._condition)
