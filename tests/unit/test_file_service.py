@@ -3,6 +3,7 @@ import contextlib
 
 import psutil
 import pytest
+import uvloop
 from msgspec.structs import replace
 
 from livehist.catalog import read_queue, remote, scanner, scanner_pool
@@ -133,6 +134,38 @@ def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, mo
         await wait_for_scanners(0)
 
     asyncio.run(asyncio.wait_for(run_tasks(), 120))
+
+
+@pytest.mark.parametrize("expected_error", ["ended with status -9", "no result within", None])
+def test_killed_or_hung_scanner_fails_only_its_running_task(file, tmp_path, monkeypatch, expected_error):
+    monkeypatch.setattr(scanner_pool, "SCANNER_IDLE_TIMEOUT", 120)
+    monkeypatch.setattr(scanner_pool, "DESCRIBE_TIMEOUT", 0.1)
+    task = scanner_pool.ListTask(StorageRoot("disk", str(tmp_path / "disk")), ["*.root"])
+    other_children = set(psutil.Process().children())
+
+    async def run_tasks():
+        pool = scanner_pool.ScannerPool(1)
+        await pool.run_task(task)
+        (fork_server,) = set(psutil.Process().children()) - other_children
+        (process,) = fork_server.children()
+        process.suspend()
+        if expected_error is None:
+            process.kill()
+        elif expected_error == "no result within":
+            result = await pool.run_task(scanner_pool.DescribeTask(task.root, "a.root", "Events", False))
+            assert expected_error in result.error
+        else:
+            asyncio.get_running_loop().call_later(0.05, process.kill)
+            assert expected_error in (await pool.run_task(task)).error
+        while process.is_running():
+            await asyncio.sleep(0.01)
+        assert (await pool.run_task(task)).matches == [(0, "a.root")]
+        assert len(fork_server.children()) == 1
+        pool.close()
+        while fork_server.is_running():
+            await asyncio.sleep(0.05)
+
+    uvloop.run(asyncio.wait_for(run_tasks(), 120))
 
 
 @pytest.mark.parametrize(

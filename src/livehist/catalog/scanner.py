@@ -1,23 +1,25 @@
 """The subprocess that lists and describes files, which keeps uproot and corrupt input out of the daemon.
 
-It reads one JSON task per line from standard input and writes one JSON result per line.
+It forks a scanner for each socket that arrives on standard input. A scanner reads one JSON task per line from its
+socket and writes one JSON result per line.
 """
 
 import functools
 import gc
+import importlib
 import os
-import queue
+import socket
 import sys
-import threading
 
 import msgspec
 
 from livehist.catalog.patterns import is_absolute, make_relative
-from livehist.catalog.scanner_pool import DescribeTask, ListTask, TaskResult
+from livehist.catalog.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.files import describe_file, list_files
 from livehist.events.sources import join_location
 from livehist.model.files import StorageRoot, is_url
+from livehist.system.fork_server import ForkServer
 
 
 def _list_external_files(url: str) -> list[str]:
@@ -66,24 +68,22 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
         return TaskResult(error=str(error), is_internal_error=isinstance(error, InternalReadError))
 
 
-def _read_tasks(lines: queue.SimpleQueue[bytes]) -> None:
-    """End the process, in the middle of a task too, when the daemon closes the pipe or dies."""
-    with open(sys.stdin.fileno(), "rb", closefd=False) as tasks:
-        for line in tasks:
-            lines.put(line)
-    os._exit(0)
+def _encode_result(result: TaskResult) -> bytes:
+    return msgspec.json.encode(result) + b"\n"
+
+
+def _serve_tasks(connection: socket.socket) -> None:
+    decoder = msgspec.json.Decoder(ListTask | DescribeTask)
+    for line in connection.makefile("rb"):
+        connection.sendall(_encode_result(run_task(decoder.decode(line))))
 
 
 def main() -> None:
-    results = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    lines: queue.SimpleQueue[bytes] = queue.SimpleQueue()
-    threading.Thread(target=_read_tasks, args=(lines,), daemon=True).start()
+    importlib.import_module("livehist.events.formats.root")
     gc.freeze()
-    decoder = msgspec.json.Decoder(ListTask | DescribeTask)
-    while True:
-        results.write(msgspec.json.encode(run_task(decoder.decode(lines.get()))) + b"\n")
-        results.flush()
+    control = socket.socket(fileno=sys.stdin.fileno())
+    ForkServer(control, _serve_tasks, lambda exit_code: _encode_result(build_exit_result(exit_code))).serve_requests()
 
 
 if __name__ == "__main__":

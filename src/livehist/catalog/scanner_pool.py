@@ -1,20 +1,25 @@
-"""Scanner subprocesses, which start on demand and end when idle."""
+"""Scanner subprocesses, which are forked on demand and end when idle."""
 
 import asyncio
 import contextlib
 import os
+import select
+import socket
 import sys
 from asyncio.subprocess import PIPE, Process
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
 from livehist.model.files import FileRecord, StorageRoot
 
-IDLE_TIMEOUT = 15.0
+IDLE_TIMEOUT = 15.0  # Of the fork server.
+SCANNER_IDLE_TIMEOUT = 0.5
 LIST_TIMEOUT = 1800.0
 DESCRIBE_TIMEOUT = 900.0
 MAX_RESULT_BYTES = 512 << 20
+_EXIT_CODE_TIMEOUT = 1.0
 
 
 class ListTask(Struct, tag=True):
@@ -36,25 +41,34 @@ class TaskResult(Struct):
     file: FileRecord | None = None
     error: str | None = None
     is_internal_error: bool = False
+    has_process_ended: bool = False
 
 
-async def start_scanner_process(module: str, working_directory: str | None = None) -> Process:
+def build_exit_result(exit_code: int | None) -> TaskResult:
+    status = "unknown" if exit_code is None else exit_code
+    return TaskResult(error=f"the scanner process ended with status {status}", has_process_ended=True)
+
+
+async def start_scanner_process(module: str, stdin: int = PIPE, working_directory: str | None = None) -> Process:
     # A new session keeps a terminal's Ctrl-C from the scanner; it ends when its standard input closes.
     return await asyncio.create_subprocess_exec(
         *(sys.executable, "-P", "-m", module),
-        stdin=PIPE,
+        stdin=stdin,
         stdout=PIPE,
         limit=MAX_RESULT_BYTES,
         cwd=working_directory,
-        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        # A process that forks must have no other thread.
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "JE_ARROW_MALLOC_CONF": "background_thread:false"},
         start_new_session=True,
     )
 
 
-async def _exchange(process: Process, task: ListTask | DescribeTask) -> TaskResult:
-    assert process.stdin is not None and process.stdout is not None
-    process.stdin.write(msgspec.json.encode(task) + b"\n")
-    return msgspec.json.decode(await process.stdout.readuntil(b"\n"), type=TaskResult)
+class _Scanner(NamedTuple):
+    """Closing `writer` kills the scanner process."""
+
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    fork_server: Process
 
 
 class ScannerPool:
@@ -62,46 +76,89 @@ class ScannerPool:
 
     def __init__(self, process_count: int) -> None:
         self._free_slots = asyncio.Semaphore(process_count)
-        self._processes: set[Process] = set()
-        self._idle_timers: dict[Process, asyncio.TimerHandle] = {}
+        self._scanners: set[_Scanner] = set()
+        self._idle_timers: dict[_Scanner, asyncio.TimerHandle] = {}
+        self._start_lock = asyncio.Lock()
+        self._fork_server: tuple[Process, socket.socket] | None = None
+        self._fork_server_timer: asyncio.TimerHandle | None = None
 
     async def run_task(self, task: ListTask | DescribeTask) -> TaskResult:
         timeout = LIST_TIMEOUT if isinstance(task, ListTask) else DESCRIBE_TIMEOUT
         async with self._free_slots:
-            process = await self._acquire_process()
+            scanner = await self._acquire_scanner()
             try:
-                result = await asyncio.wait_for(_exchange(process, task), timeout)
-                loop = asyncio.get_running_loop()
-                self._idle_timers[process] = loop.call_later(IDLE_TIMEOUT, self._kill_process, process)
+                scanner.writer.write(msgspec.json.encode(task) + b"\n")
+                line = await asyncio.wait_for(scanner.reader.readuntil(b"\n"), timeout)
+                result = msgspec.json.decode(line, type=TaskResult)
+                if not result.has_process_ended:
+                    loop = asyncio.get_running_loop()
+                    self._idle_timers[scanner] = loop.call_later(SCANNER_IDLE_TIMEOUT, self._stop_scanner, scanner)
                 return result
             except TimeoutError:
                 return TaskResult(error=f"the scanner process gave no result within {timeout:g} s")
             except asyncio.LimitOverrunError:
                 return TaskResult(error=f"the result exceeds {MAX_RESULT_BYTES} bytes")
-            except asyncio.IncompleteReadError:
-                return TaskResult(error=f"the scanner process ended with status {await process.wait()}")
+            except msgspec.DecodeError:
+                return TaskResult(error="the scanner process ended while it wrote its result")
+            except (asyncio.IncompleteReadError, ConnectionError):
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(scanner.fork_server.wait(), _EXIT_CODE_TIMEOUT)
+                return build_exit_result(scanner.fork_server.returncode)
             finally:
-                if process not in self._idle_timers:
-                    self._kill_process(process)
-
-    async def _acquire_process(self) -> Process:
-        while self._idle_timers:
-            process, timer = self._idle_timers.popitem()
-            timer.cancel()
-            if process.returncode is None:
-                return process
-            self._kill_process(process)
-        process = await start_scanner_process("livehist.catalog.scanner")
-        self._processes.add(process)
-        return process
-
-    def _kill_process(self, process: Process) -> None:
-        self._processes.discard(process)
-        if timer := self._idle_timers.pop(process, None):
-            timer.cancel()
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
+                if scanner not in self._idle_timers:
+                    self._stop_scanner(scanner)
 
     def close(self) -> None:
-        for process in list(self._processes):
-            self._kill_process(process)
+        for scanner in self._scanners:
+            scanner.writer.transport.abort()
+        self._stop_fork_server()
+
+    async def _acquire_scanner(self) -> _Scanner:
+        while self._idle_timers:
+            scanner, timer = self._idle_timers.popitem()
+            timer.cancel()
+            if _is_connected(scanner.writer):
+                return scanner
+            self._stop_scanner(scanner)
+        async with self._start_lock:
+            process, control = await self._get_fork_server()
+            connection, peer = socket.socketpair()
+            with peer, contextlib.suppress(ConnectionError):  # The task reports the exit.
+                socket.send_fds(control, [b"\0"], [peer.fileno()])
+            scanner = _Scanner(*await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES), process)
+            self._scanners.add(scanner)
+            return scanner
+
+    async def _get_fork_server(self) -> tuple[Process, socket.socket]:
+        if self._fork_server is None or self._fork_server[0].returncode is not None:
+            self._stop_fork_server()
+            control, peer = socket.socketpair()
+            with peer:
+                self._fork_server = await start_scanner_process("livehist.catalog.scanner", peer.fileno()), control
+        return self._fork_server
+
+    def _stop_scanner(self, scanner: _Scanner) -> None:
+        self._scanners.discard(scanner)
+        scanner.writer.transport.abort()
+        for timer in filter(None, (self._idle_timers.pop(scanner, None), self._fork_server_timer)):
+            timer.cancel()
+        self._fork_server_timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT, self._stop_idle_fork_server)
+
+    def _stop_idle_fork_server(self) -> None:
+        if not self._scanners and not self._start_lock.locked():
+            self._stop_fork_server()
+
+    def _stop_fork_server(self) -> None:
+        if self._fork_server is not None:
+            (process, control), self._fork_server = self._fork_server, None
+            control.close()
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+
+
+def _is_connected(writer: asyncio.StreamWriter) -> bool:
+    if writer.is_closing():
+        return False
+    poller = select.poll()
+    poller.register(writer.get_extra_info("socket"), select.POLLHUP)
+    return not poller.poll(0)
