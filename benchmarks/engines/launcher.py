@@ -40,7 +40,7 @@ def _build_environment(module, interpreter):
     if module != "livehist_cluster":  # The cluster runs at its defaults.
         environment |= TUNING_VARIABLES
     search_path = os.pathsep.join([str(Path(interpreter).parent), os.environ["PATH"]])
-    return environment | {"PYTHONPATH": str(REPOSITORY), "PATH": search_path}
+    return environment | {"PYTHONPATH": f"{REPOSITORY}{os.pathsep}{REPOSITORY / 'src'}", "PATH": search_path}
 
 
 def _measure_peak_memory(process):
