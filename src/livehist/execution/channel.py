@@ -102,12 +102,13 @@ class AsyncChannel:
         with suppress(OSError):
             self.socket.sendmsg(_build_frame(message, ()))
 
-    async def receive(self, message_type: type[T], max_payload_bytes: int = 0) -> tuple[T, memoryview]:
-        message_size, payload_size = _LENGTHS.unpack(await self._receive_exactly(_LENGTHS.size))
+    async def receive(self, message_type: type[T], max_payload_bytes: int = 0) -> tuple[T, int]:
+        """Return a message and the size of its payload, which the caller must read with `receive_bytes`."""
+        message_size, payload_size = _LENGTHS.unpack(await self.receive_bytes(_LENGTHS.size))
         if message_size > MAX_MESSAGE_BYTES or payload_size > max_payload_bytes:
             raise ProtocolError(f"a frame with {message_size} + {payload_size} bytes exceeds the limit")
-        message = decode(await self._receive_exactly(message_size), message_type)
-        return message, await self._receive_exactly(payload_size)
+        message = decode(await self.receive_bytes(message_size), message_type)
+        return message, payload_size
 
     def is_idle(self) -> bool:
         """Return whether the peer is connected and has sent nothing."""
@@ -129,7 +130,7 @@ class AsyncChannel:
         if self._waiter is not None:
             self._waiter.set()
 
-    async def _receive_exactly(self, size: int) -> memoryview:
+    async def receive_bytes(self, size: int) -> memoryview:
         self._check_open()
         if size > _MAX_EVENT_LOOP_RECEIVE_BYTES:
             # The thread has its own descriptor, since `close` frees this one's number for reuse.

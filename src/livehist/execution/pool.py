@@ -23,6 +23,7 @@ from livehist.execution.processes import ExecutorProcess, ReadHandler, TemplateP
 from livehist.execution.protocol import FileLocation, ReadRemote, RunPacket, TemplateSettings
 from livehist.execution.spares import SpareExecutors
 from livehist.execution.supervision import PacketSupervisor
+from livehist.execution.transfer_limit import TransferLimit
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
@@ -88,6 +89,7 @@ class ExecutorPool:
         self._template_lock = asyncio.Lock()
         self._idle: dict[ExecutorProcess, CodeKey] = {}  # Least recently used first.
         self._spares = SpareExecutors(slot_count, self._discard_executor)
+        self._transfer_limit = TransferLimit(slot_count)
         self._last_used_at = -math.inf
         self._busy: set[ExecutorProcess] = set()
         self._running_keys: Counter[CodeKey] = Counter()
@@ -173,7 +175,7 @@ class ExecutorPool:
             self._trim_idle_executors()
         is_reusable = False
         try:
-            result = await PacketSupervisor(executor, packet, memory_limit_bytes).run_packet()
+            result = await PacketSupervisor(executor, packet, memory_limit_bytes, self._transfer_limit).run_packet()
             has_crashed = any(failure.kind is FailureKind.CRASH for failure in result.failures)
             is_reusable = not has_crashed and executor.is_alive and executor.measure_growth() < memory_limit_bytes // 2
             return result

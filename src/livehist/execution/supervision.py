@@ -11,6 +11,7 @@ from livehist.execution import failures
 from livehist.execution.interface import PacketResult
 from livehist.execution.processes import ExecutorProcess
 from livehist.execution.protocol import PacketReport, RunPacket
+from livehist.execution.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.outputs.partial import Partial
@@ -30,7 +31,10 @@ def _describe_exit(exit_code: int | None) -> str:
 
 
 class PacketSupervisor:
-    def __init__(self, executor: ExecutorProcess, packet: RunPacket, memory_limit_bytes: int) -> None:
+    def __init__(
+        self, executor: ExecutorProcess, packet: RunPacket, memory_limit_bytes: int, transfer_limit: TransferLimit
+    ) -> None:
+        self._transfer_limit = transfer_limit
         self._executor = executor
         self._packet = packet
         self._memory_limit_bytes = memory_limit_bytes
@@ -59,9 +63,17 @@ class PacketSupervisor:
         self._schedule_check()
         try:
             await self._executor.channel.send(self._packet)
-            return await self._executor.channel.receive(PacketReport, self._memory_limit_bytes)
+            report, size = await self._executor.channel.receive(PacketReport, self._memory_limit_bytes)
+            if size < MIN_LIMITED_BYTES:
+                return report, await self._executor.channel.receive_bytes(size)
+            self._timer.cancel()  # The wait for other transfers does not count towards `chunk_timeout`.
+            return report, await self._transfer_limit.run_transfer(lambda: self._receive_large_payload(size))
         finally:
             self._timer.cancel()
+
+    async def _receive_large_payload(self, size: int) -> memoryview:
+        self._schedule_check()
+        return await self._executor.channel.receive_bytes(size)
 
     def _schedule_check(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(self._check_interval, self._check_limits)
