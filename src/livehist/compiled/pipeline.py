@@ -54,11 +54,8 @@ class _EventLoopLower(lowering.Lower):
 
     def post_block(self, block: Any) -> None:
         super().post_block(block)
-        terminator = self.builder.block.terminator
         if id(block) in self._hints_by_latch_id:
-            terminator.set_metadata("llvm.loop", self._hints_by_latch_id[id(block)])
-        if isinstance(terminator, llvm_ir.ConditionalBranch) and not any(block.find_exprs("iternext")):
-            terminator.set_metadata("unpredictable", self.module.add_metadata([]))  # LLVM then prefers a `select`.
+            self.builder.block.terminator.set_metadata("llvm.loop", self._hints_by_latch_id[id(block)])
 
     def lower_inst(self, statement: Any) -> None:
         if (body := self._body_by_branch_id.get(id(statement))) is not None:
