@@ -5,7 +5,7 @@ import struct
 import pytest
 
 from livehist.events.basket_keys import Baskets
-from livehist.events.baskets import decode_lists
+from livehist.events.baskets import decode_lists, decompress_basket
 
 
 def encode_vector(values, byte_count_error=0):
@@ -15,7 +15,8 @@ def encode_vector(values, byte_count_error=0):
 
 def decode_vectors(*entries):
     data = b"".join(entries)
-    return decode_lists(Baskets([0, len(entries)], [memoryview(data)], [70], [len(data)], [len(data)]), "int32", (), 10)
+    baskets = Baskets([0, len(entries)], [memoryview(data)], [70], [len(data)], [len(data)])
+    return decode_lists(baskets, decompress_basket, "int32", (), 10)
 
 
 def test_vectors_are_decoded_without_a_trailer():

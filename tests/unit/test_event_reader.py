@@ -1,6 +1,7 @@
 import contextlib
 import functools
 import lzma
+from unittest import mock
 
 import awkward as ak
 import numpy as np
@@ -87,6 +88,17 @@ def test_columns_of_a_collection_share_their_offsets(tmp_path):
     path = write_ttree(tmp_path / "a.root", COLUMNS)
     with open_chunk(path, register_file(path), 10, 1500) as chunk:
         assert chunk.read_column("Muon_pt").layout.offsets is chunk.read_column("Muon_charge").layout.offsets
+
+
+def test_basket_that_spans_chunks_is_decompressed_once_and_not_aliased(tmp_path, open_remote, monkeypatch):
+    source, record = open_remote(write_ttree(tmp_path / "a.root", COLUMNS, CODECS["lzma"]))
+    monkeypatch.setattr(lzma, "LZMADecompressor", decompressor := mock.Mock(wraps=lzma.LZMADecompressor))
+    reader = EventReader()
+    for start in range(0, 1000, 250):
+        [(_, values)] = reader.open_chunk(source, record, start, start + 250).read_buffers(["Muon_pt"])
+        assert values.tolist() == ak.flatten(COLUMNS.Muon_pt[start : start + 250]).tolist()
+        values.base[:] = 0
+    assert decompressor.call_count == 2  # Muon_pt and its counter
 
 
 def locate_basket(path, branch_name):

@@ -6,6 +6,7 @@ vary in size, a trailer: a 32-bit count and the position of each entry, measured
 
 import itertools
 import math
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -15,8 +16,14 @@ from livehist.events.basket_keys import POSITION_DTYPE, Baskets
 from livehist.events.compression import decompress_into
 from livehist.events.kernels import COPY_SIZE, accumulate_counts, extract_lists
 
+Decompress = Callable[[Baskets, int, memoryview], None]
+
 _VECTOR_HEADER_SIZE = 10  # A byte count, a class version and an item count.
 _NO_POSITIONS = np.empty(0, np.int64)
+
+
+def decompress_basket(baskets: Baskets, index: int, destination: memoryview) -> None:
+    decompress_into(baskets.payloads[index], baskets.uncompressed_sizes[index], destination)
 
 
 def compute_item_size(dtype: str, item_shape: tuple[int, ...]) -> int:
@@ -38,12 +45,12 @@ def _convert_values(content: NDArray[np.uint8], dtype: str, item_shape: tuple[in
     return values.reshape(-1, *item_shape)
 
 
-def decode_values(baskets: Baskets, dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
+def decode_values(baskets: Baskets, decompress: Decompress, dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
     """Return the baskets' data. Each is decompressed directly into the result."""
     content = np.empty(sum(baskets.data_sizes), np.uint8)
     destination, position = content.data, 0
-    for payload, size, data_size in zip(baskets.payloads, baskets.uncompressed_sizes, baskets.data_sizes, strict=True):
-        decompress_into(payload, size, destination[position : position + data_size])
+    for index, data_size in enumerate(baskets.data_sizes):
+        decompress(baskets, index, destination[position : position + data_size])
         position += data_size
     return _convert_values(content, dtype, item_shape)
 
@@ -57,7 +64,7 @@ def _read_entry_ends(content: memoryview, key_size: int, data_size: int, entry_c
 
 
 def decode_lists(
-    baskets: Baskets, dtype: str, item_shape: tuple[int, ...], header_size: int
+    baskets: Baskets, decompress: Decompress, dtype: str, item_shape: tuple[int, ...], header_size: int
 ) -> tuple[NDArray[np.int64], NDArray[Any]]:
     """Return (offsets, values). The list sizes are in the headers of a `std::vector`, and otherwise in the trailers."""
     data = np.empty(sum(baskets.data_sizes) + COPY_SIZE, np.uint8)
@@ -69,9 +76,9 @@ def decode_lists(
             continue
         size, data_size, ends = baskets.uncompressed_sizes[index], baskets.data_sizes[index], _NO_POSITIONS
         if header_size == _VECTOR_HEADER_SIZE:
-            decompress_into(baskets.payloads[index], size, buffer.data[:data_size])
+            decompress(baskets, index, buffer.data[:data_size])
         else:
-            decompress_into(baskets.payloads[index], size, content := buffer.data[:size])
+            decompress(baskets, index, content := buffer.data[:size])
             ends = _read_entry_ends(content, baskets.key_sizes[index], data_size, stop - start)
         list_sizes = counts[start - first_entry : stop - first_entry]
         total_size = extract_lists(buffer[: data_size + COPY_SIZE], ends, header_size, data[position:], list_sizes)

@@ -44,7 +44,7 @@ class ChunkColumns:
         self._fetcher = fetcher
         self._cache = cache
         self._used_names = used_names
-        self._decoder = RangeDecoder(index, self.schema, fetcher, start, stop)
+        self._decoder = RangeDecoder(index, fetcher, cache.get_shared_baskets(file), start, stop)
         self._buffers: dict[str, ColumnBuffers] = {}
         self._layouts: dict[str, ak.contents.Content] = {}
         self._index_by_offsets_id: dict[int, ak.index.Index64] = {}

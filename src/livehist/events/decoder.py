@@ -4,15 +4,17 @@ import itertools
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from livehist.events import baskets
 from livehist.events.basket_keys import Baskets, parse_baskets
+from livehist.events.cache import LruCache
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.index import FileIndex
 from livehist.events.pages import decode_pages
 from livehist.events.planning import plan_ranges
-from livehist.events.schema import Branch, Layout, Schema, Stream
+from livehist.events.schema import Branch, Layout, Stream
 
 Offsets = NDArray[np.int64]
 ColumnBuffers = tuple[Offsets | None, NDArray[Any]]
@@ -28,9 +30,12 @@ class RangeDecoder:
     Its methods raise `ValueError`, `struct.error` or a codec's error for corrupt data.
     """
 
-    def __init__(self, index: FileIndex, schema: Schema, fetcher: BlockFetcher, start: int, stop: int) -> None:
+    def __init__(
+        self, index: FileIndex, fetcher: BlockFetcher, shared_baskets: LruCache[bytes], start: int, stop: int
+    ) -> None:
         self._index = index
-        self._schema = schema
+        self._schema = index.get_schema()
+        self._shared_baskets = shared_baskets
         self._fetcher = fetcher
         self._start = start
         self._stop = stop
@@ -57,6 +62,20 @@ class RangeDecoder:
         blocks = self._index.find_blocks(stream.id, start, stop)
         return parse_baskets(blocks, self._fetcher.take_payloads(blocks))
 
+    def _decompress_basket(self, loaded: Baskets, index: int, destination: memoryview) -> None:
+        """Keep a basket that later chunks need too. At ROOT's default cluster size, one may span four chunks."""
+        extends_past_stop = loaded.boundaries[index + 1] > self._stop
+        if loaded.boundaries[index] >= self._start and not extends_past_stop:
+            baskets.decompress_basket(loaded, index, destination)
+            return
+        key = xxhash.xxh3_128_digest(loaded.payloads[index]), len(destination)
+        if (content := self._shared_baskets.get(key)) is not None:
+            destination[:] = content
+            return
+        baskets.decompress_basket(loaded, index, destination)
+        if extends_past_stop:
+            self._shared_baskets.put(key, bytes(destination), len(destination))
+
     def _decode_flat_baskets(self, branch: Branch, start: int, stop: int) -> NDArray[Any]:
         assert branch.values is not None
         key = branch.name, start, stop
@@ -65,7 +84,7 @@ class RangeDecoder:
             item_size = baskets.compute_item_size(branch.values.dtype, branch.item_shape)
             if loaded.data_sizes != [(end - first) * item_size for first, end in itertools.pairwise(loaded.boundaries)]:
                 raise ValueError(f"a basket does not have {item_size} bytes per entry")
-            values = baskets.decode_values(loaded, branch.values.dtype, branch.item_shape)
+            values = baskets.decode_values(loaded, self._decompress_basket, branch.values.dtype, branch.item_shape)
             self._flat_values[key] = values[start - loaded.boundaries[0] : stop - loaded.boundaries[0]]
         return self._flat_values[key]
 
@@ -88,9 +107,11 @@ class RangeDecoder:
             offsets = self._read_counter_offsets(branch.counter, item_size, loaded)
             if offsets is not None:
                 offsets = offsets[selected]
-                values = baskets.decode_values(loaded, stream.dtype, branch.item_shape)
+                values = baskets.decode_values(loaded, self._decompress_basket, stream.dtype, branch.item_shape)
                 return self._share_offsets(branch.counter, offsets), values[offsets[0] : offsets[-1]]
-        offsets, values = baskets.decode_lists(loaded, stream.dtype, branch.item_shape, branch.header_size)
+        offsets, values = baskets.decode_lists(
+            loaded, self._decompress_basket, stream.dtype, branch.item_shape, branch.header_size
+        )
         offsets = offsets[selected]
         return _rebase_offsets(offsets), values[offsets[0] : offsets[-1]]
 

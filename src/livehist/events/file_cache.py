@@ -1,4 +1,4 @@
-"""What an executor keeps between chunks: indexes, schemas and parsed metadata."""
+"""What an executor keeps between chunks: indexes, parsed metadata and the baskets that span chunks."""
 
 import contextlib
 import threading
@@ -16,6 +16,7 @@ from livehist.events.sources import FileSource, Source
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord
 
+MAX_SHARED_BASKET_BYTES = 64 << 20
 MAX_PARSED_TREE_COUNT = 2  # uproot's objects for a tree of 1,500 branches take about 30 MB.
 
 
@@ -32,6 +33,13 @@ class FileCache:
         self._indexes: LruCache[FileIndex] = LruCache(index_cache_bytes)
         self._trees: LruCache[tuple[SourceFile, ParsedTree]] = LruCache(MAX_PARSED_TREE_COUNT)
         self._tree_lock = threading.Lock()
+        self._shared_baskets: dict[Hashable, LruCache[bytes]] = {}
+
+    def get_shared_baskets(self, file: FileRecord) -> LruCache[bytes]:
+        """Return the decompressed baskets that span chunks of `file`, and drop those of any other file."""
+        if (key := get_file_key(file)) not in self._shared_baskets:
+            self._shared_baskets = {key: LruCache(MAX_SHARED_BASKET_BYTES)}
+        return self._shared_baskets[key]
 
     def get_index(self, file: FileRecord) -> FileIndex | None:
         return self._indexes.get(get_file_key(file))
