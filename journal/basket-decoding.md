@@ -82,3 +82,50 @@ against 3.13 ms) and gained 7-14% only for all 1,000 columns in small baskets. T
 
 The remaining gap to the roofline is `pread`, opening the file and the Python per basket. Closing it needs libzstd called
 from compiled code, and the zstandard package has no supported way to do that.
+
+## Files that ROOT wrote
+
+The generator's baskets are large and end at chunk boundaries. ROOT 6.38 rewrote one narrow file with other settings, which
+showed two gaps. Median ms of 3 to 7 runs that alternate on one core; ratios are medians of pairs, since single runs varied
+by up to 2x.
+
+| File | Change | Compiled Q5: before, after, gain | Every column |
+| --- | --- | --- | --- |
+| Clusters of 1,000 events, 30,000 baskets | Lists per column instead of objects per basket; one byte swap per column | 163, 126, 1.34 | 817, 520, 1.54 |
+| A million events, default clusters of 347,000 | A basket that spans chunks of 100,000 is decompressed once | 209, 105, 2.1 | 699, 323, 1.7 |
+| zlib, default clusters | The same | 114, 73, 1.5 | 429, 243, 1.8 |
+| LZMA, default clusters | The same | 696, 585, 1.24 | 2,778, 2,296, 1.20 |
+| `std::vector` | Sizes from the entries' headers, so the trailer is not needed | 83, 75, 1.14 | 446, 421, 1.14 |
+| RNTuple | Byte planes joined in one pass | 41, 38, 1.08 | 217, 175, 1.14 |
+| LZ4 | None | 53, 52 | 208, 190, 1.00 |
+
+A spanning basket is reused only by consecutive chunks of one executor. The public files have one basket per branch and
+15 to 50 µs per branch; every indexed branch of seven of them took up to 8% longer (best of 21). Opening a wide chunk and
+building `events` takes 0.11 ms in a loop and 0.45 ms between other work, before and after.
+
+## Checksums
+
+A media error in a zstd or uncompressed basket gave wrong values. The index now has an XXH3 per block, as an optional last
+field, so older indexes stay valid and the format version is unchanged. Verification costs 1 to 5% of a compiled query.
+Registration reads a local file a second time: 31 to 46 ms instead of 23 to 31 per wide file, and 10 instead of 6 per narrow one.
+
+## The cold read of narrow files
+
+The recorded 193 MB/s came from a loaded host, not from the reader. On an idle VM, 04acd23 gives 361, 370 and 339 MB/s,
+and the present code 363, 355 and 357 with checksums. In the page cache they give 367 to 402; libzstd alone would give 640.
+
+| Local reads, relative to one sorted pass of `pread` | Every column, cold | Q5, cold |
+| --- | --- | --- |
+| `POSIX_FADV_WILLNEED` for each basket, then a read per column | 0.91 | 1.33 narrow, 1.22 wide |
+| The same for the whole span, in steps of 1 MiB | 0.91 | |
+| A read per column, without advice | 1.00 | |
+
+So advice is given only if the ranges cover at most half of their span. Dense reads trigger the kernel's own readahead,
+which is presumably cheaper for its larger pages. This virtual disk delivers 1.8 GB/s; a slower one was not available.
+
+## Stopping inside a zstd block
+
+libzstd decodes whole blocks of 128 KiB, so 14 to 40% of what it decodes for a list is the unused trailer. A prototype gave
+`ZSTD_decompressDCtx` a short destination and ignored the error. It needs the zstandard wheel's cffi build, which is 15 to 28%
+slower on flat columns. `Electron_pt` went from 1.63 to 1.27 ms, but `Muon_pt` from 4.28 to 4.76 ms, and for four of ten
+`Jet_pt` baskets the decoder stopped before the end of the data. Not kept. A zstd decoder in numba was not attempted.
