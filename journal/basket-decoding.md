@@ -112,7 +112,7 @@ Registration reads a local file a second time: 31 to 46 ms instead of 23 to 31 p
 ## The cold read of narrow files
 
 The recorded 193 MB/s came from a loaded host, not from the reader. On an idle VM, 04acd23 gives 361, 370 and 339 MB/s,
-and the present code 363, 355 and 357 with checksums. In the page cache they give 367 to 402; libzstd alone would give 640.
+and the present code 363, 355 and 357 with checksums. In the page cache they give 367 to 402; libzstd alone would give 600.
 
 | Local reads, relative to one sorted pass of `pread` | Every column, cold | Q5, cold |
 | --- | --- | --- |
