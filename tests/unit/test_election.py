@@ -172,3 +172,11 @@ async def test_acknowledged_appends_survive_competing_leaders_and_delayed_transa
     assert len(terms) == len(set(terms)) > 20
     assert len(acknowledged_logs) > 200
     assert all(entries["log"].startswith(log) for log in acknowledged_logs)
+
+
+@run_with_virtual_clock
+async def test_concurrent_confirmations_return_in_one_loop_iteration():
+    fenced = await Election(MemoryMetadataStore({}), "a", "a", is_sole_master=True).acquire()
+    confirmations = [asyncio.create_task(fenced.confirm_leadership()) for _ in range(300)]
+    await confirmations[0]
+    assert all(confirmation.done() for confirmation in confirmations)

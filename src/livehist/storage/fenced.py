@@ -5,6 +5,7 @@ it takes over. A transaction therefore takes effect at most once, in order, and 
 """
 
 import asyncio
+import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple, TypeVar
@@ -46,8 +47,7 @@ class FencedStore:
         self._writer: asyncio.Task[None] | None = None
         self._ended = asyncio.Event()
         self._confirmation_lock = asyncio.Lock()
-        self._confirmation_count = 0  # reads of the fence that have started
-        self._confirmed_count = 0  # the number of the last one that has ended
+        self._next_confirmation: asyncio.Task[None] | None = None  # a read of the fence that has not started
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return a snapshot that contains no write of a later term."""
@@ -57,18 +57,19 @@ class FencedStore:
 
     async def confirm_leadership(self) -> None:
         """Raise `NotLeaderError` if a later term began before this call. Concurrent calls share one read."""
-        started_count = self._confirmation_count
-        async with self._confirmation_lock:
-            if self._confirmed_count <= started_count:
-                self._confirmation_count += 1
-                await self._verify_fence()
-                self._confirmed_count = self._confirmation_count
+        if self._next_confirmation is None:
+            self._next_confirmation = asyncio.create_task(self._verify_fence())
+        # Callers do not wait for the lock themselves: it wakes only one of them per iteration of the event loop.
+        await asyncio.shield(self._next_confirmation)
         self._check_term()
 
     async def _verify_fence(self) -> None:
-        fence = await self._read_fence()
-        if fence is None or not fence.startswith(f"{self.term}:".encode()):
-            self.end_term("another term has begun")
+        async with self._confirmation_lock:
+            self._next_confirmation = None
+            with contextlib.suppress(NotLeaderError):  # The term has ended.
+                fence = await self._read_fence()
+                if fence is None or not fence.startswith(f"{self.term}:".encode()):
+                    self.end_term("another term has begun")
 
     async def commit(self, writes: Entries) -> None:
         """Apply `writes` atomically, after every commit that was called earlier. Cancellation does not withdraw them.
