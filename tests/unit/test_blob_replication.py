@@ -210,3 +210,15 @@ async def test_replicas_converge_after_faults_and_stale_listings(seed):
 async def test_users_cannot_send_blob_requests():
     with pytest.raises(AuthenticationError):
         await handle_blob_request(MemoryBlobStore(), Request(DeleteBlobs(["name"]), b"", "admin"))
+
+
+@run_with_virtual_clock
+async def test_concurrent_large_blobs_use_the_links_to_both_peers():
+    masters = Masters()
+    _, blobs = await masters.elect_leader("a")
+    for store in masters.stores.values():
+        store.write_seconds = 0.2
+    first_put = asyncio.create_task(blobs.put("query", [LARGE_CONTENT]))
+    await asyncio.sleep(0.1)
+    names = [await blobs.put("query", [LARGE_CONTENT]), await first_put]
+    assert sorted("".join(sorted(masters.list_holders(name))) for name in names) == ["ab", "ac"]

@@ -18,7 +18,7 @@ _WriteTask = asyncio.Task[str | None]
 
 
 class QuorumWriter:
-    """Sends a large blob to the preferred replicas only, and to one more for each write that fails or is late."""
+    """Sends a large blob to the least busy preferred replicas, and to one more for each write that fails or is late."""
 
     def __init__(self, local: Replica, peers: list[Replica]) -> None:
         self.quorum_size = (len(peers) + 1) // 2 + 1
@@ -51,7 +51,7 @@ class QuorumWriter:
     ) -> None:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        replicas = [self._local, *sorted(self._peers, key=lambda peer: not peer.is_reachable)]
+        replicas = [self._local, *sorted(self._peers, key=lambda peer: (not peer.is_reachable, peer.large_write_count))]
         write_start_times: dict[Replica, float] = {}
         peak_bytes_in_flight = 0  # concurrent writes share the uplink
         while True:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from livehist.errors import LivehistError, NotFoundError
 from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes
-from livehist.storage.blob_names import parse_blob_name
+from livehist.storage.blob_names import SMALL_BLOB_BYTES, parse_blob_name
 from livehist.storage.interface import BlobStore
 from livehist.transport.interface import Network
 
@@ -57,16 +57,21 @@ class Replica:
         self.store = store
         self.is_reachable = True
         self.is_listed = False
+        self.large_write_count = 0  # in progress
         self.stored_names: set[str] = set()
         self.missing_names: set[str] = set()
         self.tombstoned_names: list[str] = []
 
     async def write_blob(self, name: str, content: Sequence[Buffer]) -> str | None:
         """Return None once the blob is durable, or else the reason for the failure."""
+        is_large = count_bytes(content) > SMALL_BLOB_BYTES
+        self.large_write_count += is_large
         try:
             await self.store.write(name, content)
         except REPLICA_ERRORS as error:
             return f"{self.address}: {error}"
+        finally:
+            self.large_write_count -= is_large
         self.stored_names.add(name)
         self.missing_names.discard(name)
         return None

@@ -18,7 +18,7 @@ from livehist.storage.replica import RemoteBlobStore, Replica
 from livehist.storage.replica_reads import read_from_any_replica
 from livehist.transport.interface import Network, Reply, Request
 
-MAX_CONCURRENT_LARGE_WRITES = 2  # More would only fill the link's queue, in which commits and views also wait.
+MAX_LARGE_WRITES_PER_PEER = 2  # More would only fill the link's queue, in which commits and views also wait.
 REQUEST_TYPES = (WriteBlob, ReadBlob, DeleteBlobs, ListBlobs, CountBlobs)
 
 
@@ -57,7 +57,7 @@ class ReplicatedBlobStore:
             Replica(peer, RemoteBlobStore(network, peer)) for peer in dict.fromkeys(master_addresses) if peer != address
         ]
         self._writer = QuorumWriter(self._local, self._peers)
-        self._large_write_permits = asyncio.Semaphore(MAX_CONCURRENT_LARGE_WRITES)
+        self._large_write_permits = asyncio.Semaphore(MAX_LARGE_WRITES_PER_PEER * max(1, len(self._peers)))
         self._indices = itertools.count()
         self._unreleased_names: set[str] = set()
         self._released_names: set[str] = set()
