@@ -72,7 +72,7 @@ def test_every_bin_equals_fsum_of_its_chunk_values(log_weight_spread, growth):
 @given(st.lists(st.tuples(*[FINITE_FLOATS | WIDE_FLOATS | POWERS_OF_TWO | st.floats(-9, 9)] * 2), min_size=1))
 def test_packing_preserves_the_exact_value(pairs):
     high, low = np.tile(np.array(pairs).T, 20).copy()
-    unpacked = zip(*unpack_pairs(*pack_pairs(high, low), 2), strict=True)
+    unpacked = zip(*unpack_pairs([(*pack_pairs([(high, low)])[0], 2)])[0], strict=True)
     assert [sum(map(Fraction, pair)) for pair in unpacked] == [sum(map(Fraction, pair)) for pair in pairs] * 20
 
 

@@ -8,7 +8,7 @@ import asyncio
 
 from livehist.system.linux import libc
 
-TRIM_INTERVAL_SECONDS = 10.0
+TRIM_INTERVAL_SECONDS = 60.0
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
 

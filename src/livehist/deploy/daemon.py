@@ -29,7 +29,7 @@ SHUTDOWN_TIMEOUT_SECONDS = 15
 _GC_ALLOCATION_THRESHOLD = 20_000  # At the default, a busy leader ran a full collection every second.
 _THREAD_COUNT = 64
 # The event loop waits this long for the GIL after each system call while another thread runs Python code.
-_GIL_SWITCH_INTERVAL_SECONDS = 0.001
+_GIL_SWITCH_INTERVAL_SECONDS = 0.002
 
 
 def run_node(config: NodeConfig) -> None:

@@ -13,8 +13,18 @@ from livehist.outputs.nodes import check_format
 _MAX_WINDOW_BYTES = 2**23
 
 
-def compress_tags(tags: Bytes) -> bytes:
-    return zstandard.ZstdCompressor(level=1).compress(tags.data)
+def compress_tags(tags: Sequence[Bytes]) -> list[bytes]:
+    """Return one frame per array. This and `decompress_tags` release the GIL once."""
+    frames = zstandard.ZstdCompressor(level=1).multi_compress_to_buffer([array.data for array in tags])
+    return [frames[index].tobytes() for index in range(len(tags))]
+
+
+def decompress_tags(frames: Sequence[memoryview], sizes: Sequence[int]) -> list[Bytes]:
+    try:
+        tags = zstandard.ZstdDecompressor().multi_decompress_to_buffer([*frames], np.array(sizes, np.uint64).tobytes())
+    except zstandard.ZstdError as error:
+        raise ProtocolError(f"malformed partial: {error}") from error
+    return [np.frombuffer(tags[index].tobytes(), np.uint8) for index in range(len(frames))]
 
 
 def compress_buffers(buffers: Sequence[Buffer]) -> list[Buffer]:

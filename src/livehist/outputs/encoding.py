@@ -16,9 +16,9 @@ from pyroaring import BitMap
 from livehist.errors import OutputError, ProtocolError
 from livehist.model.chunks import MAX_CHUNK_COUNT
 from livehist.model.codec import Buffer, check_format_version
-from livehist.outputs.compression import compress_buffers, compress_tags, decompress_frame
+from livehist.outputs.compression import compress_buffers, compress_tags, decompress_frame, decompress_tags
 from livehist.outputs.exact import ExactArray, ExactScalar, drop_zero_terms, iter_pairs
-from livehist.outputs.kernels import compute_max_packed_size, pack_pairs, unpack_pairs
+from livehist.outputs.kernels import Bytes, Floats, compute_max_packed_size, join_buffers, pack_pairs, unpack_pairs
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.mapping import AnyNode
 from livehist.outputs.nodes import Segment, check_format
@@ -67,47 +67,62 @@ class _ArrayRecord(Struct, array_like=True):
             return self.decoded_size
         sizes = [size for pair in self.packed_sizes for size in pair]
         check_format(len(self.packed_sizes) == (self.term_count + 1) // 2, "term count")
-        check_format(max(sizes) <= compute_max_packed_size(self.length), "packed size")
+        check_format(self.length > 0 and max(sizes) <= compute_max_packed_size(self.length), "packed size")
         return sum(map(_pad_size, sizes)) + 8 * self.length * self.has_carries
 
 
 class _BodyWriter:
+    """`add_field` collects the fields while the header is encoded. `pack_body` then completes their `records`."""
+
     def __init__(self, dense: bool) -> None:
-        self.buffers: list[Buffer] = []
+        self.records: list[Struct] = []
         self.decoded_size = 0
+        self.unpacked_pairs: list[tuple[_ArrayRecord, int, tuple[Floats, Floats]]] = []  # With their section's index.
+        self._sections: list[Buffer] = []
         self._dense = dense
 
-    def write_field(self, field: ExactScalar | Segment | ExactArray) -> Struct:
-        """Append the sections of a node's field to the body, and return the field's record for the header."""
+    def add_field(self, field: ExactScalar | Segment | ExactArray) -> Struct:
         if isinstance(field, ExactScalar):
-            return _ScalarRecord(encode_integer(field.numerator), field.shift, field.non_finite)
-        if isinstance(field, Segment):
-            self._write_section(field.data)
-            return _SegmentRecord(field.rank, len(field.data))
-        terms = drop_zero_terms(field.terms)
-        record = _ArrayRecord(field.length, len(terms), field.carries is not None, [])
+            self.records.append(_ScalarRecord(encode_integer(field.numerator), field.shift, field.non_finite))
+        elif isinstance(field, Segment):
+            self._sections.append(field.data)
+            self.records.append(_SegmentRecord(field.rank, len(field.data)))
+        else:
+            self.records.append(self._add_array(field))
+        return self.records[-1]
+
+    def pack_body(self) -> None:
+        tags, data = zip(*pack_pairs([pair for *_, pair in self.unpacked_pairs]), strict=True)
+        for (record, index, _), frame, packed in zip(self.unpacked_pairs, compress_tags(tags), data, strict=True):
+            self._sections[index : index + 2] = frame, packed.data
+            record.packed_sizes.append((len(frame), len(packed)))
+
+    def list_buffers(self) -> list[Buffer]:
+        buffers: list[Buffer] = []
+        for data in self._sections:
+            section = memoryview(data).cast("B")
+            for part in (section, bytes(-len(section) % 8)):
+                if len(part) > _MAX_JOINED_BYTES:
+                    buffers.append(part)
+                elif buffers and isinstance(buffers[-1], bytearray):
+                    buffers[-1].extend(part)
+                elif part:
+                    buffers.append(bytearray(part))
+        return buffers
+
+    def _add_array(self, array: ExactArray) -> _ArrayRecord:
+        terms = drop_zero_terms(array.terms)
+        record = _ArrayRecord(array.length, len(terms), array.carries is not None, [])
         self.decoded_size += record.decoded_size
-        if self._dense or field.length < _MIN_PACKED_LENGTH:
-            for term in terms:
-                self._write_section(term.data)
+        if self._dense or array.length < _MIN_PACKED_LENGTH:
+            self._sections += [term.data for term in terms]
         else:
             for pair in iter_pairs(terms):
-                tags, data = pack_pairs(*pair)
-                record.packed_sizes.append((self._write_section(compress_tags(tags)), self._write_section(data.data)))
-        if field.carries is not None:
-            self._write_section(field.carries.tobytes())
+                self.unpacked_pairs.append((record, len(self._sections), pair))
+                self._sections += [b"", b""]
+        if array.carries is not None:
+            self._sections.append(array.carries.tobytes())
         return record
-
-    def _write_section(self, data: Buffer) -> int:
-        section = memoryview(data).cast("B")
-        for part in (section, bytes(-len(section) % 8)):
-            if len(part) > _MAX_JOINED_BYTES:
-                self.buffers.append(part)
-            elif self.buffers and isinstance(self.buffers[-1], bytearray):
-                self.buffers[-1].extend(part)
-            elif part:
-                self.buffers.append(bytearray(part))
-        return len(section)
 
 
 class _BodyReader:
@@ -139,18 +154,20 @@ class _BodyReader:
 
     def fill_fields(self, body: memoryview) -> None:
         self._remaining = body
+        pairs = []
         for field, record in self._fields:
             if isinstance(record, _SegmentRecord):
                 field.data = bytes(self._read_section(record.size))
                 continue
-            for tags_size, data_size in record.packed_sizes:
-                tags = decompress_frame(self._read_section(tags_size), record.length)
-                data = np.frombuffer(self._read_section(data_size), np.uint8)
-                field.buffers += unpack_pairs(tags, data, min(2, record.term_count - len(field.buffers)))
+            for index, sizes in enumerate(record.packed_sizes):
+                frame, data = map(self._read_section, sizes)
+                pairs.append((field, frame, np.frombuffer(data, np.uint8), min(2, record.term_count - 2 * index)))
             if not record.packed_sizes:
                 field.buffers = [self._read_dense(record.length, np.float64) for _ in range(record.term_count)]
             if record.has_carries:
                 field.carries = self._read_dense(record.length, np.int64)
+        if pairs:
+            _unpack_fields(pairs)
 
     def _read_section(self, size: int) -> memoryview:
         section, self._remaining = self._remaining[:size], self._remaining[_pad_size(size) :]
@@ -163,17 +180,33 @@ class _BodyReader:
         return values if is_shared else values.copy()
 
 
+def _unpack_fields(pairs: list[tuple[ExactArray, memoryview, Bytes, int]]) -> None:
+    """Append the terms of each (array, compressed tags, data, term count) to its array."""
+    arrays, frames, data, term_counts = zip(*pairs, strict=True)
+    tags = decompress_tags(frames, [array.length for array in arrays])
+    for array, terms in zip(arrays, unpack_pairs(list(zip(tags, data, term_counts, strict=True))), strict=True):
+        array.buffers += terms
+
+
 def _pad_size(size: int) -> int:
     return size + -size % 8
 
 
 def encode_partial(coverage: BitMap, root: AnyNode | None, compress: bool, dense: bool) -> list[Buffer]:
     writer = _BodyWriter(dense)
-    header = msgspec.msgpack.encode(_Header(coverage.serialize(), root), enc_hook=writer.write_field)
+    header = msgspec.msgpack.encode(_Header(coverage.serialize(), root), enc_hook=writer.add_field)
     if writer.decoded_size > MAX_DECODED_BYTES:
         raise OutputError(f"the exact sums need {writer.decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
-    body = compress_buffers(writer.buffers) if compress else writer.buffers
-    prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, compress, len(header), sum(map(len, writer.buffers)))
+    if writer.unpacked_pairs:
+        writer.pack_body()
+        records = iter(writer.records)
+        header = msgspec.msgpack.encode(_Header(coverage.serialize(), root), enc_hook=lambda _: next(records))
+    body = writer.list_buffers()
+    prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, compress, len(header), sum(map(len, body)))
+    if compress:
+        body = compress_buffers(body)
+    elif writer.unpacked_pairs and len(body) > 1:
+        body = [join_buffers(body).data]  # Hashing, writing and sending would each hand over the GIL once per buffer.
     return [b"".join([prefix, header, bytes(-len(header) % 8)]), *body]
 
 

@@ -13,11 +13,12 @@ from typing import Any
 import llvmlite.binding as llvm
 import numba
 import numpy as np
+from llvmlite import ir
 from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic, register_jitable
 
-from livehist.outputs.kernels import PARAMETER_TYPES, TILE_LENGTH, two_sum
+from livehist.outputs.kernels import MAX_BATCHED_PARAMETERS, PARAMETER_TYPES, TILE_LENGTH, two_sum
 from livehist.outputs.object_code import create_target_machine
 
 _RAW_TAG = 15
@@ -59,6 +60,34 @@ def _cast_bits(_: Any, value: Any) -> Any:
         return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
 
     return (types.int64 if value == types.float64 else types.float64)(value), generate_code
+
+
+@intrinsic
+def _call_row(_: Any, table: Any, start: Any) -> Any:
+    """Call the function at the address `table[start]` with the integers that follow. It ignores surplus arguments."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        integer = context.get_value_type(types.int64)
+        row = builder.gep(arguments[0], [arguments[1]])
+        address, *values = (builder.load(builder.gep(row, [integer(i)])) for i in range(MAX_BATCHED_PARAMETERS + 1))
+        function_type = ir.FunctionType(integer, [integer] * MAX_BATCHED_PARAMETERS)
+        return builder.call(builder.inttoptr(address, function_type.as_pointer()), values)
+
+    return types.int64(table, types.int64), generate_code
+
+
+def run_calls(table: Any, row_count: int) -> int:
+    """Replace the address at the start of each row by the result of its call."""
+    for row in range(row_count):
+        start = row * (MAX_BATCHED_PARAMETERS + 1)
+        table[start] = _call_row(table, start)
+    return 0
+
+
+def copy_bytes(target: Any, offset: int, source: Any, count: int) -> int:
+    for index in range(count):
+        target[offset + index] = source[index]
+    return 0
 
 
 def add_rows(

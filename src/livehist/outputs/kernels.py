@@ -1,11 +1,19 @@
-"""Calls of the compiled kernels, on flat contiguous arrays. They release the GIL and trust the offsets of rows."""
+"""Calls of the compiled kernels, on flat contiguous arrays. They trust the offsets of rows.
+
+Each hand-over of the GIL delays a busy event loop. So brief calls keep it, and the calls for all arrays of a partial
+release it once.
+"""
 
 import ctypes
 import functools
-from typing import Any, NamedTuple
+import itertools
+from collections.abc import Sequence
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 from numpy.typing import NDArray
+
+from livehist.model.codec import Buffer
 
 Floats = NDArray[np.float64]
 Offsets = NDArray[np.int64]
@@ -21,7 +29,12 @@ PARAMETER_TYPES = {
     "mark_filled_rows": "dqnnqnB",
     "pack_pairs": "ddnnBBq",
     "unpack_pairs": "ddnnBBqn",
+    "copy_bytes": "BnBn",
+    "run_calls": "qn",
 }
+MAX_BATCHED_PARAMETERS = 8
+_MAX_BRIEF_ADDITION_LENGTH = 8192
+_MAX_BRIEF_SCAN_LENGTH = 2**18
 _EmptyBuffer = ctypes.c_char * 0
 
 
@@ -33,6 +46,13 @@ class Rows(NamedTuple):
     columns: Offsets = CONTIGUOUS
 
 
+class _Kernel(NamedTuple):
+    engine: Any  # Owns the code.
+    address: int
+    with_gil: Any
+    without_gil: Any
+
+
 def two_sum(left: Any, right: Any) -> Any:
     """Return the rounded sum and its exact rounding error (Knuth), for scalars in a kernel or for numpy arrays."""
     total = left + right
@@ -41,16 +61,37 @@ def two_sum(left: Any, right: Any) -> Any:
 
 
 @functools.cache
-def load_kernels() -> dict[str, Any]:
+def load_kernels() -> dict[str, _Kernel]:
     from livehist.outputs.object_code import create_engine  # A client that gets only small outputs needs no LLVM.
 
     engine = create_engine()
-    kernels: dict[str, Any] = {}
+    kernels = {}
     for name, codes in PARAMETER_TYPES.items():
-        parameters = [ctypes.c_int64 if code == "n" else ctypes.c_void_p for code in codes]
-        kernels[name] = ctypes.CFUNCTYPE(ctypes.c_int64, *parameters)(engine.get_function_address(name))
-        kernels[name].engine = engine
+        signature = [ctypes.c_int64, *(ctypes.c_int64 if code == "n" else ctypes.c_void_p for code in codes)]
+        address = engine.get_function_address(name)
+        functions = (prototype(*signature)(address) for prototype in (ctypes.PYFUNCTYPE, ctypes.CFUNCTYPE))
+        kernels[name] = _Kernel(engine, address, *functions)
     return kernels
+
+
+def _select_kernel(name: str, rows: Rows, max_brief_length: int) -> Any:
+    kernel = load_kernels()[name]
+    return kernel.with_gil if len(rows.offsets) * rows.length <= max_brief_length else kernel.without_gil
+
+
+def _run_batch(name: str, calls: Sequence[Sequence[Any]]) -> list[int]:
+    """Call a kernel with each of `calls`, whose items are integers and arrays, and return the results."""
+    if not calls:
+        return []
+    kernels = load_kernels()
+    padding = [0] * (MAX_BATCHED_PARAMETERS - len(calls[0]))
+    table = np.array([[kernels[name].address, *map(_to_integer, call), *padding] for call in calls], np.int64)
+    kernels["run_calls"].without_gil(_get_pointer(table), len(table))
+    return cast(list[int], table[:, 0].tolist())
+
+
+def _to_integer(argument: Any) -> int:
+    return argument if isinstance(argument, int) else cast(int, argument.ctypes.data)
 
 
 def _get_pointer(array: Any) -> Any:
@@ -67,7 +108,7 @@ def add_rows(high: Floats, low: Floats, targets: Offsets, first: Floats, second:
 
     Returns what two terms cannot hold, in the shape (2, row count, row length), or None if that is zero throughout.
     """
-    kernel = load_kernels()["add_rows"]
+    kernel = _select_kernel("add_rows", rows, _MAX_BRIEF_ADDITION_LENGTH)
     arrays = map(_get_pointer, (high, low, targets, first, second))
     arguments = (*arrays, 2 if len(second) else 1, *_get_row_arguments(rows), _get_pointer(np.empty(TILE_LENGTH)))
     if (step := kernel(*arguments, None, -1)) < 0:
@@ -80,31 +121,53 @@ def add_rows(high: Floats, low: Floats, targets: Offsets, first: Floats, second:
 def find_filled_rows(terms: list[Floats], rows: Rows) -> NDArray[np.bool_]:
     """Return a mask of the rows that are non-zero in any of `terms`."""
     is_filled = np.zeros(len(rows.offsets), np.bool_)
+    kernel = _select_kernel("mark_filled_rows", rows, _MAX_BRIEF_SCAN_LENGTH)
     for term in terms:
-        load_kernels()["mark_filled_rows"](_get_pointer(term), *_get_row_arguments(rows), _get_pointer(is_filled))
+        kernel(_get_pointer(term), *_get_row_arguments(rows), _get_pointer(is_filled))
     return is_filled
 
 
-def _get_packing_arguments(high: Floats, low: Floats, tags: Bytes, data: Bytes) -> tuple[Any, ...]:
+def pack_pairs(pairs: Sequence[tuple[Floats, Floats]]) -> list[tuple[Bytes, Bytes]]:
+    """For each (high, low), return one tag per element, and the significant bytes with `RAW_PAIR_BYTES` of padding."""
     words = np.empty(2 * TILE_LENGTH, np.int64)
-    return _get_pointer(high), _get_pointer(low), len(low), len(high), *map(_get_pointer, (tags, data, words))
+    calls = [
+        (high, low, len(low), len(high), _allocate(len(high)), _allocate(compute_max_packed_size(len(high))), words)
+        for high, low in pairs
+    ]
+    packed = []
+    for (*_, tags, data, _), size in zip(calls, _run_batch("pack_pairs", calls), strict=True):
+        data[size : size + RAW_PAIR_BYTES] = 0
+        packed.append((tags, data[: size + RAW_PAIR_BYTES]))
+    return packed
 
 
-def pack_pairs(high: Floats, low: Floats) -> tuple[Bytes, Bytes]:
-    """Return one tag per element of `high + low`, and the significant bytes with `RAW_PAIR_BYTES` of padding."""
-    tags, data = np.empty(len(high), np.uint8), np.empty(compute_max_packed_size(len(high)), np.uint8)
-    data = data[: load_kernels()["pack_pairs"](*_get_packing_arguments(high, low, tags, data)) + RAW_PAIR_BYTES]
-    data[-RAW_PAIR_BYTES:] = 0
-    return tags, data
+def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]]) -> list[list[Floats]]:
+    """Return the terms of each (tags, data, term count), which inverts `pack_pairs`.
+
+    Raises `ValueError`, without reading out of bounds, if tags and data disagree.
+    """
+    words = np.empty(2 * TILE_LENGTH, np.int64)
+    calls, terms = [], []
+    for tags, data, term_count in packed:
+        high, low = np.empty(len(tags)), np.empty(len(tags)) if term_count == 2 else ABSENT_TERM
+        calls.append((high, low, len(low), len(high), tags, data, words, len(data) - RAW_PAIR_BYTES))
+        terms.append([high, low][:term_count])
+    sizes = [call[-1] for call in calls]
+    if min(sizes, default=0) < 0 or _run_batch("unpack_pairs", calls) != sizes:
+        raise ValueError("the tags of a packed array do not describe its data")
+    return terms
 
 
-def unpack_pairs(tags: Bytes, data: Bytes, term_count: int) -> list[Floats]:
-    """Invert `pack_pairs`. Raises `ValueError`, without reading out of bounds, if `tags` and `data` disagree."""
-    high, low = np.empty(len(tags)), np.empty(len(tags)) if term_count == 2 else ABSENT_TERM
-    size = len(data) - RAW_PAIR_BYTES
-    if size < 0 or load_kernels()["unpack_pairs"](*_get_packing_arguments(high, low, tags, data), size) != size:
-        raise ValueError(f"the tags of a packed array do not describe its {size} bytes of data")
-    return [high, low][:term_count]
+def join_buffers(buffers: Sequence[Buffer]) -> Bytes:
+    *offsets, size = itertools.accumulate(map(len, buffers), initial=0)
+    joined = _allocate(size)
+    sources = (np.frombuffer(buffer, np.uint8) for buffer in buffers)
+    _run_batch("copy_bytes", [(joined, at, source, len(source)) for at, source in zip(offsets, sources, strict=True)])
+    return joined
+
+
+def _allocate(size: int) -> Bytes:
+    return np.empty(size, np.uint8)
 
 
 def compute_max_packed_size(length: int) -> int:

@@ -30,6 +30,7 @@ class Outputs:
     def __init__(self, root: AnyNode | None = None) -> None:
         self.root = root
         self._size = 0 if root is None else root.get_size()
+        self._byte_count: int | None = None
 
     @classmethod
     def from_user(cls, value: Any, rank: int) -> "Outputs":
@@ -57,6 +58,7 @@ class Outputs:
     def _merge_root(self, source: AnyNode) -> None:
         self._size = self._compute_merged_size(source)
         self.root = merge_nodes(self.root or NoneNode(), source)
+        self._byte_count = None
 
     def _compute_merged_size(self, source: AnyNode) -> int:
         target = self.root or NoneNode()
@@ -77,7 +79,9 @@ class Outputs:
     @property
     def byte_count(self) -> int:
         """An estimate of the encoded size that assumes that every stored bin is non-zero."""
-        return 0 if self.root is None else self.root.estimate_encoded_size()
+        if self._byte_count is None:
+            self._byte_count = 0 if self.root is None else self.root.estimate_encoded_size()
+        return self._byte_count
 
     def round(self) -> "Outputs":
         """Return smaller outputs with the same `to_user()`, for a view. Sums of rounded outputs are not exact."""

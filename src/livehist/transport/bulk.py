@@ -5,14 +5,12 @@ frame carries a random single-use key, and the payload follows as AES-256-GCM se
 index as the nonce. The frame also fixes the number and sizes of the segments. See journal/bulk-transfer.md.
 """
 
-import contextlib
-import mmap
 import socket
 import struct
-import sys
 import time
 from collections.abc import Callable, Sequence
 
+import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -23,17 +21,12 @@ from livehist.transport.frames import MAX_SEGMENT_BYTES, Bulk
 _TAG_BYTES = 16
 _NONCE_BYTES = 12
 _MIN_UNCOPIED_BYTES = 64 << 10
-_HUGE_PAGE_BYTES = 2 << 20
 _SYSTEM_CALL_TIMEOUT = struct.pack("ll", 0, 250_000)  # struct timeval
 
 
 def allocate_payload(size: int) -> memoryview:
-    """Return an aligned buffer whose pages are allocated as bytes arrive, by the thread that receives them."""
-    memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
-    if sys.platform == "linux" and size >= _HUGE_PAGE_BYTES:
-        with contextlib.suppress(OSError):  # The kernel may be built without transparent huge pages.
-            memory.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(memory)
+    """Return an aligned buffer from the heap. Any new pages are allocated by the thread that receives the bytes."""
+    return np.empty(size, np.uint8).data
 
 
 def split_segments(payload: Sequence[Buffer]) -> list[Buffer]:
