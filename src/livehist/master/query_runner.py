@@ -4,6 +4,8 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable
 
+from cachetools import LRUCache
+
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
 from livehist.execution.profile import check_profile
 from livehist.master.cluster_job import ClusterJob
@@ -20,6 +22,19 @@ MAX_QUEUED_QUERIES_PER_USER = 1000
 RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, in multiples of the encoded result.
 MIN_RESULT_BYTES = 1024**2
 FINISHED_MEMORY_FRACTION = 0.1
+
+
+class _LoadedResults(LRUCache[str, StoredQuery]):
+    """Finished queries whose totals are in memory."""
+
+    def __init__(self, max_bytes: int) -> None:
+        super().__init__(max_bytes, getsizeof=lambda query: min(max_bytes, _estimate_result_bytes(query)))
+
+    def popitem(self) -> tuple[str, StoredQuery]:
+        query_id, query = super().popitem()
+        if query.status.is_final:
+            query.unload()
+        return query_id, query
 
 
 class QueryRunner:
@@ -43,7 +58,7 @@ class QueryRunner:
         self._on_change = on_change
         self._queued: dict[str, StoredQuery] = {}
         self._starting_count = 0
-        self._finished: dict[str, StoredQuery] = {}  # Those with a loaded total, least recently used first.
+        self._finished = _LoadedResults(int(memory_limit_bytes * FINISHED_MEMORY_FRACTION))
         self._wakeup = asyncio.Event()
 
     async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str) -> None:
@@ -91,15 +106,7 @@ class QueryRunner:
 
     def retain_result(self, query: StoredQuery) -> None:
         """Keep the total of a finished query in memory, and unload the least recently used ones."""
-        self._finished.pop(query.id, None)
         self._finished[query.id] = query
-        excess_bytes = sum(map(_estimate_result_bytes, self._finished.values()))
-        excess_bytes -= int(self._memory_limit_bytes * FINISHED_MEMORY_FRACTION)
-        while excess_bytes > 0 and len(self._finished) > 1:
-            oldest = self._finished.pop(next(iter(self._finished)))
-            excess_bytes -= _estimate_result_bytes(oldest)
-            if oldest.status.is_final:
-                oldest.unload()
 
     async def admit_queries(self) -> None:
         while True:

@@ -2,8 +2,10 @@
 
 import asyncio
 import hashlib
+import itertools
 import re
 import time
+from collections import defaultdict
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
@@ -24,17 +26,21 @@ from livehist.tasks import run_sized
 PLAN_CACHE_CHUNKS = 500_000
 PLAN_BYTES_PER_CHUNK = 300
 MAX_SUBMISSION_BYTES = 1024**2
+MAX_CONCURRENT_ARTIFACT_WRITES = 32  # Each needs a connection to every other master.
 
 
 class QueryTable:
     def __init__(self, store: FencedStore, blobs: ReplicatedBlobStore, catalog: Catalog) -> None:
         self.queries: dict[str, StoredQuery] = {}
+        self._queries_by_user: defaultdict[str, dict[str, StoredQuery]] = defaultdict(dict)
         self._store = store
         self._blobs = blobs
         self._catalog = catalog
         self._blobs_by_digest: dict[str, str] = {}
         self._pinned_artifacts: dict[str, dict[str, str]] = {}  # By the ID of a query that is being submitted.
         self._submission_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._artifact_write_permits = asyncio.Semaphore(MAX_CONCURRENT_ARTIFACT_WRITES)
         self._plans: LRUCache[tuple[object, ...], ChunkPlan] = LRUCache(
             PLAN_CACHE_CHUNKS, getsizeof=lambda plan: min(PLAN_CACHE_CHUNKS, 100 + len(plan.chunks))
         )
@@ -55,8 +61,8 @@ class QueryTable:
         return self.queries[query_id]
 
     def list_queries(self, user: str, limit: int) -> list[QueryInfo]:
-        queries = [query for query in reversed(self.queries.values()) if user in (query.state.info.user, ADMIN_USER)]
-        return [query.info for query in queries[:limit]]
+        queries = self.queries if user == ADMIN_USER else self._queries_by_user[user]
+        return [query.info for query in itertools.islice(reversed(queries.values()), max(limit, 0))]
 
     def list_blobs(self) -> set[str]:
         pinned = (blobs_by_digest.values() for blobs_by_digest in self._pinned_artifacts.values())
@@ -109,7 +115,7 @@ class QueryTable:
             async with query.lock:
                 if query.status.is_final and query.state.info.committed_at < cutoff:
                     await query.commit_deletion()
-                    del self.queries[query.id]
+                    del self.queries[query.id], self._queries_by_user[query.state.info.user][query.id]
                     self._forget_artifacts(query)
 
     def _forget_artifacts(self, deleted: StoredQuery) -> None:
@@ -121,7 +127,7 @@ class QueryTable:
                 del self._blobs_by_digest[digest]
 
     def _add_query(self, query: StoredQuery) -> None:
-        self.queries[query.id] = query
+        self.queries[query.id] = self._queries_by_user[query.state.info.user][query.id] = query
         self._blobs_by_digest.update(query.definition.blobs_by_digest)
 
     async def _build_query(self, request: Submit, user: str, status: Status, pinned: dict[str, str]) -> StoredQuery:
@@ -140,8 +146,14 @@ class QueryTable:
             artifact = artifacts.get(digest, b"")
             if (await run_sized(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
                 raise InvalidRequestError(f"artifact {digest[:100]!r} is absent or does not match its digest")
-            pinned[digest] = await self._blobs.put(request.query_id, [artifact])
-            self._blobs.release(pinned[digest])
+            # Concurrent submissions often have modules in common.
+            async with self._artifact_locks.setdefault(digest, asyncio.Lock()):
+                known = (blobs.get(digest) for blobs in (self._blobs_by_digest, *self._pinned_artifacts.values()))
+                if (blob := next(filter(None, known), None)) is None:
+                    async with self._artifact_write_permits:
+                        blob = await self._blobs.put(request.query_id, [artifact])
+                    self._blobs.release(blob)
+                pinned[digest] = blob
 
         await asyncio.gather(*(store_artifact(digest) for digest in request.code.digests if digest not in pinned))
 
