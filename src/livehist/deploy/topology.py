@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Annotated, Any
@@ -30,6 +30,7 @@ from livehist.errors import InvalidRequestError
 from livehist.model.files import StorageRoot
 from livehist.transport.addresses import is_loopback, join_address, split_address
 
+FAILOVER_GROUP_SIZE = 10  # Workers that fail over to the same sub-master, where they can read each other's disks.
 CONTROL_SITE = "livehist-control"
 
 Host = Annotated[str, Meta(pattern=r"^([A-Za-z0-9][A-Za-z0-9_.-]*|[0-9A-Fa-f]*(:[0-9A-Fa-f]*){2,7})\Z")]
@@ -70,10 +71,12 @@ class Topology(ConfigTable, kw_only=True):
     execution_log_directory: str | None = None
 
 
-def order_submaster_addresses(address_by_site: Mapping[str, str], site: str) -> list[str]:
-    """Return the address of `site`, then those of the following sites, so that sites fail over to different ones."""
+def order_submaster_addresses(address_by_site: Mapping[str, str], site: str, worker_index: int = 0) -> list[str]:
+    """Return the address of `site`, then the others, rotated so that no sub-master takes over a whole large site."""
     addresses, index = list(address_by_site.values()), list(address_by_site).index(site)
-    return addresses[index:] + addresses[:index]
+    others = deque(addresses[index + 1 :] + addresses[:index])
+    others.rotate(-(worker_index // FAILOVER_GROUP_SIZE))
+    return [addresses[index], *others]
 
 
 class TopologyPlanner:
@@ -169,14 +172,14 @@ class TopologyPlanner:
         self, submaster: SubmasterConfig, address_by_site: Mapping[str, str], hidden_paths: list[str]
     ) -> Iterator[WorkerConfig]:
         site, log_directory = self._topology.sites[submaster.site], self._topology.execution_log_directory
-        for worker in site.list_workers():
+        for index, worker in enumerate(site.list_workers()):
             node = self._allocate_node("worker", submaster.site, worker.host)
             name = node["name"]
             locations = site.local_roots if worker.local_roots is None else worker.local_roots
             local_roots = [self._resolve_root(StorageRoot(f"{name}-{key}", path)) for key, path in locations.items()]
             yield WorkerConfig(
                 **node,
-                submaster_addresses=order_submaster_addresses(address_by_site, submaster.site),
+                submaster_addresses=order_submaster_addresses(address_by_site, submaster.site, index),
                 slot_count=worker.slot_count or site.slot_count,
                 storage_roots=[*local_roots, *submaster.storage_roots],
                 execution_log=log_directory and resolve_location(self._base_directory, f"{log_directory}/{name}.jsonl"),
