@@ -106,6 +106,9 @@ class SleepingExecutors:
     def set_lease_deadline(self, deadline):
         """Every chunk counts as started when its packet starts, which the worker allows only under a lease."""
 
+    def shorten_packet(self):
+        """Packets always run to their end in this model."""
+
     async def run_packet(self, job, chunks, servers):
         started_at = time.monotonic()
         self._samples.packet_start_times.append(started_at)

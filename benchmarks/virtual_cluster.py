@@ -162,6 +162,9 @@ class ModelledExecutors:
     def set_lease_deadline(self, deadline):
         """No lease expires without faults."""
 
+    def shorten_packet(self):
+        """Packets always run to their end in this model."""
+
     async def run_packet(self, job, chunks, servers):
         model, host, workload = self._model, self._host, self._model.workload
         model.packet_count += 1

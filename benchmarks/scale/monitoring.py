@@ -16,6 +16,10 @@ def scrape_metrics(address):
         return {sample.name: sample.value for family in families for sample in family.samples if not sample.labels}
 
 
+def _compute_mean_ms(rates, name):
+    return round(1000 * rates[f"livehist_{name}_seconds_sum"] / (rates[f"livehist_{name}_seconds_count"] or 1))
+
+
 @contextlib.contextmanager
 def report_node_load(addresses):
     """Print the peak memory, CPU use and intake of each node while the block ran."""
@@ -47,6 +51,7 @@ def report_node_load(addresses):
                 f"  {address}{' (leader)' * int(rows[-1]['livehist_is_leader'])}: "
                 f"peak {max(row['process_resident_memory_bytes'] for row in rows) / 1e6:.0f} MB, "
                 f"{rate['process_cpu_seconds_total']:.2f} cores, "
+                f"tick delay {_compute_mean_ms(rate, 'tick_delay')} ms, commit {_compute_mean_ms(rate, 'commit')} ms, "
                 f"intake {rate['livehist_received_bytes_total'] / 1e6:.1f} MB/s, "
                 f"{rows[-1]['livehist_rejected_partials_total']:.0f} partials rejected since start"
             )

@@ -80,7 +80,7 @@ def watch_query(client, analysis, dataset, outputs=None, on_view=None, stop_at=m
     """
     started_at = time.monotonic()
     query = client.submit(analysis, dataset, **options)
-    run = QueryRun([], [], [], [])
+    run = QueryRun([], [], [], [(time.monotonic() - started_at, "submit returned")])
     for view in query.iter_views(outputs):
         if view.status.is_final and (outputs is not None or view.status != "complete"):
             view = query.result()
@@ -93,5 +93,5 @@ def watch_query(client, analysis, dataset, outputs=None, on_view=None, stop_at=m
                 on_view(view)
             if time.time() > stop_at:
                 query.stop()
-    run.timeline = query.get_timeline()
+    run.timeline += query.get_timeline()
     return run

@@ -8,6 +8,7 @@ Queries that still run at the end are stopped, and count with their time so far.
 import argparse
 import itertools
 import random
+import threading
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,7 @@ import livehist
 from benchmarks.scale.checksums import Checksums
 from benchmarks.scale.monitoring import report_node_load
 from benchmarks.scale.queries import add_common_arguments, build_analysis, register_files, watch_query
+from livehist.model.queries import Usage
 
 ANALYST_COUNT = 300
 STREAM_COUNTS = {"typical": 10, "heavy": 35, "small": 15}
@@ -27,6 +29,15 @@ DATASETS_PER_KIND = 8
 SMALL_FILE_COUNT = 25
 HEAVY_SCALE_COUNT = 2
 POLL_SECONDS = 5.0
+END_TIMEOUT_SECONDS = 120.0
+STAGES = (
+    "submission saved",
+    "submit returned",
+    "first batch received",
+    "first view at the client",
+    "last batch received",
+    "status complete",
+)
 START_DELAY_SECONDS = 8.0  # For the client processes to start.
 
 
@@ -37,7 +48,8 @@ class Record(NamedTuple):
     user: str
     submitted_at: float
     seconds: float
-    cpu_seconds: float
+    total_usage: Usage
+    timeline: list[tuple[float, str]]
     view_times: list[float]
     usage: list[tuple[float, float]]
 
@@ -50,9 +62,9 @@ def draw_zipf(rng, items):
     return rng.choices(items, weights=[1 / rank for rank in range(1, len(items) + 1)])[0]
 
 
-def run_stream(kind, seed, tokens, datasets, checksums, start_at, stop_at):
+def run_stream(kind, seed, tokens, datasets, checksums, barrier, start_at, stop_at):
     rng = random.Random(seed)
-    user, clients, records = draw_zipf(rng, list(tokens)), {}, []
+    user, clients, records, results = draw_zipf(rng, list(tokens)), {}, [], []
     workload = "light" if kind == "small" else kind
     time.sleep(max(0.0, start_at - time.time()) + 3 * rng.random())
     while (submitted_at := time.time()) < stop_at:
@@ -69,9 +81,12 @@ def run_stream(kind, seed, tokens, datasets, checksums, start_at, stop_at):
             outputs=["mass", "cutflow"] if kind == "typical" else None,
             on_view=lambda view, usage=usage: usage.append((view.info.committed_at, view.info.usage.slot_seconds)),
         )
-        checksums.check_outputs(workload, run.views[-1], run.views[-1].outputs)
-        cpu_seconds = run.views[-1].info.usage.cpu_seconds
-        records.append(Record(kind, user, submitted_at, run.seconds, cpu_seconds, run.view_times, usage))
+        results.append(run.views[-1])
+        total_usage = run.views[-1].info.usage
+        records.append(Record(kind, user, submitted_at, run.seconds, total_usage, run.timeline, run.view_times, usage))
+    barrier.wait()  # Checking earlier would take the GIL from the other analysts of this process.
+    for view in results:
+        checksums.check_outputs(workload, view, view.outputs)
     return records
 
 
@@ -85,10 +100,11 @@ def poll_status(token, stop_at):
 
 
 def run_process(streams, polled_tokens, tokens, datasets, checksums_path, start_at, stop_at):
-    checksums = Checksums(checksums_path)
+    checksums, barrier = Checksums(checksums_path), threading.Barrier(len(streams), timeout=END_TIMEOUT_SECONDS)
     with ThreadPoolExecutor(len(streams) + len(polled_tokens)) as pool:
         futures = [
-            pool.submit(run_stream, *stream, tokens, datasets, checksums, start_at, stop_at) for stream in streams
+            pool.submit(run_stream, *stream, tokens, datasets, checksums, barrier, start_at, stop_at)
+            for stream in streams
         ]
         futures += [pool.submit(poll_status, token, stop_at) for token in polled_tokens]
         return [record for future in futures for record in future.result()]
@@ -107,6 +123,26 @@ def register_datasets(client, arguments):
         }
 
 
+def print_breakdown(records):
+    """Print where the slot time of `records` went, and when they reached each stage."""
+    usage, times_by_stage = Usage(), defaultdict(list)
+    for record in records:
+        usage.add(record.total_usage)
+        for seconds, stage in [*record.timeline, (record.view_times[0], "first view at the client")]:
+            times_by_stage[stage].append(seconds)
+    parts = ("cpu", "startup", "read", "merge")
+    fractions = (f"{name} {getattr(usage, f'{name}_seconds') / usage.slot_seconds:.0%}" for name in parts)
+    local_fraction = usage.node_bytes / (usage.node_bytes + usage.site_bytes + usage.remote_bytes)
+    chunk_seconds = usage.slot_seconds / usage.chunk_count
+    print(f"  {chunk_seconds:.3f} s per chunk: {', '.join(fractions)}; {local_fraction:.0%} local")
+    stages = (
+        f"{stage} {np.median(times):.2f}/{np.percentile(times, 95):.2f}"
+        for stage in STAGES
+        if (times := times_by_stage[stage])
+    )
+    print(f"  median/p95: {', '.join(stages)}")
+
+
 def print_summary(records, slot_count, start_at, stop_at):
     for kind in [*STREAM_COUNTS, "all"]:
         selected = [
@@ -118,11 +154,14 @@ def print_summary(records, slot_count, start_at, stop_at):
             f"{kind}: {len(selected)} queries, median {median:.2f} s, p95 {p95:.2f} s; "
             f"longest wait for a view {max(gaps):.1f} s, over 5 s in {sum(gap > 5 for gap in gaps)} queries"
         )
+        print_breakdown(selected)
     slot_seconds = defaultdict(float)
     for record in records:
         first, last = np.interp([start_at, stop_at], *zip(*record.usage, strict=True))
         slot_seconds[record.user] += last - first
-    cpu_fraction = sum(record.cpu_seconds for record in records) / sum(record.usage[-1][1] for record in records)
+    cpu_fraction = sum(record.total_usage.cpu_seconds for record in records) / sum(
+        record.usage[-1][1] for record in records
+    )
     backlogged = Counter(record.user for record in records if record.kind != "small")
     shares = np.array([slot_seconds[user] for user in backlogged])
     shares /= shares.mean()

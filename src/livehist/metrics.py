@@ -11,6 +11,7 @@ IN_FLIGHT_BYTES = Gauge("livehist_in_flight_bytes", "Bytes of partials that chil
 RECEIVED_BYTES = Counter("livehist_received_bytes", "Bytes of partials that children delivered")
 REJECTED_PARTIALS = Counter("livehist_rejected_partials", "Delivered partials that overlapped, or whose job had ended")
 MERGE_SECONDS = Histogram("livehist_merge_seconds", "Duration of merges", buckets=_BUCKETS)
+TICK_DELAY_SECONDS = Histogram("livehist_tick_delay_seconds", "Lateness of the event loop's timer", buckets=_BUCKETS)
 
 IS_LEADER = Gauge("livehist_is_leader", "1 if this master leads")
 QUERIES = Gauge("livehist_queries", "Queries that have not ended", ["status"])

@@ -19,7 +19,6 @@ from livehist.tasks import TaskSet, run_sized
 from livehist.transport.interface import Network
 
 CALL_TIMEOUT_SECONDS = 5.0
-ARTIFACT_CACHE_BYTES = 512 * 1024**2
 
 
 class MergingMachine(Protocol):
@@ -29,9 +28,10 @@ class MergingMachine(Protocol):
 async def perform_merge(machine: MergingMachine, merge: Merge) -> Partial | None:
     """Return the merged partial, or None after telling `machine` that the chunks' outputs do not match."""
     partials, merge.partials = merge.partials, []
+    inputs = (partials.pop() for _ in range(len(partials)))  # Each is freed once it has been added.
     try:
         with metrics.MERGE_SECONDS.time():
-            return await run_sized(merge.byte_count * (len(partials) > 1), merge_partials, partials)
+            return await run_sized(merge.byte_count * (len(partials) > 1), merge_partials, inputs)
     except OutputError as error:
         machine.fail_merge(merge, ChunkFailure(merge.coverage.min(), FailureKind.USER, str(error)))
         return None
@@ -48,19 +48,13 @@ def accept_profile(directive: Directive, profile: dict[str, str], tasks: TaskSet
     return True
 
 
-async def fetch_artifacts(network: Network, uplink: Uplink, digests: list[str]) -> dict[str, bytes]:
-    """One call fetches them all: a call for each would make every worker open many connections at once."""
-    response = await network.call(uplink.parent_address, GetArtifacts(digests), timeout=CALL_TIMEOUT_SECONDS)
-    return await run_sized(len(response.payload), decode, response.payload, dict[str, bytes])
-
-
 class ArtifactCache:
-    """Fetches each artifact once, however many workers ask for it at the same time."""
+    """Fetches each artifact once, however many callers ask for it at the same time."""
 
-    def __init__(self, network: Network, uplink: Uplink) -> None:
+    def __init__(self, network: Network, uplink: Uplink, max_bytes: int) -> None:
         self._network = network
         self._uplink = uplink
-        self._artifacts: LRUCache[str, bytes] = LRUCache(ARTIFACT_CACHE_BYTES, getsizeof=len)
+        self._artifacts: LRUCache[str, bytes] = LRUCache(max_bytes, getsizeof=lambda item: min(max_bytes, len(item)))
         self._fetches: dict[tuple[str, ...], asyncio.Task[dict[str, bytes]]] = {}
 
     async def get_artifacts(self, digests: list[str]) -> dict[str, bytes]:
@@ -72,8 +66,11 @@ class ArtifactCache:
         return artifacts
 
     async def _fetch_artifacts(self, digests: tuple[str, ...]) -> dict[str, bytes]:
+        """One call fetches them all: a call for each would make every worker open many connections at once."""
         try:
-            artifacts = await fetch_artifacts(self._network, self._uplink, list(digests))
+            request = GetArtifacts(list(digests))
+            response = await self._network.call(self._uplink.parent_address, request, timeout=CALL_TIMEOUT_SECONDS)
+            artifacts = await run_sized(len(response.payload), decode, response.payload, dict[str, bytes])
             self._artifacts.update(artifacts)
             return artifacts
         finally:

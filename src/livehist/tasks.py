@@ -31,12 +31,6 @@ async def run_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
     return [task.result() for task in tasks]
 
 
-async def call_periodically(function: Callable[[], None], interval_seconds: float) -> None:
-    while True:
-        function()
-        await asyncio.sleep(interval_seconds)
-
-
 class TaskSet:
     """Background tasks that callbacks can add to at any time, which `asyncio.TaskGroup` does not allow."""
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import deque
 
 from pyroaring import BitMap
 
@@ -40,11 +41,24 @@ class SimulatedExecutors:
         self._fetch_artifacts = fetch_artifacts
         self._lease_deadline = math.inf
         self._fetched_digests = set()
+        self._unstarted_by_packet = {}
 
     def set_lease_deadline(self, deadline):
         self._lease_deadline = deadline
 
+    def shorten_packet(self):
+        unstarted = max(self._unstarted_by_packet.values(), key=len, default=[])
+        while len(unstarted) > 1:
+            unstarted.pop()
+
     async def run_packet(self, job, chunks, servers):
+        unstarted = self._unstarted_by_packet[key := object()] = deque(chunks)
+        try:
+            return await self._run_chunks(job, unstarted, servers)
+        finally:
+            del self._unstarted_by_packet[key]
+
+    async def _run_chunks(self, job, unstarted, servers):
         started_at = self._process.time()
         try:
             await self._fetch_code(job)
@@ -53,7 +67,8 @@ class SimulatedExecutors:
             return PacketResult(printed_text=f"cannot start an executor: {error}\n")
         result, partial = PacketResult(), Partial()
         result.usage.startup_seconds = self._process.time() - started_at
-        for chunk in chunks:
+        while unstarted:
+            chunk = unstarted.popleft()
             if self._process.time() > self._lease_deadline:
                 break
             self._checker.check_chunk_start(self._host, job, chunk)

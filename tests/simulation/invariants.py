@@ -74,10 +74,10 @@ def _list_resources(host):
         resources["outboxes"] = list(server._machine._outboxes)
         resources["deliveries"] = len(server._deliveries)
         resources["merging bytes"] = server._machine._merging_bytes
-        resources["packets"] = sum(map(len, parent._packets.values()))
+        resources["packets"] = sum(map(len, parent._slots._packets.values()))
         resources["busy slots"] = parent.count_busy_slots()
         resources["readers"] = any(parent.locality._reader_counts.values())
-        resources["collections"] = list(parent._collection_deadlines)
+        resources["collections"] = list(parent._merge_tree._deadlines)
     elif host.role == "worker":
         resources["jobs"] = list(server._machine._jobs)
         resources["work"] = len(server._work_tasks) + server._machine.busy_slot_count

@@ -28,6 +28,7 @@ def _is_false(result):
 PROBES = {
     "batch rejected by the master": (MasterMachine, "accept_delivery", _is_false),
     "partial rejected by a sub-master": (SubmasterMachine, "receive_partial", _is_false),
+    "partial taken from a report": (Packetizer, "take_attachment", bool),
     "batch recovered from the log": (SubmasterMachine, "recover_batch", _accept_any),
     "batch kept in memory on a full disk": (SubmasterMachine, "fail_logging", _accept_any),
     "schema mismatch at a sub-master": (SubmasterMachine, "fail_merge", _accept_any),

@@ -65,3 +65,12 @@ def test_jobs_share_the_periodic_rate_and_no_child_starves(credits):
             credits.request(key, 5 * MEGABYTE, is_final=False, now=tick / 20)
         granted += credits.grant_periodic(0, 10 * MEGABYTE, now=tick / 20)
     assert [granted.count(key) for key in keys] == pytest.approx([100 / 3] * 6, abs=2)
+
+
+@pytest.mark.parametrize(("supplied_job_ids", "expected_count"), [((), 40), (("job",), 5)])
+def test_job_exceeds_the_periodic_rate_only_for_its_next_view(credits, supplied_job_ids, expected_count):
+    granted = []
+    for tick in range(2000):
+        credits.request(("job", "a"), 20 * MEGABYTE, is_final=False, now=tick / 20)
+        granted += credits.grant_periodic(0, MEGABYTE, tick / 20, supplied_job_ids)
+    assert len(granted) == pytest.approx(expected_count, abs=1)

@@ -304,6 +304,29 @@ def test_lease_is_checked_before_every_chunk(node):
     assert (expired_result.partial, expired_result.usage.chunk_count) == (None, 0)
 
 
+def test_shortened_packet_returns_its_current_chunk(node):
+    def analysis(events):
+        if not os.path.islink("started"):
+            os.symlink("target", "started")
+            while not os.path.exists("released"):
+                time.sleep(0.01)
+        return 1
+
+    async def run_packets():
+        job, chunks = node.build_job(analysis), node.build_chunks()
+        task = asyncio.create_task(node.pool.run_packet(job, chunks, {}))
+        while not (links := list(node.directory.glob("state/scratch/code/*/files/started*"))):
+            assert not task.done()
+            await asyncio.sleep(0.01)
+        node.pool.shorten_packet()
+        links[0].with_name("released").touch()
+        return await task, await node.pool.run_packet(job, chunks, {})
+
+    shortened, following = node.runner.run(run_packets())
+    assert (list(shortened.partial.coverage), shortened.failures) == ([0], [])
+    assert len(following.partial.coverage) == len(node.build_chunks()) > 1
+
+
 def test_cancellation_kills_the_executor_and_its_log_record_survives(node):
     def analysis(events):
         os.symlink(str(os.getpid()), "pid")

@@ -1,44 +1,73 @@
 from collections import Counter
+from types import SimpleNamespace
+
+from pyroaring import BitMap
 
 from livehist.model.queries import Code, Job, QueryOptions
-from livehist.scheduling.fair_share import MAX_CREDIT_SECONDS, FairShare
-from livehist.submaster.job_order import mark_starved_jobs, order_jobs
+from livehist.scheduling.fair_share import MAX_CREDIT_SECONDS
+from livehist.submaster.job_order import LOCALITY_SECONDS, SHORT_JOB_BONUS_SECONDS, JobOrder, mark_starved_jobs
 from livehist.submaster.site_job import SiteJob
 
-
-def build_job(user, chunk_count=1000):
-    return SiteJob(Job("job", "query", user, Code(""), QueryOptions(), {}, chunk_count), now=0.0)
+LARGE_PARTIAL_BYTES = 20_000_000
 
 
-def count_packets(jobs, shares, packet_count):
+def build_job(user, chunk_count=1000, partial_bytes=1000):
+    job = SiteJob(Job("job", "query", user, Code(""), QueryOptions(), {}, chunk_count))
+    job.ledger.add_chunks(BitMap(range(chunk_count)))
+    job.issued_at, job.partial_bytes = 0.0, partial_bytes
+    return job
+
+
+def list_offers(order, jobs, slot_count=1, worker="worker"):
+    order.update_jobs(jobs, slot_count, now=0.0)
+    return list(order.iter_offers(SimpleNamespace(name=worker, slot_count=1)))
+
+
+def count_packets(order, jobs, packet_count):
     """Issue packets of one second on one slot, and return each user's count."""
     counts = Counter()
     for _ in range(packet_count):
-        shares.update_users({job.spec.user for job in jobs}, slot_count=1)
-        user = order_jobs(jobs, "worker", shares, set(jobs))[0].spec.user
-        shares.charge_user(user, 1.0)
-        counts[user] += 1
+        job, _ = list_offers(order, jobs)[0]
+        order.record_packet(job, 1.0, now=0.0)
+        counts[job.spec.user] += 1
     return counts
 
 
 def test_more_queries_give_a_user_no_larger_share():
     jobs = [build_job("bob"), *(build_job("alice") for _ in range(9))]
-    assert count_packets(jobs, FairShare(), 100) == {"alice": 50, "bob": 50}
+    assert count_packets(JobOrder(), jobs, 100) == {"alice": 50, "bob": 50}
 
 
 def test_idle_time_earns_limited_credit():
-    shares, jobs = FairShare(), [build_job("alice"), build_job("bob")]
-    count_packets(jobs[:1], shares, 1000)
-    assert 50 <= count_packets(jobs, shares, 100)["bob"] <= 50 + MAX_CREDIT_SECONDS
+    order, jobs = JobOrder(), [build_job("alice"), build_job("bob")]
+    count_packets(order, jobs[:1], 1000)
+    assert 50 <= count_packets(order, jobs, 100)["bob"] <= 50 + MAX_CREDIT_SECONDS / 2
 
 
 def test_short_queries_cannot_starve_another_user():
-    assert count_packets([build_job("alice", 1), build_job("bob")], FairShare(), 100)["bob"] >= 45
+    counts = count_packets(JobOrder(), [build_job("alice", 1), build_job("bob")], 1000)
+    assert 0 < counts["alice"] - counts["bob"] <= SHORT_JOB_BONUS_SECONDS + 1
 
 
-def test_smaller_job_of_a_user_goes_first_even_if_it_is_not_local():
+def test_much_smaller_job_of_a_user_goes_first_even_if_it_is_not_local():
     large, small = build_job("alice", 100_000), build_job("alice", 1000)
-    assert order_jobs([large, small], "worker", FairShare(), {large}) == [small, large]
+    assert list_offers(JobOrder(), [large, small]) == [(small, False), (small, True), (large, False), (large, True)]
+
+
+def test_local_chunks_go_first_until_a_user_has_fallen_behind():
+    order, jobs = JobOrder(), [alice := build_job("alice"), bob := build_job("bob")]
+    assert list_offers(order, jobs)[:3] == [(alice, False), (bob, False), (alice, True)]
+    order.record_packet(bob, LOCALITY_SECONDS, now=0.0)
+    assert list_offers(order, jobs)[:3] == [(alice, False), (alice, True), (bob, False)]
+
+
+def test_job_with_large_partials_spreads_only_to_workers_that_have_nothing_else():
+    jobs = [large := build_job("alice", partial_bytes=LARGE_PARTIAL_BYTES), other := build_job("bob")]
+    for index in range(3):
+        assert list_offers(JobOrder(), jobs, slot_count=4)[0] == (large, True)
+        large.ledger.assign_chunks(f"worker{index}", BitMap([index]), directive_sequence=1)
+    assert list_offers(JobOrder(), jobs, slot_count=4) == [(other, False), (other, True), (large, True)]
+    assert list_offers(JobOrder(), jobs, slot_count=4, worker="worker0")[0] == (large, True)
 
 
 def test_starvation_interval_grows_with_the_jobs_per_slot():
@@ -47,3 +76,13 @@ def test_starvation_interval_grows_with_the_jobs_per_slot():
     assert all(job.is_starved for job in jobs)
     mark_starved_jobs(jobs, slot_count=3, now=3.0)
     assert not any(job.is_starved for job in jobs)
+
+
+def test_job_is_not_starved_while_its_large_outputs_wait():
+    job = build_job("alice", partial_bytes=LARGE_PARTIAL_BYTES)
+    job.ledger.accept_delivery("worker", BitMap([0]))
+    mark_starved_jobs([job], slot_count=100, now=3.0)
+    assert not job.is_starved
+    job.ledger.remove_chunks(BitMap([0]))
+    mark_starved_jobs([job], slot_count=100, now=3.0)
+    assert job.is_starved

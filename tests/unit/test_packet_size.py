@@ -48,4 +48,4 @@ def test_statistics_ignore_an_outlier_and_forget_old_samples(times):
 def test_zero_duration_gives_a_finite_packet():
     times = ChunkTimes()
     times.add_sample("fast", 0.0)
-    assert 1 <= compute_size(times, pending_count=1000) <= 100
+    assert 1 <= compute_size(times, pending_count=10_000) <= 1000

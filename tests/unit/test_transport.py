@@ -327,10 +327,10 @@ async def test_other_addresses_than_loopback_require_tls(monkeypatch):
 NODE_HELLO, USER_HELLO = encode_frame(Hello(None, SECRET)), encode_frame(Hello("valid-token", None))
 REFUSED_INPUTS = {
     "does not use the livehist protocol": b"GET / HTTP/1.1\r\n\r\n",
-    "protocol version 2": frames.PREFIX.pack(frames.MAGIC, 2, 0),
-    "limit of 4096 bytes": frames.PREFIX.pack(frames.MAGIC, 1, 4097),
+    "protocol version 1": frames.PREFIX.pack(frames.MAGIC, 1, 0),
+    "limit of 4096 bytes": frames.PREFIX.pack(frames.MAGIC, frames.PROTOCOL_VERSION, 4097),
     "expected Hello": encode_frame(Envelope(ECHO, bytearray())),
-    "frame of 4294967295 bytes": NODE_HELLO + frames.PREFIX.pack(frames.MAGIC, 1, 2**32 - 1),
+    "frame of 4294967295 bytes": NODE_HELLO + frames.PREFIX.pack(frames.MAGIC, frames.PROTOCOL_VERSION, 2**32 - 1),
     "malformed frame": NODE_HELLO + encode_frame(Envelope(ECHO, bytearray(), Bulk([1 << 40], None))),
     "exceeds its payload": NODE_HELLO + encode_frame(Envelope(ECHO, bytearray(), Bulk([8], None), Stripe(b"a", 4, 8))),
     "OneWay frame is not permitted": USER_HELLO + encode_frame(OneWay(ECHO)),

@@ -95,7 +95,7 @@ class Executor:
         partial, report = Partial(BitMap(), Outputs()), PacketReport([], Usage())
         self._sources = PacketSources(packet, self._read_channels, self._status)
         for position, chunk in enumerate(packet.chunks):
-            if time.monotonic() > self._status.lease_deadline:
+            if position >= self._status.chunk_limit or time.monotonic() > self._status.lease_deadline:
                 break
             self._status.chunk_position = position
             self._log_chunk_start(packet.job, chunk)

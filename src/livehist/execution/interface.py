@@ -36,5 +36,8 @@ class Executors(Protocol):
         that `servers` maps to the address of a file service. Cancellation frees the slot promptly.
         """
 
+    def shorten_packet(self) -> None:
+        """End the running packet that has the most chunks left, if any, after its current chunk."""
+
     def set_lease_deadline(self, deadline: float) -> None:
         """Start no chunk after `deadline` on the monotonic clock: a packet then ends with the chunks that it has."""

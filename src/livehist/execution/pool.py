@@ -130,6 +130,11 @@ class ExecutorPool:
         for executor in self._busy:
             executor.status.lease_deadline = deadline
 
+    def shorten_packet(self) -> None:
+        if statuses := [executor.status for executor in self._busy]:
+            status = max(statuses, key=lambda item: item.chunk_limit - item.chunk_position)
+            status.chunk_limit = max(status.chunk_position, 0) + 1
+
     async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
         packet, unreadable = RunPacket(job, [], []), []
         for chunk in chunks:
@@ -168,6 +173,7 @@ class ExecutorPool:
     async def _supervise_packet(self, executor: ExecutorProcess, key: CodeKey, packet: RunPacket) -> PacketResult:
         memory_limit_bytes = self._settings.memory_limit_bytes
         executor.status.lease_deadline = self._lease_deadline
+        executor.status.chunk_limit = len(packet.chunks)
         executor.packet_count += 1
         self._busy.add(executor)
         if executor.is_trimmed or executor.packet_count == 1:

@@ -137,6 +137,7 @@ class SharedStatus(ctypes.Structure):
 
     _fields_ = (
         ("lease_deadline", ctypes.c_double),
+        ("chunk_limit", ctypes.c_int64),  # Written by the daemon: the packet ends after this many chunks.
         ("chunk_position", ctypes.c_int64),
         ("reading_position", ctypes.c_int64),
     )

@@ -1,8 +1,9 @@
 """Which chunks of a job can be read, and where. This decides retries and missing ranges (P4)."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from pyroaring import BitMap
 
@@ -36,6 +37,7 @@ class Availability:
         self.abandoned = BitMap()  # Crashed MAX_CRASH_COUNT times.
         self.blocked_since = math.inf
         self._plan = plan
+        self._urls = set(filter(is_url, plan.chunks_by_replica))
         self._failed_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)
         self._excluded_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)  # Failed, and not being retried.
         self._slow_roots_by_site: dict[str, list[str]] = {}
@@ -102,7 +104,7 @@ class Availability:
         return tuple(
             item
             for item in chunk.file.replicas
-            if chunk.index not in self._excluded_by_replica[item]
+            if chunk.index not in self._excluded_by_replica.get(item, ())
             if chunk.index not in self._avoided_by_replica.get(item, ())
         )
 
@@ -127,32 +129,37 @@ class Availability:
             excluded.difference_update(self.blocked)
 
     def _locate_chunks(self, sites: Mapping[str, Child]) -> BitMap:
-        """Recompute where chunks can be read, and return those that have a reachable replica with no failure."""
-        self.local_by_site = {name: BitMap() for name, site in sites.items() if site.slot_count}
-        self.readable, healthy = BitMap(), BitMap()
-        self._reachable_replicas = set()
-        self._avoided_by_replica, fast = {}, BitMap()
-        slow_roots = {root for roots in self._slow_roots_by_site.values() for root in roots}
-        for replica, chunks in sorted(self._plan.chunks_by_replica.items(), key=lambda item: item[0] in slow_roots):
-            names = [
-                name for name, site in sites.items() if replica in site.capacity.servers_by_root or is_url(replica)
-            ]
-            if not names or not self.local_by_site:
-                continue
-            self._reachable_replicas.add(replica)
-            usable = chunks - self.abandoned - self._excluded_by_replica.get(replica, BitMap())
-            healthy |= usable - self._failed_by_replica.get(replica, BitMap())
-            self.readable |= usable
-            if replica in slow_roots:
-                self._avoided_by_replica[replica] = usable & fast
-                usable -= fast
-            else:
-                fast |= usable
-            for name in self.local_by_site.keys() & names:
-                self.local_by_site[name] |= usable
+        """Recompute where chunks can be read, and return those that have a reachable replica with no failure.
+
+        This runs for every job whenever a worker attaches or leaves, so it avoids a Python loop over all replicas.
+        """
+        replicas = self._plan.chunks_by_replica.keys()
+        replicas_by_site = {
+            name: (replicas & site.capacity.servers_by_root.keys()) | self._urls for name, site in sites.items()
+        }
+        working_sites = [name for name, site in sites.items() if site.slot_count]
+        reachable = self._reachable_replicas = set[str]().union(*replicas_by_site.values() if working_sites else ())
+        usable = _subtract_chunks(self._plan.chunks_by_replica, self._excluded_by_replica)
+        self.readable = self._unite_chunks(usable, reachable)
+        healthy = self.readable
+        if self._failed_by_replica:
+            healthy = self._unite_chunks(_subtract_chunks(usable, self._failed_by_replica), reachable)
+        slow_roots = reachable.intersection(itertools.chain(*self._slow_roots_by_site.values()))
+        fast = self._unite_chunks(usable, reachable - slow_roots if slow_roots else ())
+        self._avoided_by_replica = {root: usable[root] & fast for root in slow_roots}
+        usable = _subtract_chunks(usable, self._avoided_by_replica)
+        self.local_by_site = {name: self._unite_chunks(usable, replicas_by_site[name]) for name in working_sites}
         self.replicated, local_anywhere = BitMap(), BitMap()
         for local in self.local_by_site.values():
             self.replicated |= local & local_anywhere
             local_anywhere |= local
         self.orphaned = self.readable - local_anywhere
         return healthy
+
+    def _unite_chunks(self, chunks_by_replica: Mapping[str, BitMap], replicas: Iterable[str]) -> BitMap:
+        return BitMap().union(*map(chunks_by_replica.__getitem__, replicas)) - self.abandoned
+
+
+def _subtract_chunks(chunks_by_replica: dict[str, BitMap], removed: Mapping[str, BitMap]) -> dict[str, BitMap]:
+    shared = chunks_by_replica.keys() & removed.keys()
+    return chunks_by_replica | {replica: chunks_by_replica[replica] - removed[replica] for replica in shared}

@@ -17,7 +17,7 @@ UNSTARTABLE_CHUNK_SECONDS = 1e9  # For a site that cannot start the code, so tha
 class SiteProgress:
     """One site's part of a job.
 
-    `reserved` chunks are being recalled from other sites for this one. `remote` were granted for remote reading.
+    `remote` chunks were granted for remote reading.
     `waiting_since` is when the site began to hold outputs that it could not deliver.
     """
 
@@ -25,11 +25,18 @@ class SiteProgress:
     chunk_seconds: float | None = None
     remote_chunk_seconds: float | None = None
     remote: BitMap = field(default_factory=BitMap)
-    reserved: BitMap = field(default_factory=BitMap)
-    reserved_until: float = 0.0
+    balance_at: float = 0.0  # When the site may next look for chunks that other sites hold.
     partial_bytes: int = 0
     waiting_since: float | None = None
     startup_error: str | None = None
+
+
+@dataclass(slots=True)
+class Reservation:
+    """Chunks that are being recalled from other sites for one site."""
+
+    chunks: BitMap
+    deadline: float
 
 
 class ClusterJob:
@@ -41,12 +48,14 @@ class ClusterJob:
         self.ledger.add_chunks(plan.all_chunks - saved)
         self.availability = Availability(plan)
         self.sites: defaultdict[str, SiteProgress] = defaultdict(SiteProgress)
+        self.reservations: dict[str, Reservation] = {}  # By site.
+        self.fastest_chunk_seconds: float | None = None
         self.is_ending = False
         self.is_processed = False
 
-    @property
-    def fastest_chunk_seconds(self) -> float | None:
-        return min((site.chunk_seconds for site in self.sites.values() if site.chunk_seconds), default=None)
+    def set_chunk_seconds(self, site: str, chunk_seconds: float) -> None:
+        self.sites[site].chunk_seconds = chunk_seconds
+        self.fastest_chunk_seconds = min([item.chunk_seconds for item in self.sites.values() if item.chunk_seconds])
 
     def estimate_chunk_seconds(self, site: str, now: float) -> float:
         """A site that has finished no chunk takes at least as long for one as it has had so far."""
@@ -69,9 +78,14 @@ class ClusterJob:
         holder = self.ledger.holders.get(site)
         return BitMap() if holder is None else holder.held - holder.reported.finished
 
+    def get_reserved(self, site: str) -> BitMap:
+        return self.reservations[site].chunks if site in self.reservations else BitMap()
+
     def compute_reserved_for_others(self, site: str) -> BitMap:
-        reserved = BitMap()
-        for name, progress in self.sites.items():
-            if progress.reserved and name != site:
-                reserved |= progress.reserved
-        return reserved
+        return BitMap().union(*(item.chunks for name, item in self.reservations.items() if name != site))
+
+    def expire_reservations(self, now: float) -> None:
+        if self.reservations:
+            self.reservations = {
+                name: item for name, item in self.reservations.items() if item.chunks and now < item.deadline
+            }

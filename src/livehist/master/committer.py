@@ -15,7 +15,7 @@ from livehist.outputs.partial import Partial, merge_partials
 from livehist.tasks import get_time, run_sized
 
 LOAD_RETRY_SECONDS = 0.5
-MAX_COMMITS_PER_SECOND = 40  # Of live views, shared by all jobs.
+MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
 
 
 class Committer:

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 from pyroaring import BitMap
 
-from livehist.master.cluster_job import ClusterJob
+from livehist.master.cluster_job import ClusterJob, Reservation
 from livehist.scheduling.parent import Child
 
 MAX_QUEUED_CHUNKS = 10_000
@@ -19,7 +19,7 @@ LINK_BYTES_PER_SECOND = 30e6  # What one batch may expect of a link between site
 MIN_STALL_SECONDS = 2.5
 
 
-def select_local_grant(job: ClusterJob, site: Child, sites: Mapping[str, Child], now: float) -> BitMap:
+def select_local_grant(job: ClusterJob, site: Child, sites: Mapping[str, Child], max_count: int, now: float) -> BitMap:
     """Return the chunks that only `site` stores, then enough replicated ones for half of its share of the rest."""
     available = job.ledger.pending & job.availability.local_by_site[site.name]
     if not available:
@@ -28,16 +28,18 @@ def select_local_grant(job: ClusterJob, site: Child, sites: Mapping[str, Child],
     queued_count = len(job.compute_queued(site.name))
     if 2 * queued_count > MAX_QUEUED_CHUNKS:
         return BitMap()
-    grant = (available - job.availability.replicated) | (available & job.sites[site.name].reserved)
+    grant = (available - job.availability.replicated) | (available & job.get_reserved(site.name))
     target_count = _compute_queue_target(job, site, sites, now)
     if 2 * (queued_count + len(grant)) <= target_count:
         grant |= (available - grant)[: target_count - queued_count - len(grant)]
-    return grant[: MAX_QUEUED_CHUNKS - queued_count]
+    return grant[: min(max_count, MAX_QUEUED_CHUNKS - queued_count)]
 
 
 def select_remote_grant(job: ClusterJob, site: Child, now: float) -> BitMap:
     """Return chunks whose site has no workers, or that were recalled for `site`, as far as its link allows."""
-    reserved = job.sites[site.name].reserved & job.availability.readable
+    if not job.availability.orphaned and site.name not in job.reservations:
+        return BitMap()
+    reserved = job.get_reserved(site.name) & job.availability.readable
     available = job.ledger.pending & (job.availability.orphaned | reserved)
     available -= job.compute_reserved_for_others(site.name)
     return available[: _count_remote_capacity(job, site)] if available else available
@@ -72,8 +74,7 @@ def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now
             chunks = queues[victim] & movable
             count = min(count, _count_remote_capacity(job, site))
         if chunks and count:
-            progress.reserved = chunks[max(0, len(chunks) - count) :]
-            progress.reserved_until = now + RESERVATION_SECONDS
+            job.reservations[site.name] = Reservation(chunks[max(0, len(chunks) - count) :], now + RESERVATION_SECONDS)
             return victim
     return None
 

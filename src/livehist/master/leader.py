@@ -21,9 +21,10 @@ from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
 from livehist.scheduling.commands import Send
+from livehist.scheduling.ticker import call_periodically
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
-from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
+from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05

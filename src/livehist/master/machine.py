@@ -16,7 +16,9 @@ from livehist.scheduling.parent import Child, Parent
 BATCH_BUDGET_BYTES = 600_000_000
 PERIODIC_BYTES_PER_SECOND = 20e6
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the holdings of every site before it grants chunks.
-MAX_REPORT_AGE_SECONDS = 1.0
+MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
+MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
+BALANCE_SPACING_SECONDS_PER_JOB = 0.015  # Bounds the time spent on searching for chunks to recall or duplicate.
 MAX_JOBS_WITH_URGENT_CREDITS = 4  # A directive lists every job, so with more jobs a credit waits for a heartbeat.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
 
@@ -71,7 +73,6 @@ class MasterMachine(Parent[ClusterJob]):
         for job in self.jobs.values():
             if self._prepare_job(job, now):
                 self._end_if_blocked(job, now)
-                self._fail_if_unstartable(job)
         keys = self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now)
         self._send_credits(keys, is_urgent=len(self.jobs) <= MAX_JOBS_WITH_URGENT_CREDITS)
 
@@ -98,10 +99,11 @@ class MasterMachine(Parent[ClusterJob]):
         holder = job.ledger.holders[child.name]
         if holder.reported.backlog and holder.reported.backlog.unconfirmed_claims:
             orders.claimed = holder.reported.backlog.unconfirmed_claims & (holder.claimed | holder.yielded)
-        if queued := job.compute_queued(child.name):
+        queued, local = job.compute_queued(child.name), job.availability.local_by_site.get(child.name)
+        if job.reservations or local is None or not queued.issubset(local):
             recalled = queued & job.availability.readable
-            if child.name in job.availability.local_by_site:  # Keep what the site can still read.
-                recalled -= job.availability.local_by_site[child.name] | job.sites[child.name].remote
+            if local is not None:  # Keep what the site can still read.
+                recalled -= local | job.sites[child.name].remote
             orders.recalled = recalled | (queued & job.compute_reserved_for_others(child.name)) or None
 
     def _apply_notice(self, job: ClusterJob, notice: Notice, now: float) -> None:
@@ -122,10 +124,13 @@ class MasterMachine(Parent[ClusterJob]):
         if holding.backlog is not None:
             if progress.chunk_seconds is None and holding.backlog.chunk_seconds is not None:
                 self._commands.append(RecordEvent(job.spec.query_id, f"first packet finished at {site.name}"))
-            progress.chunk_seconds = holding.backlog.chunk_seconds or progress.chunk_seconds
+            if holding.backlog.chunk_seconds and holding.backlog.chunk_seconds != progress.chunk_seconds:
+                job.set_chunk_seconds(site.name, holding.backlog.chunk_seconds)
             progress.remote_chunk_seconds = holding.backlog.remote_chunk_seconds
             job.availability.set_slow_roots(site.name, holding.backlog.slow_roots)
         progress.startup_error = holding.backlog.startup_error if holding.backlog else None
+        if progress.startup_error and self._prepare_job(job, now):
+            self._fail_if_unstartable(job)
         if not holding.is_sending:
             progress.waiting_since = None
         elif progress.waiting_since is None:
@@ -140,17 +145,21 @@ class MasterMachine(Parent[ClusterJob]):
         if job.is_ending or self._unheard_sites:
             return False
         job.availability.refresh(self.children, self.topology_version, job.ledger.owned, now)
-        for progress in job.sites.values():
-            if now >= progress.reserved_until:
-                progress.reserved.clear()
+        job.expire_reservations(now)
         return True
 
     def _grant_chunks(self, job: ClusterJob, site: Child, now: float) -> None:
-        if not self._prepare_job(job, now) or not site.slot_count or now - site.heard_at > MAX_REPORT_AGE_SECONDS:
+        if not self._prepare_job(job, now) or not site.slot_count or not site.is_responsive(now):
             return
-        self._send_grant(job, site, grant_policy.select_local_grant(job, site, self.children, now), now)
-        self._send_grant(job, site, grant_policy.select_remote_grant(job, site, now), now)
-        if job.sites[site.name].reserved or job.compute_queued(site.name):
+        if job.ledger.pending:
+            max_count = max(MIN_GRANT_LIMIT, MAX_CHUNKS_PER_DIRECTIVE // len(self.jobs))
+            self._send_grant(job, site, grant_policy.select_local_grant(job, site, self.children, max_count, now), now)
+            self._send_grant(job, site, grant_policy.select_remote_grant(job, site, now), now)
+        progress = job.sites[site.name]
+        if now < progress.balance_at:
+            return
+        progress.balance_at = now + BALANCE_SPACING_SECONDS_PER_JOB * (len(self.jobs) - 1)
+        if job.get_reserved(site.name) or job.compute_queued(site.name):
             return
         if victim := grant_policy.reserve_chunks(job, site, self.children, now):
             self._schedule_directive(victim)
@@ -168,7 +177,7 @@ class MasterMachine(Parent[ClusterJob]):
         if progress.first_granted_at is None:
             progress.first_granted_at = now
         remote = chunks - job.availability.local_by_site[site.name]
-        progress.reserved -= chunks
+        job.get_reserved(site.name).difference_update(chunks)
         progress.remote = (progress.remote - chunks) | remote
         for part in filter(None, (chunks - remote, remote)):
             grant = Assignment([], is_cross_site=part is remote, is_speculative=is_speculative)

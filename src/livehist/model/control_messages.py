@@ -62,7 +62,10 @@ class Notice(Struct, array_like=True):
 
 
 class Report(Message):
-    """`acknowledged_sequence` is that of the last directive applied, which came from `parent_incarnation`."""
+    """`acknowledged_sequence` is that of the last directive applied, which came from `parent_incarnation`.
+
+    `partials` has small encoded partials by job ID. The child keeps each until it is accepted, claimed or revoked.
+    """
 
     name: str
     address: str
@@ -75,6 +78,7 @@ class Report(Message):
     notices: list[Notice] = []
     busy_slot_count: int = 0
     capacity: Capacity | None = None
+    partials: dict[str, bytes] = {}
 
 
 class Assignment(Struct, array_like=True):
@@ -84,7 +88,7 @@ class Assignment(Struct, array_like=True):
     servers: dict[str, str] = {}
     is_cross_site: bool = False
     is_speculative: bool = False
-    is_urgent: bool = False  # Runs before the packets that already wait for a slot.
+    is_urgent: bool = False  # Shortens a running packet, and overtakes those that wait for a slot.
 
 
 class Collection(Struct, array_like=True):
@@ -99,13 +103,14 @@ class Orders(Struct, omit_defaults=True):
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
     that it has not started. It may merge what `claimed` contains. With `has_credit` it delivers its partial.
-    `chunk_seconds` is the time per chunk at the fastest site.
+    The parent has the outputs of `accepted`. `chunk_seconds` is the time per chunk at the fastest site.
     """
 
     job: Job | None = None
     assignments: list[Assignment] = []
     collection: Collection | None = None
     claimed: BitMap | None = None
+    accepted: BitMap | None = None
     revoked: BitMap | None = None
     recalled: BitMap | None = None
     has_credit: bool = False

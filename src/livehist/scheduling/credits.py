@@ -1,11 +1,12 @@
 """Flow control: which children may deliver their partials now."""
 
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 from livehist.model.queries import QueryOptions
 
 SMALL_PARTIAL_BYTES = 256 * 1024  # Smaller partials do not count against the byte budget.
-MAX_FLUSHES_PER_SECOND = 100  # Of growing partials, shared by all jobs.
+MAX_FLUSHES_PER_SECOND = 50  # Of growing partials, shared by all jobs.
 MAX_FLUSH_SPACING_SECONDS = 2.5  # Keeps the gap between views under 5 s, whatever the rate budget.
 MAX_JOB_BYTES_PER_SECOND = 40e6
 BURST_SECONDS = 0.1
@@ -24,6 +25,7 @@ class _JobQueue:
     options: QueryOptions
     ready: dict[str, _ReadyPartial] = field(default_factory=dict)  # Oldest first.
     next_flush_at: float | None = None
+    paced_until: float = 0.0  # When the next flush is within the byte rate.
 
 
 class Credits:
@@ -76,20 +78,32 @@ class Credits:
             granted.append(self._grant(next(iter(self._large_final))))
         return granted
 
-    def grant_periodic(self, backlog_bytes: int, bytes_per_second: float, now: float) -> list[Key]:
-        """The jobs with large partials share `bytes_per_second` equally."""
+    def grant_periodic(
+        self, backlog_bytes: int, bytes_per_second: float, now: float, supplied_job_ids: Container[str] = ()
+    ) -> list[Key]:
+        """The jobs with large partials share `bytes_per_second` equally.
+
+        A job may exceed its part to keep its views coming, unless the parent already has outputs for the next one,
+        which `supplied_job_ids` says.
+        """
         granted = []
         queues = {job_id: queue for job_id, queue in self._queues.items() if queue.ready}
         large_count = sum(next(iter(q.ready.values())).byte_count >= SMALL_PARTIAL_BYTES for q in queues.values())
         for job_id, queue in sorted(queues.items(), key=lambda item: item[1].next_flush_at or 0.0):
-            while queue.ready:
+            is_paced = job_id in supplied_job_ids and queue.options.flush_interval is None
+            while queue.ready and not (is_paced and now < queue.paced_until):
                 name, ready = next(iter(queue.ready.items()))
                 is_within_budget = ready.byte_count < SMALL_PARTIAL_BYTES or self._has_budget(backlog_bytes)
                 if not (is_within_budget and _is_flush_due(queue, ready, now)):
                     break
-                spacing = _compute_spacing(ready.byte_count, bytes_per_second / max(1, large_count))
-                spacing = max(spacing, len(queues) / MAX_FLUSHES_PER_SECOND)
-                queue.next_flush_at = max(queue.next_flush_at or 0.0, now - BURST_SECONDS) + spacing
+                flushed_at = max(queue.next_flush_at or 0.0, now - BURST_SECONDS)
+                paced_seconds = ready.byte_count / bytes_per_second * max(1, large_count)
+                queue.paced_until = flushed_at + paced_seconds
+                queue.next_flush_at = flushed_at + max(
+                    min(paced_seconds, MAX_FLUSH_SPACING_SECONDS),
+                    ready.byte_count / MAX_JOB_BYTES_PER_SECOND,
+                    len(queues) / MAX_FLUSHES_PER_SECOND,
+                )
                 granted.append(self._grant((job_id, name)))
         return granted
 
@@ -115,8 +129,3 @@ def _is_flush_due(queue: _JobQueue, ready: _ReadyPartial, now: float) -> bool:
     if queue.options.flush_interval is not None:
         return age >= queue.options.flush_interval
     return now >= queue.next_flush_at and age >= queue.options.view_interval / 2
-
-
-def _compute_spacing(byte_count: int, bytes_per_second: float) -> float:
-    spacing = min(byte_count / bytes_per_second, MAX_FLUSH_SPACING_SECONDS)
-    return max(spacing, byte_count / MAX_JOB_BYTES_PER_SECOND)

@@ -1,16 +1,12 @@
 """Per-user fair share of a site's slots, at packet granularity.
 
-The constants are seconds of one user's fair share: a user with a share of 4 slots uses 4 slot-seconds in each.
+Credits and bonuses are seconds of one user's fair share: a user with a share of 4 slots uses 4 slot-seconds in each.
 """
 
 import statistics
 from collections.abc import Collection
 
-MAX_CREDIT_SECONDS = 4.0  # What a user can save up while idle, as between two queries.
-LOCALITY_SECONDS = 1.0  # A worker reads from another node only for a user who is this far behind.
-AFFINITY_SECONDS = 3.0  # A change of job costs a flush and an executor, so it waits until a user is this far ahead.
-SHORT_JOB_BONUS_SECONDS = 10.0
-STARVED_JOB_BONUS_SECONDS = 14.0
+MAX_CREDIT_SECONDS = 8.0  # What a user can save up while idle, as between two queries.
 
 
 class FairShare:
@@ -19,7 +15,7 @@ class FairShare:
     def __init__(self) -> None:
         self._seconds_by_user: dict[str, float] = {}
         self._floor = 0.0
-        self._slots_per_user = 1.0
+        self.slots_per_user = 1.0
 
     def charge_user(self, user: str, slot_seconds: float) -> None:
         self._seconds_by_user[user] = self._seconds_by_user.get(user, self._floor) + slot_seconds
@@ -29,7 +25,7 @@ class FairShare:
         if not waiting_users:
             self._seconds_by_user.clear()
             return
-        self._slots_per_user = max(1.0, slot_count / len(waiting_users))
+        self.slots_per_user = max(1.0, slot_count / len(waiting_users))
         median = statistics.median_low(self._seconds_by_user.get(user, self._floor) for user in waiting_users)
         max_credit = MAX_CREDIT_SECONDS * slot_count / (len(waiting_users) + 1)
         self._floor = max(self._floor, median - max_credit)
@@ -40,4 +36,4 @@ class FairShare:
 
     def compute_priority(self, user: str, bonus_seconds: float) -> float:
         """Return the priority of one of the user's jobs; the lowest goes first."""
-        return self._seconds_by_user.get(user, self._floor) - bonus_seconds * self._slots_per_user
+        return self._seconds_by_user.get(user, self._floor) - bonus_seconds * self.slots_per_user

@@ -62,7 +62,10 @@ class Ledger:
     def reconcile(self, name: str, holding: Holding, acknowledged_sequence: int) -> None:
         """Replace what `name` holds by its report, decide its claims, and requeue what it no longer holds."""
         holder = self._get_holder(name)
-        holder.reported = holding
+        previous, holder.reported = holder.reported, holding
+        is_only_working = not (holder.unconfirmed or holder.delivered or holding.finished or previous.finished)
+        if is_only_working and holder.held and holding.working == holder.held:
+            return
         holder.unconfirmed = [item for item in holder.unconfirmed if item[0] > acknowledged_sequence]
         holder.delivered &= self.received
         holder.yielded &= holding.finished

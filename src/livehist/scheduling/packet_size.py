@@ -2,7 +2,8 @@
 
 from collections import deque
 
-MIN_PACKET_SECONDS = 0.02
+MIN_PACKET_SECONDS = 0.05
+MIN_TAIL_PACKET_SECONDS = 0.01  # Even if less work remains per slot: a packet costs about 3 ms.
 MAX_PACKET_SECONDS = 1.0
 REMAINING_TIME_DIVISOR = 4
 PACKET_SECONDS_PER_BYTE = 3e-8  # Keeps the hand-over of a large partial near a tenth of its packet's duration.
@@ -30,12 +31,16 @@ class ChunkTimes:
         return self._by_worker.get(worker, self.median)
 
 
-def compute_packet_size(times: ChunkTimes, worker: str, pending_count: int, slot_count: int, partial_bytes: int) -> int:
+def compute_packet_size(
+    times: ChunkTimes, worker: str, pending_count: int, slot_count: float, partial_bytes: int
+) -> int:
     """Return the number of chunks that `worker` processes in a quarter of the job's remaining time, within limits."""
     chunk_seconds = times.estimate_seconds(worker)
     if chunk_seconds is None or times.median is None:
         return 1
     remaining_seconds = pending_count * times.median / slot_count
     min_seconds = min(remaining_seconds, max(MIN_PACKET_SECONDS, partial_bytes * PACKET_SECONDS_PER_BYTE))
-    seconds = min(MAX_PACKET_SECONDS, max(min_seconds, remaining_seconds / REMAINING_TIME_DIVISOR))
+    seconds = min(
+        MAX_PACKET_SECONDS, max(MIN_TAIL_PACKET_SECONDS, min_seconds, remaining_seconds / REMAINING_TIME_DIVISOR)
+    )
     return max(1, round(seconds / chunk_seconds))

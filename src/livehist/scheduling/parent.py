@@ -15,6 +15,7 @@ from livehist.scheduling.ledger import Ledger
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
+MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chunks.
 MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
 
 
@@ -30,6 +31,7 @@ J = TypeVar("J", bound=ScheduledJob)
 class Child:
     """`job_ids` are the jobs in which it is a holder; `credit_sequences` has the last directive with a credit."""
 
+    name: str
     report: Report
     heard_at: float
     capacity: Capacity
@@ -39,9 +41,8 @@ class Child:
     job_ids: dict[str, None] = field(default_factory=dict)
     credit_sequences: dict[str, float] = field(default_factory=dict)
 
-    @property
-    def name(self) -> str:
-        return self.report.name
+    def is_responsive(self, now: float) -> bool:
+        return now - self.heard_at < MAX_REPORT_AGE_SECONDS
 
 
 class Parent(ABC, Generic[J]):
@@ -140,7 +141,7 @@ class Parent(ABC, Generic[J]):
             return None
         if replaced is not None:
             self._remove_child(replaced)
-        child = self.children[report.name] = Child(report, now, Capacity("", {}, {}), self._sequence)
+        child = self.children[report.name] = Child(report.name, report, now, Capacity("", {}, {}), self._sequence)
         return child
 
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:

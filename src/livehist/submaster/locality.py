@@ -46,19 +46,8 @@ class Locality:
             self._reader_counts[address] += count
 
     def find_unreadable_chunks(self, job: SiteJob) -> BitMap:
-        unreadable = job.ledger.owned - job.unplaced
-        for root in (*self.workers_by_root, *self._own_capacity.servers_by_root):
-            if root in job.chunks_by_root:
-                unreadable -= job.chunks_by_root[root]
-        return unreadable
-
-    def find_local_jobs(self, jobs: list[SiteJob], worker: Child) -> set[SiteJob]:
-        """Return the jobs for which `select_local_chunks` would return chunks."""
-        local_jobs = {job for job in jobs if job.ledger.pending.intersect(job.unplaced)}
-        for root in self._list_local_roots(worker):
-            candidates = (job for job in jobs if root in job.chunks_by_root)
-            local_jobs.update(job for job in candidates if job.ledger.pending.intersect(job.chunks_by_root[root]))
-        return local_jobs
+        roots = filter(job.chunks_by_root.__contains__, (*self.workers_by_root, *self._own_capacity.servers_by_root))
+        return job.ledger.owned - job.unplaced.union(*map(job.chunks_by_root.__getitem__, roots))
 
     def select_local_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
         """Return the pending chunks of the first source that `worker` reads without another worker's help."""

@@ -1,5 +1,6 @@
 """The sub-master's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -63,7 +64,7 @@ class SubmasterMachine:
         self._commands: list[Command] = []
         self._batch_count = 0
         self._capacity_version = 0
-        self._merging_bytes = 0
+        self._merging_bytes: Counter[str] = Counter()  # By job ID.
         self._is_report_due = False
         self._reported_queue_lengths: dict[str, int] = {}
 
@@ -81,6 +82,9 @@ class SubmasterMachine:
             self._is_report_due |= job.contested.intersect(job.ledger.claimed)
             if notice.failures or 2 * queue_length < self._reported_queue_lengths.get(notice.job_id, 0):
                 self._is_report_due = True
+        for job_id, content in report.partials.items():
+            if self.packetizer.take_attachment(report, job_id):
+                self.receive_partial(job_id, report.name, Partial.decode(content))
 
     def receive_directive(self, directive: Directive, now: float) -> None:
         if not self.uplink.accept_directive(directive, now):
@@ -140,7 +144,7 @@ class SubmasterMachine:
                 self._discard(batch.job_id, batch.coverage)
 
     def tick(self, now: float) -> None:
-        self.packetizer.tick(self._merging_bytes, now)
+        self.packetizer.tick(self._merging_bytes.total(), now)
         self._changed_job_ids = dict.fromkeys(self._outboxes)
         self._is_report_due |= now - self.uplink.reported_at >= HEARTBEAT_SECONDS
 
@@ -149,10 +153,12 @@ class SubmasterMachine:
             for job_id in self._changed_job_ids:
                 if outbox := self._outboxes.get(job_id):
                     self._advance_outbox(job_id, outbox, now)
+                    self._merging_bytes[job_id] = outbox.buffer.merging_bytes
+                else:
+                    self._merging_bytes.pop(job_id, None)
             self._changed_job_ids = {}
-            self._merging_bytes = sum(outbox.buffer.merging_bytes for outbox in self._outboxes.values())
         commands, self._commands = self._commands, []
-        commands += self.packetizer.take_commands(self._merging_bytes, now)
+        commands += self.packetizer.take_commands(self._merging_bytes.total(), now)
         spacing = REPORT_SPACING_SECONDS_PER_JOB * (len(self._outboxes) - 1)
         if self._is_report_due and now - self.uplink.reported_at >= spacing:
             report = self._build_report(now)

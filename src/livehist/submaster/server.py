@@ -8,7 +8,7 @@ from livehist import metrics
 from livehist.catalog.file_service import FileService
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
-from livehist.model.catalog_messages import ScanSite
+from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
 from livehist.model.message import Message
@@ -16,13 +16,15 @@ from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
 from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
 from livehist.scheduling.commands import Merge, Send
+from livehist.scheduling.ticker import call_periodically
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch
-from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
+from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
+ARTIFACT_CACHE_BYTES = 512 * 1024**2
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +47,7 @@ class SubmasterServer:
         self._network = network
         self._batch_log = batch_log
         self._file_service = file_service
-        self._artifacts = ArtifactCache(network, self._machine.uplink)
+        self._artifacts = ArtifactCache(network, self._machine.uplink, ARTIFACT_CACHE_BYTES)
         self._tasks = TaskSet()
         self._deliveries: dict[asyncio.Timeout, str] = {}  # The master address of each running delivery.
         self._is_recovered = False
@@ -82,7 +84,10 @@ class SubmasterServer:
             case GetArtifacts(digests):
                 return Reply(payload=[encode(await self._artifacts.get_artifacts(digests))])
             case ScanSite():
-                return await handle_site_request(request, self._network, self._machine.list_servers_by_root())
+                servers = self._machine.list_servers_by_root()
+                if workers := self._machine.packetizer.children.values():
+                    servers[EXTERNAL_ROOT] = [worker.report.address for worker in workers]
+                return await handle_site_request(request, self._network, servers)
         return await self._file_service.handle_request(request)
 
     async def authenticate_user(self, token: str) -> str:

@@ -1,5 +1,6 @@
 """A sub-master's state for one job, and the packets that it has issued."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -9,17 +10,19 @@ from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment
 from livehist.model.files import is_url
 from livehist.model.queries import Job
+from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
 from livehist.scheduling.ledger import Ledger
 from livehist.scheduling.packet_size import ChunkTimes
 from livehist.submaster.startup_failures import StartupFailures
 
 UNMEASURED_CHUNK_SECONDS = 0.1
+SHORT_JOB_SLOT_SECONDS = 5.0
 
 
 class SiteJob:
     """`unplaced` chunks are read from a URL or another site, so they suit every worker equally."""
 
-    def __init__(self, spec: Job, now: float) -> None:
+    def __init__(self, spec: Job) -> None:
         self.spec = spec
         self.ledger = Ledger()
         self.times = ChunkTimes()
@@ -31,7 +34,7 @@ class SiteJob:
         self.unreadable = BitMap()
         self.checked_capacity_version: int | None = None  # That for which `unreadable` was computed.
         self.remote_servers: dict[str, str] = {}
-        self.issued_at = now
+        self.issued_at = -math.inf
         self.is_starved = False
         self.packet_count = 0
         self.issued_at_by_root: dict[str, float] = {}
@@ -45,10 +48,35 @@ class SiteJob:
     def chunk_seconds(self) -> float:
         return self.times.median or UNMEASURED_CHUNK_SECONDS
 
+    @property
+    def pending_seconds(self) -> float:
+        return len(self.ledger.pending) * self.chunk_seconds
+
+    @property
+    def total_seconds(self) -> float:
+        """The slot time of the whole job, at all sites."""
+        return self.spec.chunk_count * self.chunk_seconds
+
+    @property
+    def is_short(self) -> bool:
+        return self.total_seconds < SHORT_JOB_SLOT_SECONDS
+
+    @property
+    def has_large_partials(self) -> bool:
+        return self.partial_bytes >= SMALL_PARTIAL_BYTES
+
+    @property
+    def is_confined(self) -> bool:
+        """Whether the job stays on few workers under contention, because each would or may cost a large flush."""
+        return not self.is_short and (self.has_large_partials or not self.partial_bytes)
+
     def is_running_on(self, worker: str) -> bool:
         """Return whether `worker` has an executor and unflushed outputs for this job, or soon will."""
         holder = self.ledger.holders.get(worker)
         return holder is not None and bool(holder.unconfirmed or holder.reported.working or holder.reported.ready_bytes)
+
+    def compute_confirmed_claims(self, worker: str) -> BitMap:
+        return self.ledger.holders[worker].claimed - self.contested
 
     def can_use_worker(self, worker: str, now: float) -> bool:
         return not self.startup_failures.is_in_backoff(worker, self.times.upper_decile or 0.0, now)

@@ -2,8 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
+from pyroaring import BitMap
+
+from livehist.model.control_messages import Assignment
 from livehist.model.queries import Usage
+from livehist.scheduling.parent import Child
+from livehist.submaster.locality import Locality
 from livehist.submaster.site_job import Packet, SiteJob
 
 SLOWDOWN_FACTOR = 2.0
@@ -11,6 +17,37 @@ SLOW_READ_FACTOR = 4.0
 GRACE_SECONDS = 0.5
 UNMEASURED_CHUNK_SECONDS = 5.0
 MAX_SPECULATIVE_SLOT_FRACTION = 0.1
+
+
+class Duplicate(NamedTuple):
+    worker: Child
+    chunks: BitMap
+    assignment: Assignment
+
+
+def plan_duplicate(packet: Packet, idle_workers: Iterable[Child], locality: Locality, now: float) -> Duplicate | None:
+    """Choose a worker and replicas for a copy of `packet`, and mark it as duplicated. Other replicas are preferred."""
+    job = packet.job
+    chunks = (packet.chunks & job.ledger.owned) - job.ledger.claimed - job.ledger.received
+    if not chunks or packet.is_duplicated or packet.assignment.is_speculative:
+        return None
+    replicas = {chunk.file.replicas[0] for chunk in packet.assignment.chunks}
+    workers = [
+        worker
+        for worker in idle_workers
+        if worker.name != packet.worker and not _is_slow_worker(job, worker.name)
+        if job.can_use_worker(worker.name, now)
+    ]
+    other_replicas = set(job.chunks[chunks.min()].file.replicas) - replicas
+    worker = min(workers, key=lambda item: other_replicas.isdisjoint(item.capacity.servers_by_root), default=None)
+    if worker is None or (assignment := locality.build_assignment(job, worker, chunks, replicas)) is None:
+        return None
+    sources = {chunk.file.replicas[0] for chunk in assignment.chunks}
+    if not sources.isdisjoint(job.slow_roots):
+        return None
+    assignment.is_speculative = packet.is_duplicated = True
+    packet.has_independent_duplicate = sources.isdisjoint(replicas)
+    return Duplicate(worker, chunks, assignment)
 
 
 def is_overdue_at_site(packet: Packet, now: float) -> bool:
@@ -29,7 +66,7 @@ def is_overdue_in_cluster(packet: Packet, now: float) -> bool:
     return _is_overdue(packet, reference and reference * SLOWDOWN_FACTOR, now)
 
 
-def is_slow_worker(job: SiteJob, worker: str) -> bool:
+def _is_slow_worker(job: SiteJob, worker: str) -> bool:
     return (job.times.estimate_seconds(worker) or 0.0) > SLOWDOWN_FACTOR * (job.times.upper_decile or 0.0)
 
 

@@ -14,7 +14,8 @@ from livehist.scheduling.merge_buffer import MergeBuffer
 from livehist.scheduling.parent import SILENCE_TIMEOUT_SECONDS
 from livehist.scheduling.uplink import Uplink
 
-HEARTBEAT_SECONDS = 0.4
+HEARTBEAT_SECONDS = 0.6
+MAX_ATTACHED_PARTIAL_BYTES = 32 * 1024
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
 DRAIN_TIMEOUT_SECONDS = 10.0
@@ -36,6 +37,10 @@ class CancelWork:
     work: Work
 
 
+class ShortenPacket:
+    """Free a slot for an urgent packet at the next chunk boundary."""
+
+
 @dataclass(slots=True)
 class Deliver:
     """Perform `merge`, send the result to the sub-master at `address`, and call `finish_delivery`."""
@@ -44,7 +49,7 @@ class Deliver:
     address: str
 
 
-Command = Send | Merge | Work | CancelWork | Deliver
+Command = Send | Merge | Work | CancelWork | ShortenPacket | Deliver
 
 
 class _WorkerJob:
@@ -56,6 +61,7 @@ class _WorkerJob:
         self.unclaimed: list[Partial] = []
         self.buffer = MergeBuffer(spec.id)
         self.deliveries: list[Merge] = []
+        self._attached: Partial | None = None
 
     def build_holding(self) -> Holding:
         holding = Holding(finished=self.buffer.coverage.copy(), ready_bytes=self.buffer.ready_bytes)
@@ -69,6 +75,16 @@ class _WorkerJob:
         holding.is_final = not self.work
         holding.is_sending = bool(self.deliveries) or self.buffer.has_credit
         return holding
+
+    def encode_attachment(self) -> bytes | None:
+        """Return the small partial of a job's only packet, once. In a report it needs no credit and no call."""
+        if self.work or self.buffer.coverage or len(self.unclaimed) != 1:
+            return None
+        [partial] = self.unclaimed
+        if partial is self._attached or partial.byte_count > MAX_ATTACHED_PARTIAL_BYTES:
+            return None
+        self._attached = partial
+        return b"".join(partial.encode())
 
 
 class WorkerMachine:
@@ -127,6 +143,8 @@ class WorkerMachine:
             # A claim names chunks, not packets, so a second copy of a chunk must not wait beside the first.
             if partial is not None and not partial.coverage.intersect(job.build_holding().finished):
                 job.unclaimed.append(partial)
+                if job.work and self._can_defer_report(work, partial):
+                    return
         self._is_report_due = True
 
     def finish_merge(self, merge: Merge, partial: Partial) -> None:
@@ -185,8 +203,18 @@ class WorkerMachine:
             holdings = {job_id: job.build_holding() for job_id, job in self._jobs.items()}
             holdings = {job_id: holding for job_id, holding in holdings.items() if holding.working or holding.finished}
             self._jobs = {job_id: self._jobs[job_id] for job_id in holdings}
-            commands.append(Send(address, self.uplink.build_report(holdings, len(self._running), now)))
+            report = self.uplink.build_report(holdings, len(self._running), now)
+            report.partials = {key: content for key, job in self._jobs.items() if (content := job.encode_attachment())}
+            commands.append(Send(address, report))
         return commands
+
+    def _can_defer_report(self, work: Work, partial: Partial) -> bool:
+        """While enough packets wait for slots, several ordinary packets share one report."""
+        is_ordinary = isinstance(work.source, Assignment) and not (work.source.is_urgent or work.source.is_speculative)
+        has_backlog = len(self._queued) > math.ceil(self._slot_count / 4)
+        return (
+            has_backlog and is_ordinary and partial.coverage == work.chunks and partial.byte_count < SMALL_PARTIAL_BYTES
+        )
 
     def _attach(self, submaster_index: int, now: float) -> None:
         self._submaster_index = submaster_index
@@ -197,6 +225,8 @@ class WorkerMachine:
     def _apply_orders(self, job: _WorkerJob, orders: Orders) -> None:
         if orders.revoked:
             self._discard(job, orders.revoked)
+        if orders.accepted:
+            job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(orders.accepted)]
         if orders.claimed:
             for partial in job.unclaimed:
                 if partial.coverage.issubset(orders.claimed):
@@ -212,6 +242,8 @@ class WorkerMachine:
             for assignment in orders.assignments:
                 job.work.append(Work(job.spec, BitMap(chunk.index for chunk in assignment.chunks), assignment))
                 self._queued.insert(0 if assignment.is_urgent else len(self._queued), job.work[-1])
+                if assignment.is_urgent and len(self._running) == self._slot_count:
+                    self._commands.append(ShortenPacket())
 
     def _discard(self, job: _WorkerJob, chunks: BitMap) -> None:
         """Drop every packet and partial that overlaps `chunks`, apart from a partial that is being delivered."""

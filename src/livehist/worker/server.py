@@ -18,14 +18,16 @@ from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import Partial, warm_up
-from livehist.relay import CALL_TIMEOUT_SECONDS, accept_profile, fetch_artifacts, perform_merge
+from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
 from livehist.scheduling.commands import Merge, Send
 from livehist.scheduling.parent import MAX_TICK_GAP_SECONDS
-from livehist.tasks import TaskSet, call_periodically, get_time, run_sized
+from livehist.scheduling.ticker import call_periodically
+from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
-from livehist.worker.machine import CancelWork, Deliver, Work, WorkerMachine
+from livehist.worker.machine import CancelWork, Deliver, ShortenPacket, Work, WorkerMachine
 
 TICK_SECONDS = 0.1
+ARTIFACT_CACHE_BYTES = 32 * 1024**2
 DELIVERY_ATTEMPT_COUNT = 2
 MERGE_POLL_SECONDS = 0.005
 
@@ -54,7 +56,9 @@ class WorkerServer:
         self._profile = profile
         self._network = network
         self._file_service = file_service
-        self._executors = create_executors(functools.partial(fetch_artifacts, network, self._machine.uplink))
+        self._executors = create_executors(
+            ArtifactCache(network, self._machine.uplink, ARTIFACT_CACHE_BYTES).get_artifacts
+        )
         self._tasks = TaskSet()
         self._work_tasks: dict[Work, asyncio.Task[WorkResult]] = {}
         self._unanswered_report: Report | None = None
@@ -108,6 +112,8 @@ class WorkerServer:
                     task.add_done_callback(functools.partial(self._finish_work, command))
                 case CancelWork(work):
                     self._work_tasks[work].cancel()
+                case ShortenPacket():
+                    self._executors.shorten_packet()
                 case Merge():
                     self._tasks.spawn(self._merge_partials(command))
                 case Deliver(merge, address):
@@ -157,6 +163,7 @@ class WorkerServer:
         """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
         if (partial := await perform_merge(self._machine, merge)) is not None:
             content = await run_sized(partial.byte_count, partial.encode)
+            del partial
             message = DeliverPartial(merge.job_id, self._name)
             for _ in range(DELIVERY_ATTEMPT_COUNT):
                 try:
