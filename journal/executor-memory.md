@@ -14,7 +14,7 @@ to a factor of 3.
 
 Not trimming saved 10 to 25% in every column. Huge pages alone were inconsistent. On top of not trimming they helped
 Q6 and cost the typical query about as much, both within the noise; the case for them is weak, and needs a quiet
-machine. An executor calls `malloc_trim` after 5 idle seconds, which bounds the cost in memory.
+machine. [Trimming idle executors](executor-start.md) bounds the cost in memory.
 
 Raising the garbage collector's first threshold from 700 to 50,000 had no measurable effect on the light query (medians
 of 21.9 ms raised and 17.1 ms stock, with ranges of 15 to 30 and 14 to 27). The template's heap is frozen before the
@@ -29,5 +29,4 @@ fork in both cases. Each chunk ends with a young collection, so that reference c
   of a shipped package, so one unrelated file made plain awkward queries wait for the import. It now follows only the
   imports that the analysis can reach.
 - In a profile of 25 new executors, page faults took 33% of the CPU time (copy-on-write 17%, zeroing huge pages 6%) and
-  `fork` 15%. Nothing was changed. A spare executor forked in advance would hide that time on an idle worker, but save
-  no CPU on a busy one.
+  `fork` 15%. executor-start.md has the changes that followed.

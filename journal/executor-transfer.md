@@ -45,6 +45,32 @@ What failed:
 - For small results, neither a minimum packet of 50 ms instead of 20 ms nor one report per event loop iteration changed
   the times of Q1 and Q5 beyond the noise of that machine.
 
-The memory target, a third of coffea's, is missed. Every packet still creates a 40 MB partial in the daemon, and merging
-pauses while a credit waits for running merges. Accumulating in the executor across packets would remove both costs, but
-a packet's result must stay separable until its chunks are claimed, so that needs a protocol change.
+## Memory of the typical query
+
+The target is a third of coffea's. The worker daemon held up to 1.9 GB. **Wrong guess:** that this was because merging
+pauses while a credit waits. Packets end in bursts, and the daemon received all their 40 MB partials at once.
+
+| Change | Before | After | Method |
+| --- | --- | --- | --- |
+| Scanners are forked from one process, and end after 0.5 idle seconds | 780, 780, 794 MB | 48, 48, 56 MB | Scanners' memory at the query's peak; 16 slots on 8 cores, alternating |
+| The same: registration of 128 small files | 2.11, 1.98, 2.08 s | 0.85, 0.78, 0.85 s | The same runs |
+| One large transfer at a time per 16 slots | 3.54, 3.86, 3.38 GB | 2.71, 2.81 GB | `benchmarks.peers --sections typical`, all processes, 16 cores, alternating |
+| The same: time of the query | 1.37, 1.46, 1.35 s | 1.42, 1.59 s | The same runs; the host was busy in the last |
+
+The runs with the limit also had the longer minimum packets of cluster-overhead.md, and a third one passed its time limit.
+In the two others, coffea took 8.5 and 8.3 s in 11.6 and 11.0 GB, so livehist used 23 and 26% of its memory. But coffea
+has also needed only 6.9 GB, and against that figure the ratio is **40%**. With 13 files it is 46 to 49%.
+
+The executors' 1.45 GB is near the floor of this design: each has the user's 20 MB, their exact sum of 40 MB, and 18 MB
+of copied pages. What failed or was rejected:
+
+- Two transfers at a time: the worker peaked at 700 MB, against 460 MB with one and 1,040 MB without a limit (one run each).
+- A pool of receive buffers outside the heap: 960 MB with the limit and 1,250 MB without (one run each).
+- `multiprocessing`'s fork server for scanners. It listens on a socket that an executor of the same account could reach.
+
+## CPU time of a packet
+
+On one core, a 40 MB partial takes 0.8 ms to encode, 9.7 ms to cross the socket, 0.8 ms to decode and 5.2 ms to merge
+(medians of nine). One copy takes 3.3 ms. `vmsplice` cut the transfer to 6.8 ms, but 3 ms in a packet of 600 ms do not pay
+for pages that must stay unchanged until they are read. Socket buffers of 64 KiB to 2 MiB were within 1 ms of each other.
+A receive buffer of fresh memory costs [3 ms per MB](executor-start.md), so reusing the daemon's heap matters far more.

@@ -1,0 +1,62 @@
+# Starting an executor
+
+**Problem.** On one-core virtual machines, the first chunk of a new (user, code version) took 0.3 to 0.5 s longer than
+the next, and start-up took up to 25% of slot time under shared load. The target was 50 ms.
+
+## Where the time goes
+
+Imports, numba's cache and garbage collection were the suspects, and all were wrong guesses: after the fork, an executor
+imports only the shipped modules. On one core of an AMD EPYC virtual machine, as the median of nine new users:
+
+| Analysis | First chunk | Third chunk | Page faults | Private memory |
+| --- | --- | --- | --- | --- |
+| `len` | 20 ms | 1 ms | 2,100 | 8 MB |
+| Light | 43 ms | 11 ms | 3,900 | 19 MB |
+| Typical | 211 ms | 40 ms | 4,300 | 57 MB |
+
+The cost follows the megabytes. The guest kernel reports free blocks of 2 MB to its host after 2 s, and touching one again
+costs 2.8 to 3.2 ms per MB. Small pages that the host still backs cost 0.45 ms per MB. Trimming an executor's heap after
+5 idle seconds was therefore the worst choice: the next executor could not use that memory, and the first lost it too.
+
+The floor of a forked executor is about 30 ms: the fork, confinement, writing and compiling the shipped files, and 3,600
+pages that reference counting copies. Only moving that work to idle time gets below it.
+
+## Changes
+
+1. **Spares.** Up to four executors are forked in advance. Each runs a sample analysis and touches 32 MB of heap, and
+   confines itself when it is assigned.
+2. **One heap per slot.** An executor trims its heap when another takes its slot, and otherwise after a minute.
+3. **64 idle executors per slot** instead of 32. With 40 users in turn, LRU eviction missed every time.
+
+`taskset -c 0 python -m benchmarks.executor_start DIRECTORY` at f5b7376 and its parent. Five variants alternated three
+times, on a machine with other work on other cores. Each cell has the three runs' medians, in ms per chunk. A warm chunk
+took 10 to 19 ms (light), 42 to 77 ms (typical) and 58 to 97 ms (heavy). The code is fetched from memory.
+
+| Case | Before | All changes | All but spares | All but the trim | All but 64 |
+| --- | --- | --- | --- | --- | --- |
+| Light: a worker's first chunk | 59, 69, 90 | 37, 40, 43 | 61, 64, 93 | 28, 32, 43 | 28, 31, 48 |
+| Light: new user, idle worker | 53, 57, 73 | 36, 38, 40 | 64, 69, 73 | 38, 40, 43 | 30, 43, 51 |
+| Light: new user, busy worker | 48, 66, 79 | 51, 60, 69 | 47, 68, 70 | 66, 80, 85 | 49, 64, 65 |
+| Light: 40 users in turn | 58, 66, 67 | 14, 19, 21 | 15, 20, 20 | 12, 13, 18 | 50, 60, 72 |
+| Typical: a worker's first chunk | 103, 122, 272 | 172, 185, 198 | 351, 364, 379 | 65, 71, 159 | 117, 163, 199 |
+| Typical: new user, idle worker | 117, 117, 128 | 85, 90, 93 | 106, 116, 117 | 111, 117, 132 | 83, 84, 91 |
+| Typical: new user, busy worker | 175, 184, 227 | 80, 112, 122 | 84, 100, 122 | 218, 250, 277 | 82, 99, 125 |
+| Typical: 40 users in turn | 108, 122, 125 | 42, 66, 68 | 42, 48, 50 | 40, 47, 60 | 99, 114, 124 |
+| Typical: 2 users in turn | 46, 56, 65 | 47, 63, 65 | 42, 51, 63 | 40, 43, 70 | 47, 52, 72 |
+| Typical: GB held for 40 users | 1.4, 1.5, 1.8 | 0.8, 0.8, 0.8 | 0.8, 0.8, 0.8 | 2.5, 2.5, 2.5 | 0.6, 0.7, 0.7 |
+| Heavy: new user, idle worker | 91, 126, 147 | 84, 96, 97 | | | |
+| Heavy: new user, busy worker | 186, 216, 232 | 95, 116, 129 | | | |
+| Heavy: 40 users in turn | 82, 147, 155 | 48, 57, 80 | | | |
+
+A new user now adds 23 to 30 ms on an idle worker and 45 to 50 ms on a busy one. The trim may cost a few milliseconds
+per change of user, which is within the noise here.
+
+## What still misses
+
+- A worker's very first typical chunk adds about 120 ms, and shows no gain over the old code. It needs more memory than a
+  spare has touched, and the daemon needs its first 20 MB buffer. This single sample also depends on what the preceding
+  measurement has just freed, which is the likely reason that "before" and "all but spares" differ threefold.
+- A compiled analysis compiles once per worker, user and code version: 0.45 s for Q5, over 80% of it in numba. Machine
+  code from one user's executor cannot be trusted by another's.
+- Executors run at nice 10. With a profiler busy on the same core, 0.65 s of CPU time took 6.3 s. A busy daemon or
+  tunnel stretches start-up in the same way.
