@@ -1,5 +1,6 @@
 """The section of `benchmarks.peers` that reruns edited code over LZMA files, with and without the cache."""
 
+import os
 import tempfile
 
 import livehist
@@ -8,11 +9,13 @@ from benchmarks.timing import format_times, run_query, time_call
 from benchmarks.workloads import process_light
 
 RERUN_COUNT = 5
+WORKER_COUNT = 4  # They share their storage, but not their caches.
 
 
 def _create_version(number, cache_directory):
     def process_events(events):
-        livehist.set_decompression_cache(cache_directory)
+        # The executors of one worker have the same parent process.
+        livehist.set_decompression_cache(cache_directory and f"{cache_directory}/{os.getppid()}")
         return process_light(events) | {f"version {number}": 0}
 
     return process_events
@@ -23,7 +26,7 @@ def measure_cache(dataset, options):
     times_by_case = {}
     with (
         tempfile.TemporaryDirectory() as directory,
-        livehist.LocalCluster(dataset.roots, workers_per_site=1, slots_per_worker=options.core_count) as cluster,
+        livehist.LocalCluster(dataset.roots, WORKER_COUNT, max(1, options.core_count // WORKER_COUNT)) as cluster,
     ):
         client = cluster.connect()
         client.register_dataset("data", dataset.pattern, tree="Events")

@@ -1,6 +1,7 @@
 """Which chunks a worker should read, and from which replica."""
 
-from collections import Counter
+import bisect
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ MIN_STEAL_WAIT_SECONDS = 0.3
 FLUSH_BYTES_PER_SECOND = 40e6
 STEAL_SAMPLE_COUNT = 3
 SAMPLE_STRIDE = 7919
+UNPLACED = ""  # Stands for URLs and other sites where a storage root is expected.
 
 
 class Locality:
@@ -30,12 +32,17 @@ class Locality:
         self._own_capacity = own_capacity
         self._reader_counts: Counter[str] = Counter()
         self._sample_position = 0
+        self._sorted_names_by_root: defaultdict[str, list[str]] = defaultdict(list)  # Of the workers that read it.
 
     def add_worker(self, worker: Child) -> None:
+        for root in _list_sources(worker):
+            bisect.insort(self._sorted_names_by_root[root], worker.name)
         for root in worker.capacity.servers_by_root:
             self.workers_by_root.setdefault(root, {})[worker.name] = worker
 
     def remove_worker(self, worker: Child) -> None:
+        for root in _list_sources(worker):
+            self._sorted_names_by_root[root].remove(worker.name)
         for root in worker.capacity.servers_by_root:
             del self.workers_by_root[root][worker.name]
             if not self.workers_by_root[root]:
@@ -52,10 +59,10 @@ class Locality:
     def select_local_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
         """Return the pending chunks of the first source that `worker` reads without another worker's help."""
         roots = filter(job.chunks_by_root.__contains__, self._list_local_roots(worker))
-        for root, chunks in [*((root, job.chunks_by_root[root]) for root in roots), ("", job.unplaced)]:
+        for root, chunks in [*((root, job.chunks_by_root[root]) for root in roots), (UNPLACED, job.unplaced)]:
             if pending := chunks & job.ledger.pending:
                 job.issued_at_by_root[root] = now
-                return pending
+                return self._select_affine_chunks(job, worker, root, pending) or pending
         return BitMap()
 
     def select_served_chunks(self, job: SiteJob, count: int) -> BitMap:
@@ -97,6 +104,15 @@ class Locality:
                 chunk = replace(chunk, file=replace(chunk.file, replicas=(replica,)))
             assignment.chunks.append(chunk)
         return assignment
+
+    def _select_affine_chunks(self, job: SiteJob, worker: Child, root: str, pending: BitMap) -> BitMap:
+        """Each reader of a shared root prefers one range of indexes, so that a rerun finds its files in its caches."""
+        names = self._sorted_names_by_root[root]
+        if len(names) < 2:
+            return pending
+        rank = bisect.bisect_left(names, worker.name)
+        start, stop = (job.spec.chunk_count * boundary // len(names) for boundary in (rank, rank + 1))
+        return pending & BitMap(range(start, stop))
 
     def _sample_roots(self, job: SiteJob) -> Iterator[tuple[str, Child]]:
         """Sampling pending chunks finds the fullest disks most often, at a cost that does not grow with the site."""
@@ -141,3 +157,7 @@ class Locality:
     def _list_local_roots(self, worker: Child) -> list[str]:
         own_roots = filter(self._is_served_by_submaster, self._own_capacity.servers_by_root)
         return [*worker.capacity.servers_by_root, *own_roots]
+
+
+def _list_sources(worker: Child) -> list[str]:
+    return [*worker.capacity.servers_by_root, UNPLACED] if worker.slot_count else []
