@@ -28,5 +28,16 @@ bytes, so it does not reduce WAN traffic.
 The frame cache stays behind `livehist.set_decompression_cache`. It gains about 70x on LZMA reads. It is off by default
 because it takes disk space, slows a first pass over zlib files, and its directory is not private to one user.
 
-The scheduler has no affinity for cached chunks. Files on a worker's own disk return to that worker anyway; with shared
-storage the hit rate falls with the number of workers.
+## Affinity
+
+Files on a worker's own disk return to that worker anyway. With shared storage, the hit rate fell with the number of workers.
+Chunk indexes ascend with a hash of the file name, so the k-th of n readers now prefers the k-th n-th of the indexes, and takes
+any chunk once those are gone. This needs no state and no report of cache contents. Its weakness is that the ranges move when a
+worker joins or leaves, or when the set of data sets changes.
+
+Four workers of two slots with separate caches, 64 LZMA files, five runs each:
+
+| | No cache | Filled cache |
+| --- | --- | --- |
+| Without affinity | 1.24 s (1.22 to 1.32) | 0.81 s (0.67 to 1.05) |
+| With affinity | 1.24 s (1.22 to 1.33) | 0.41 s (0.38 to 0.42) |

@@ -1,7 +1,11 @@
 # 300 analysts and 60 queries
 
-The targets were 90% busy slots, small queries within 3 s at p95, shares within 10% and a view every 5 s. **Only the first
-is met.** Each row is one run of `benchmarks.scale.shared_load`, and most rows bundle several changes, because a run on 600
+The targets were 90% busy slots, small queries within 3 s at p95, shares within 10% and a view every 5 s.
+docs/benchmarks-scale.md has the current figures.
+
+## First attempt
+
+Only the first target was met. Each row is one run of `benchmarks.scale.shared_load`, and most rows bundle several changes, because a run on 600
 machines is expensive. The gains of single changes are therefore not isolated.
 
 | Workers | Change | Busy | Small: median, p95 (s) | Longest wait for a view (s) | Shares of fair |
@@ -17,7 +21,7 @@ machines is expensive. The gains of single changes are therefore not isolated.
 The clients shared a site with the leader in the fourth and last rows, but not in the two between. Part of the last gain may
 come from that.
 
-## What we learned
+### What we concluded
 
 - **Event loops, not slots, are the bottleneck.** A pull took 100 ms on average under load. The leader held the GIL for half
   of the time, a third of that for reports and a quarter for threads that decode, merge and encode 51 histograms one by one.
@@ -33,6 +37,65 @@ come from that.
 - A fixed starvation interval of 2 s made every job starved on 18 slots, and small queries took 40 s. It now grows with the
   jobs per slot.
 
-## Not tried
+## Second attempt
 
-Decoding and merging in a separate process, sharding queries over the three masters, and reports that list only changed jobs.
+We planned to move merging out of the leader's process, shard queries or report only changed jobs. **None was needed, and the
+first attempt's diagnosis had missed the main cause.** What helped was printing, for each kind of query, when the leader and the
+client reached each stage. 60 workers with a tenth of the files give the leader nearly the load of 600, at a sixth of the cost.
+
+Each row is one run of 30 s on 60 workers, and includes the rows above it. Clients were 40 ms from the leader.
+
+| Change | Small: median, p95 (s) | Longest wait for a view (s) | Leader: timer delay, commit (ms) |
+| --- | --- | --- | --- |
+| New job order (below) | 14.3, 26.8 | 18.3 | 49, 1,159 |
+| Requests share a leadership check through a task instead of a lock | 5.5, 6.9 | 9.0 | 63, 1,120 |
+| Less work per job and report; cached sizes; fewer flushes and commits; payloads from the heap | 3.8, 4.9 | 7.0 | 44, 915 |
+| GIL switch interval of 10 ms instead of 1 ms (dropped for 2 ms) | 3.9, 4.8 | 8.2 | 36, 910 |
+| One GIL release to pack or unpack a partial, and one buffer to hash, write and send | 2.5, 3.6 | 7.1 | 17, 591 |
+| Large blobs to both followers; urgent packets shorten running ones | 2.1, 4.3 | 3.9 | 10, 375 |
+
+- **The lock.** The leader finished small queries in 2.5 s, and clients saw them after 14 s. Every request queued on an
+  `asyncio.Lock` to learn that a shared read had already confirmed the term. A lock wakes one waiter per loop iteration, and
+  iterations took 40 ms. Overdue clients then probed the followers four times a second.
+- **The GIL.** Other threads switched 6,600 times a second, and the loop waited for the GIL 1,060 times a second. A batch of 51
+  histograms handed it over about 1,000 times between its socket and its blob. Batching left 3,900 switches.
+- **Replication.** A 20 MB blob took 0.7 s to write and 2.4 s to wait for its turn, because all went to one follower.
+- **Fresh memory** costs 3.5 ms per MB on these virtual machines, which return free pages to their host. Each payload was a new
+  mapping, and the heap was trimmed every 10 s; now it is every 60 s.
+- **The first load on a new cluster cost the leader its lease**, twice. We first blamed its disk. Sixty submissions each stored
+  the same 53 modules, in 3,000 concurrent writes. They now share them, and 32 run at a time.
+
+### Job order
+
+Keeping every job on few workers wasted reads, and spreading every job wasted 20 MB flushes. Now only jobs with large partials are
+confined. Their workers keep the partial while they run other jobs, so the order needs no affinity bonus, which had let users run
+3 s ahead. Users are charged measured slot time, and can save 8 s of their share instead of 4 s, which covers a query's tail.
+Packets shrink with the site's backlog instead of the job's. With 45 queries on 600 simulated workers, two runs each:
+
+| | Seconds (ideal 13.5) | Pulls | Busiest sub-master |
+| --- | --- | --- | --- |
+| Before | 15.9, 17.0 | 65,000 | 50%, 59% of a core |
+| New order | 14.1, 14.3 | 34,000 | 48%, 53% |
+| Also small partials in reports, 0.6 s heartbeats, unchanged holdings skipped | 14.2, 14.3 | 34,000 | 43%, 46% |
+
+### Losing a sub-master
+
+On two sites of 100 workers, shares were 0.82 to 1.05 and small queries took 3.4 s at p95, with the sub-masters' loops 90% busy.
+Losing one sub-master sent all its workers to the other, and p95 rose to 16.6 s. A quarter of the survivor's time went to TLS
+handshakes, since each concurrent delivery needs a connection. Three changes followed, not measured apart: workers fail over in
+groups of ten to different sites; small partials travel in reports; and the leader recomputes where chunks can be read with set
+operations instead of a loop over replicas and sites.
+
+### Pull latency with ten queries
+
+On 10,000 simulated slots and a busy machine, two runs each, p99 was 15 and 18 ms with the new job order. Smaller grants and a
+rarer scan for overdue packets gave 14 and 15 ms. Sharing one report among several packets cut the sub-master's CPU from 70% to
+58% and left p99 as it was. Forgetting chunks at delivery instead of at commit, and a garbage collection threshold of 100,000,
+gave 19 and 22 ms, and were dropped. Over 95% of the slow pulls fall in the first seconds, while grants arrive and every worker
+fills its queue.
+
+### Heavy query
+
+Executors get about 80% of a worker's only core. On ten workers, `top` gave 11 to 14% to the virtual machine's memory monitor
+(`kdamond`), 3 to 4% to its agent and network tunnel, 2% to other tenants and **1% to the worker daemon**. So no scheduler can get
+under about 1.22 times CPU time per slot on these machines.
