@@ -167,3 +167,9 @@ def test_value_from_the_environment_is_shipped_only_if_the_analysis_needs_it(pro
     analysis = load_analysis(project, source, "getattr(events, 'scale', config.X)")
     assert project.compute_outputs(analysis) == 15
     assert b"private" not in b"".join(build_bundle(analysis)[1].values())
+
+
+def test_function_with_a_literal_path_in_the_project_is_not_a_change(project):
+    path = str(project.directory / "weights.json")
+    analysis = project.load_module(f"def process(events): return {{{path!r}: 1}}")
+    assert project.compute_outputs(analysis) == {path: 3}

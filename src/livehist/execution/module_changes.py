@@ -86,6 +86,7 @@ def _find_differences(values: Mapping[Variable, Any], reference: Reference, root
         for variable, value in values.items()
         if reference.library_object_ids.get(variable) != id(value)
         and reference.digests.get(variable) != compute_digest(value, directories)
+        and reference.digests.get(variable) != compute_digest(value)  # A literal path is the same in both imports.
     ]
 
 
