@@ -24,6 +24,9 @@ LEADER_PROBABILITY = 0.75
 # Losing two masters' disks at once is outside the failure model. Until this long after one replacement, the next
 # replaces the same master's disk again.
 CATCH_UP_SECONDS = 45.0
+# The number of masters that reboot together, in each step after the last round. The leader is always among them.
+REBOOT_COUNTS = (1, 2, 3)
+REBOOT_INTERVAL_SECONDS = 5.0
 LINK = {"rtt_ms": 40, "mbit_s": 1000}
 SLOW_LINK = {"rtt_ms": 200, "mbit_s": 50}
 
@@ -64,6 +67,20 @@ class FaultDriver:
         schedules = [draw_schedule(seed, sequence, round_count) for sequence in FAULT_SEQUENCES]
         with ThreadPoolExecutor(len(schedules)) as pool:
             list(pool.map(self._run_sequence, schedules))
+
+    def run_reboots(self):
+        """A rebooted master waits for both peers, and the one with the earliest log then rejoins as a learner."""
+        for count in REBOOT_COUNTS:
+            leader = self._client.get_cluster_status().leader
+            time.sleep(REBOOT_INTERVAL_SECONDS)
+            masters = [node for node in self._cluster.nodes if node.role == "master"]
+            assert any(faults.find_volatile_path(node).exists() for node in masters), "a reboot would be a mere kill"
+            masters = sorted(masters, key=lambda node: node.name != leader)[:count]
+            with contextlib.ExitStack() as stack:
+                for node in masters:
+                    fields = {"kind": "reboot", "role": "master", "target": node.name}
+                    stack.enter_context(self._writer.record_interval("fault", **fields))
+                stack.enter_context(faults.reboot_masters(self._cluster, masters))
 
     def _run_sequence(self, schedule):
         start = time.monotonic()

@@ -4,10 +4,12 @@
 """
 
 import contextlib
+import json
 import resource
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import psutil
 
@@ -36,6 +38,20 @@ def kill_nodes(cluster, nodes):
     yield
     for node in nodes:
         cluster.restart_node(node.name)
+
+
+def find_volatile_path(master):
+    """Return the path of the counter that `master` keeps on tmpfs. It is absent from a reboot until the admission."""
+    disk_id = json.loads((master.state_directory / "etcd/state.json").read_bytes())["state"]["disk_id"]
+    return Path(f"/dev/shm/livehist-etcd-{disk_id}")
+
+
+@contextlib.contextmanager
+def reboot_masters(cluster, masters):
+    with kill_nodes(cluster, masters):
+        for master in masters:
+            find_volatile_path(master).unlink(missing_ok=True)
+        yield
 
 
 @contextlib.contextmanager

@@ -21,7 +21,9 @@ def _record_history(cluster, root_by_worker, history_directory, seed, round_coun
         recorder = Recorder(connect, workload, writer, "local", seed)
         recorder.start_load()
         try:
-            FaultDriver(cluster, writer, root_by_worker).run_schedule(seed, round_count)
+            driver = FaultDriver(cluster, writer, root_by_worker)
+            driver.run_schedule(seed, round_count)
+            driver.run_reboots()
         finally:
             recorder.finish_load()
     with faults.kill_nodes(cluster, [node for node in cluster.nodes if node.role == "master"]):

@@ -1,4 +1,4 @@
-from tests.history.driver import FAULT_SEQUENCES
+from tests.history.driver import FAULT_SEQUENCES, REBOOT_COUNTS
 from tests.history.local_run import run_fault_test
 
 
@@ -8,6 +8,6 @@ def test_promises_hold_under_every_kind_of_fault(tmp_path, require_program):
     report = run_fault_test(tmp_path, seed=1, round_count=1, site_count=3)
 
     assert not report.violations, str(report)
-    assert report.statistics["faults"] == sum(map(len, FAULT_SEQUENCES))
+    assert report.statistics["faults"] == sum(map(len, FAULT_SEQUENCES)) + sum(REBOOT_COUNTS)
     for name in ("distinct outputs: large", "final commits: complete", "lag samples with all sites reachable"):
         assert report.statistics[name] > 0, str(report)
