@@ -1,6 +1,7 @@
 """Generated data sets that are kept between benchmark runs."""
 
 import hashlib
+import itertools
 import os
 import tempfile
 from pathlib import Path
@@ -29,6 +30,17 @@ class Dataset(NamedTuple):
     def list_paths(self):
         candidates = (root / item.file for item in self.ranges for root in self.roots.values())
         return [path for path in candidates if path.exists()]
+
+
+def create_links(dataset, link_count):
+    """Give each file of a one-site data set `link_count` hard links, and return their names, one pass after another."""
+    (root,), names = dataset.roots.values(), []
+    for index, item in itertools.product(range(link_count), dataset.ranges):
+        names.append(f"link{index}/{item.file}")
+        if not (path := root / names[-1]).exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.hardlink_to(root / item.file)
+    return names
 
 
 def load_page_cache(dataset):

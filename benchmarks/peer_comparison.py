@@ -1,6 +1,7 @@
 """The sections of `benchmarks.peers` that run several engines."""
 
 import functools
+import itertools
 import statistics
 import sys
 
@@ -8,12 +9,14 @@ import numpy as np
 
 from benchmarks.datasets import load_page_cache
 from benchmarks.engines.launcher import run_engine
-from benchmarks.engines.queries import get_analysis
-from benchmarks.reference import check_outputs, compute_reference
+from benchmarks.engines.queries import COFFEA_FAN_INS, get_analysis
+from benchmarks.reference import add_outputs, check_outputs, compute_reference
 from benchmarks.timing import format_times
 
 PEERS = ("coffea", "uproot", "rdataframe")
 HEADLINE_QUERIES = ("q1", "q4", "q5", "q6", "q7")
+# The long runs of the bare-loop section read each file this often, so that each lasts about 2 s or more.
+PASS_COUNT_BY_QUERY = {"q1": 20, "q2": 8, "q3": 6, "q4": 6, "q5": 4, "q6": 2, "q7": 2, "q8": 3}
 # These have no floating-point arithmetic, and their bin edges are exact, so every engine gives the same counts.
 EXACT_QUERIES = ("q1", "q2", "q3", "q4")
 # In the others, float32 rounding differs between libraries and instruction sets, which moves a few entries.
@@ -47,7 +50,7 @@ def _check_histograms(engine, query, outputs, expected):
     return difference
 
 
-def _measure_engines(engines, queries, dataset, options):
+def _measure_engines(engines, queries, dataset, options, pass_count_by_query=None):
     """Return, by engine and query, a list with the measurements of each round."""
     load_page_cache(dataset)
     expected = compute_reference(
@@ -57,18 +60,27 @@ def _measure_engines(engines, queries, dataset, options):
     for engine in engines * options.rounds:
         settings = {query: earlier[0]["setting"] for query, earlier in rounds[engine].items() if earlier}
         results = run_engine(
-            engine, dataset, queries, cores=options.cores, root_python=options.root_python, setting_by_query=settings
+            engine,
+            dataset,
+            queries,
+            cores=options.cores,
+            root_python=options.root_python,
+            setting_by_query=settings,
+            pass_count_by_query=pass_count_by_query,
         )
         for query, result in results.items():
             differences = [_check_histograms(engine, query, item, expected[query]) for item in result.pop("outputs")]
+            if pass_count_by_query:
+                expected_sum = functools.reduce(add_outputs, [expected[query]] * pass_count_by_query[query])
+                _check_histograms(engine, query, result.pop("long_outputs"), expected_sum)
             rounds[engine][query].append(result | {"count_difference": max(differences)})
         medians = (f"{query} {statistics.median(result['times']):.3f} s" for query, result in results.items())
         print(f"{engine}: {', '.join(medians)}", file=sys.stderr, flush=True)
     return rounds
 
 
-def _list_times(results):
-    return [seconds for result in results for seconds in result["times"]]
+def _list_times(results, key="times"):
+    return [seconds for result in results for seconds in result[key]]
 
 
 def _compute_median(results, key):
@@ -95,9 +107,9 @@ def _print_measurements(rounds, queries):
         _print_table(title, queries, {engine: map(format_cell, rounds[engine].values()) for engine in rounds})
 
 
-def _print_ratios(rounds, queries):
+def _print_ratios(rounds, queries, key="times"):
     medians = {
-        (name, query): statistics.median(_list_times(rounds[name][query])) for name in rounds for query in queries
+        (name, query): statistics.median(_list_times(rounds[name][query], key)) for name in rounds for query in queries
     }
     averaged = [query for query in queries if query in HEADLINE_QUERIES] or queries
     rows = {}
@@ -127,9 +139,16 @@ def compare_adl_queries(dataset, options):
 def compare_bare_loop(dataset, options):
     engines = [engine for engine in options.engines if engine not in PEERS]
     queries = [query for query in options.queries if query in HEADLINE_QUERIES] or options.queries
-    rounds = _measure_engines(engines, queries, dataset, options)
+    pass_count_by_query = {query: PASS_COUNT_BY_QUERY[query] for query in queries}
+    rounds = _measure_engines(engines, queries, dataset, options, pass_count_by_query)
     _print_measurements(rounds, queries)
     _print_ratios(rounds, queries)
+    _print_table(
+        "Long runs: median time (range)",
+        [f"{query}, {count} passes" for query, count in pass_count_by_query.items()],
+        {name: [format_times(_list_times(rounds[name][query], "long_times")) for query in queries] for name in rounds},
+    )
+    _print_ratios(rounds, queries, "long_times")
     return rounds
 
 
@@ -137,24 +156,35 @@ def _measure_memory(engine, setting, dataset, options):
     results = run_engine(
         engine, dataset, ["typical"], cores=options.cores, setting_by_query={"typical": setting}, measures_memory=True
     )
-    return results["typical"]["peak_bytes"]
+    return {key: results["typical"][key] for key in ("peak_bytes", "times")}
+
+
+def _list_typical_engines(options):
+    return [engine for engine in ("livehist-awkward", "loop-awkward", "coffea") if engine in options.engines]
 
 
 def compare_typical_query(dataset, options):
-    engines = [engine for engine in ("livehist-awkward", "loop-awkward", "coffea") if engine in options.engines]
-    rounds = _measure_engines(engines, ["typical"], dataset, options)
+    rounds = _measure_engines(_list_typical_engines(options), ["typical"], dataset, options)
     _print_measurements(rounds, ["typical"])
     _print_ratios(rounds, ["typical"])
-    subsets = [dataset._replace(ranges=dataset.ranges[::10]), dataset]
-    peak_bytes = {
-        engine: [
-            _measure_memory(engine, rounds[engine]["typical"][0]["setting"], subset, options) for subset in subsets
-        ]
-        for engine in engines
-    }
+    return rounds
+
+
+def compare_memory(dataset, options):
+    """Sample the typical query's memory, for coffea at each fan-in: once over a tenth of the files, then over all."""
+    load_page_cache(dataset)
+    chunk_size = max(item.stop for item in dataset.ranges)
+    subsets, results_by_case = [dataset._replace(ranges=dataset.ranges[::10]), *[dataset] * options.rounds], {}
+    for subset, engine in itertools.product(subsets, _list_typical_engines(options)):
+        for setting in [(chunk_size, fan_in) for fan_in in COFFEA_FAN_INS] if engine == "coffea" else [chunk_size]:
+            result = _measure_memory(engine, setting, subset, options)
+            results_by_case.setdefault(f"{engine} {setting}", []).append(result)
     _print_table(
-        "Peak memory of all processes",
+        "Peak memory of all processes, and time while sampled",
         [f"{len(subset.ranges)} files" for subset in subsets],
-        {engine: [f"{value / 1e9:.2f} GB" for value in values] for engine, values in peak_bytes.items()},
+        {
+            case: [f"{result['peak_bytes'] / 1e9:.2f} GB, {result['times'][-1]:.2f} s" for result in results]
+            for case, results in results_by_case.items()
+        },
     )
-    return {"rounds": rounds, "peak_bytes": peak_bytes}
+    return results_by_case

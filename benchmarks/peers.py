@@ -24,6 +24,7 @@ SHAPES = {
 SECTIONS = {
     "adl": (peer_comparison.compare_adl_queries, ["wide", "narrow"]),
     "typical": (peer_comparison.compare_typical_query, ["wide"]),
+    "memory": (peer_comparison.compare_memory, ["wide"]),
     "latency": (latency.measure_latency, ["wide"]),
     "read": (cold_read.measure_cold_read, ["wide", "narrow"]),
     "loop": (peer_comparison.compare_bare_loop, ["small"]),

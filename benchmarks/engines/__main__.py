@@ -49,6 +49,9 @@ def main():
             needs_first_run = not results or task.module.startswith("livehist")
             settings = [task.setting_by_query[query]] if query in task.setting_by_query else engine.settings
             results[query] = measure_query(engine, query, settings, needs_first_run)
+            if pass_count := task.pass_count_by_query.get(query):
+                seconds, outputs = time_call(engine.run_query, query, results[query]["setting"], pass_count)
+                results[query] |= {"long_times": [seconds], "long_outputs": outputs}
     (directory / "results.pickle").write_bytes(pickle.dumps(results, protocol=5))
 
 

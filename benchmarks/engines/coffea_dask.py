@@ -9,7 +9,7 @@ import uproot
 from coffea.nanoevents import BaseSchema
 from coffea.processor import DaskExecutor, Runner
 
-from benchmarks.engines.queries import BRANCHES, get_analysis, list_chunk_sizes, tune_garbage_collector
+from benchmarks.engines.queries import BRANCHES, COFFEA_FAN_INS, get_analysis, list_chunk_sizes, tune_garbage_collector
 
 _DASK_CONFIG = {
     "distributed.worker.profile.enabled": False,
@@ -38,7 +38,7 @@ class Engine:
         self._client = stack.enter_context(distributed.Client(stack.enter_context(cluster)))
         self._client.run(_tune_worker)
         self._fileset = {"data": [str(Path(task.root, name)) for name in task.file_names]}
-        fan_ins = (2, 4, 20) if "typical" in task.queries else (20,)
+        fan_ins = COFFEA_FAN_INS if "typical" in task.queries else COFFEA_FAN_INS[-1:]
         self.settings = [(size, fan_in) for size in list_chunk_sizes(task) for fan_in in fan_ins]
 
     def run_query(self, query, setting):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.datasets import create_links
 from livehist.execution.profile import build_profile_environment
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -54,17 +55,33 @@ def _measure_peak_memory(process):
     return peak_bytes
 
 
-def run_engine(engine, dataset, queries, *, cores, root_python=None, setting_by_query=None, measures_memory=False):
-    """Return the measurements of each query, at its setting or the fastest one. Memory sampling slows the engine."""
+def run_engine(
+    engine,
+    dataset,
+    queries,
+    *,
+    cores,
+    root_python=None,
+    setting_by_query=None,
+    pass_count_by_query=None,
+    measures_memory=False,
+):
+    """Return the measurements of each query, at its setting or the fastest one. Memory sampling slows the engine.
+
+    livehist's engines then repeat each query of `pass_count_by_query` in one long run over hard links to the files.
+    """
+    pass_count_by_query = pass_count_by_query or {}
     (module, form), (root,) = ENGINES[engine], dataset.roots.values()
     task = {
         "module": module,
         "form": form,
         "root": str(root),
         "file_names": [item.file for item in dataset.ranges],
+        "link_names": create_links(dataset, max(pass_count_by_query.values(), default=1) - 1),
         "events_per_file": max(item.stop for item in dataset.ranges),
         "queries": queries,
         "setting_by_query": setting_by_query or {},
+        "pass_count_by_query": pass_count_by_query,
         "cores": cores,
     }
     interpreter = root_python if engine == "rdataframe" else sys.executable

@@ -16,7 +16,10 @@ class Engine:
             state_directory=task.directory / "state",
         )
         self._client = stack.enter_context(cluster).connect()
-        self.registration_seconds, _ = time_call(self._client.register_dataset, "data", task.file_names, tree="Events")
+        self.registration_seconds, _ = time_call(self._client.register_dataset, "data1", task.file_names)
+        for count in set(task.pass_count_by_query.values()):
+            names = (task.file_names + task.link_names)[: count * len(task.file_names)]
+            self._client.register_dataset(f"data{count}", names, allow_duplicates=True)
 
-    def run_query(self, query, chunk_size):
-        return run_query(self._client, self._analyses[query], "data", chunk_size=chunk_size)[1]
+    def run_query(self, query, chunk_size, pass_count=1):
+        return run_query(self._client, self._analyses[query], f"data{pass_count}", chunk_size=chunk_size)[1]

@@ -10,6 +10,7 @@ def _list_branches(**fields_by_prefix):
     return [f"{prefix}_{field}" for prefix, fields in fields_by_prefix.items() for field in fields.split()]
 
 
+COFFEA_FAN_INS = (2, 4, 20)  # Of its reduction tree. The default is 20.
 _LEPTON_FIELDS = "pt eta phi mass charge"
 # Only the peers are told which branches a query uses.
 BRANCHES = {
