@@ -94,6 +94,26 @@ A model that wrote neither compared e58ac56 with a0a7bf4. No rule, limit, seed o
 | `record_audit` returns when a request fails | As strict. A failed audit violates `error`, even after a successful one, and a query that it did not reach violates `durability`. |
 | Watching uses `wait_for_view` | As strict. It is the call that `iter_views` loops over, and it returns more commits. A failed query violates `status`. |
 
+## Reboots, and a run that lost its quorum
+
+A model that wrote none of the system repeated the check after the scheduler and admission changes, and added a last phase in
+which one, two and three masters reboot under load. These runs shared nine cores with each other.
+
+| Commit | Run | Faults | Queries | Views | Lag (s) | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| cafa5e7 | 6 sites, TLS on loopback, no delay | 39 | 68 | 1,401 | 2.8 (2.8) | 0 |
+| cafa5e7 | 6 sites, seed 1, 12 rounds | | | | | **No leader from round 9 on** |
+| before 407fd17 | 3 sites, seed 1, with reboots | 23 | 45 | 669 | 3.5 (4.0) | 0 |
+| before 407fd17 | 3 sites, only reboots, 0.2 to 5 s apart | 59 | 49 | 529 | 9.1 (11.7) | 0 |
+| 407fd17 | 6 sites, TLS on loopback, no delay | 42 | 78 | 1,537 | 3.8 (3.8) | 0 |
+
+In the failed run, a master refused writes for 2.2 s and then replaced its intact etcd member with a learner. Its log could
+not be written either, so the cause is inferred: three exits of etcd with free disk space counted as corruption. The earlier
+finding on `RLIMIT_FSIZE` had seen this rejoin and treated it as harmless. Another master lost its disk 3.5 s later, before
+the promotion, which left one of two voters, and only a forced recovery could have continued. An exit now counts only if a
+probe write succeeds. That run has not been repeated with the fix. Every rejoin has the same window, including the one that
+follows the reboot of a single master.
+
 ## 995 machines
 
 Commit 05e1833, after a rehearsal with 12 workers on one machine. Five of 1,000 machines were lost before the load began, and

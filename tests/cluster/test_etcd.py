@@ -402,3 +402,23 @@ async def test_damaged_log_is_not_modified(tmp_path, caplog):
     segment.write_bytes(expected)
     commit_logged_entries(tmp_path / "a/data")
     assert segment.read_bytes() == expected and "wrong checksum" in caplog.text
+
+
+@run_in_event_loop
+async def test_member_keeps_its_data_while_its_disk_refuses_writes(tmp_path, monkeypatch, caplog):
+    async def has_exited_repeatedly():
+        return caplog.text.count("member a exited") > etcd_member._MAX_CONSECUTIVE_CRASHES or await has_rejoined()
+
+    async def has_rejoined():
+        return "member a rejoins" in caplog.text
+
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await cluster.stop_members("a")
+        corrupt_log(tmp_path / "a")  # etcd exits at every start, as it does when it cannot write.
+        with monkeypatch.context() as patch:
+            patch.setattr(etcd_member, "write_file", fail_write)
+            cluster.start_members("a")
+            await wait_until(has_exited_repeatedly)
+            assert not await has_rejoined()
+        await wait_until(has_rejoined)

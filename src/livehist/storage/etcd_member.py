@@ -16,7 +16,7 @@ from livehist.storage.etcd_announcements import receive_announcements, send_anno
 from livehist.storage.etcd_log import commit_logged_entries, read_log_position
 from livehist.storage.etcd_process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd_state_file import MemberStateFile
-from livehist.system.durable_files import sync_path
+from livehist.system.durable_files import sync_path, write_file
 
 __all__ = ["FORCE_FILE_NAME", "EtcdMember", "EtcdPeer", "EtcdTlsFiles"]
 
@@ -249,9 +249,19 @@ class EtcdMember:
             exit_code = await process.wait()
             monitor.cancel()
         logger.warning("etcd member %s exited with code %d", self._member.name, exit_code)
-        # Neither a signal from outside nor a full disk indicates corrupt data.
-        is_crash = exit_code >= 0 and shutil.disk_usage(self._directory).free >= _MIN_FREE_BYTES
+        # Neither a signal from outside nor a disk that refuses writes indicates corrupt data.
+        is_crash = exit_code >= 0 and await asyncio.to_thread(self._is_disk_writable)
         self._crash_count = self._crash_count + 1 if is_crash else 0
+
+    def _is_disk_writable(self) -> bool:
+        """A quota, a file size limit or a read-only mount refuses writes although the disk has free space."""
+        probe_path = self._directory / "write-probe"
+        try:
+            write_file(probe_path, [b"0"])
+            probe_path.unlink()
+        except OSError:
+            return False
+        return shutil.disk_usage(self._directory).free >= _MIN_FREE_BYTES
 
     async def _monitor_process(self, process: asyncio.subprocess.Process) -> None:
         is_voter = False
