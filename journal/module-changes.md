@@ -30,6 +30,23 @@ since the reference is the import of the files as the client imported them.
 
 The AST pass remains, because a constant must be assigned before the modules that derive values from it are imported.
 
+## Differences that are not changes
+
+The guard against modified values refused `STATE = {"start": time.time(), "count": 0}`, which differs from every import.
+A used `singledispatch` function and an evaluated `cached_property` also counted as changes; `lru_cache`, numba functions,
+loggers and regular expressions did not. Digests now omit the dispatch cache, and the reference import evaluates the
+cached properties that the client has evaluated on global objects.
+
+| Option for nondeterministic values | Verdict |
+| --- | --- |
+| Do not ship a variable in which two imports differ | Not built: it drops `config.SEED = 5` without a message. |
+| Ship it without the guard | Not built: a `count` that a direct call incremented would be added to every chunk. |
+| Guard only the leaves that differ | Not built: a chunk that fills `COUNTS["b"]` would return the client's `COUNTS["a"]`. |
+| Lift the guard if the client's value differs only in leaves in which two imports differ | Chosen. |
+
+The first submission of a set of changed variables costs one more import, or two if one of them is nondeterministic.
+Timestamps in whole seconds are equal in consecutive imports, so they are recognized by their value or format.
+
 ## System calls per submission
 
 Each system call releases the GIL, so a client with busy threads spent most of a submission listing and reading unchanged

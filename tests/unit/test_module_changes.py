@@ -3,6 +3,7 @@
 import importlib
 import sys
 import threading
+import time
 from textwrap import dedent
 
 import awkward as ak
@@ -173,3 +174,88 @@ def test_function_with_a_literal_path_in_the_project_is_not_a_change(project):
     path = str(project.directory / "weights.json")
     analysis = project.load_module(f"def process(events): return {{{path!r}: 1}}")
     assert project.compute_outputs(analysis) == {path: 3}
+
+
+# The source of config.py, whose `get(1)` returns 5 and fills a cache.
+CACHING_HELPERS = {
+    "singledispatch": "@functools.singledispatch\ndef get(x): return 1\n@get.register\ndef _(x: int): return 5",
+    "singledispatch on an abstract class": (
+        "@functools.singledispatch\ndef get(x): return 1\nget.register(collections.abc.Hashable, lambda x: 5)"
+    ),
+    "singledispatchmethod": "class C:\n @functools.singledispatchmethod\n def f(self, x): return 5\nget = C().f",
+    "lru_cache": "@functools.lru_cache(4)\ndef load(x): return [5]\ndef get(x): return load(x)[0]",
+    "cache": "class C:\n @functools.cache\n def f(self, x): return 5\nget = C().f",
+    "cached_property": (
+        "class C:\n @functools.cached_property\n def table(self): return [threading.Lock(), 5]\n"
+        "X = C()\ndef get(x): return X.table[x]"
+    ),
+    "njit": "@numba.njit\ndef get(x): return 5 * x",
+    "vectorize": "@numba.vectorize\ndef get(x): return 5 * x",
+    "logger": "import logging\nLOG = logging.getLogger(__name__)\ndef get(x): return LOG.info('%d', x) or 5",
+    "regex": "import re\nDIGIT = re.compile('[0-9]')\ndef get(x): return int(DIGIT.findall('a4b5')[x])",
+}
+
+
+@pytest.mark.parametrize("case", CACHING_HELPERS)
+def test_helper_that_the_client_has_called_is_not_a_change(project, case):
+    analysis = load_analysis(project, CACHING_HELPERS[case], "config.get(1)")
+    expected = build_bundle(analysis)
+    assert analysis(None) == 5
+    assert build_bundle(analysis) == expected
+    assert project.compute_outputs(analysis) == 15
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["time.time()", "datetime.datetime.now()", "numpy.random.default_rng().random(3)", "os.getenv('ANALYSIS_START')"],
+)
+def test_analysis_may_modify_a_global_that_differs_in_each_import(project, monkeypatch, expression):
+    monkeypatch.setenv("ANALYSIS_START", "1")
+    analysis = project.load_module(f"""
+        import datetime, numpy, os, time
+        STATE = dict(start={expression}, count=0)
+        def process(events):
+            STATE["start"] = STATE["end"] = time.time()
+            STATE["count"] += len(events)
+            return STATE["count"]
+    """)
+    assert project.compute_outputs(analysis) == 30
+
+
+@pytest.mark.parametrize(
+    ("initial_value", "statement"),
+    [
+        ("[time.time(), 0]", "X[1] += len(events); return X[1]"),
+        ("numpy.array([time.time(), 0])", "X[1] += len(events); return X[1]"),
+        ("[time.time()]", "X.extend(events.x.tolist()); return len(X) - 1"),
+        ("dict(start=time.time(), x=hist.Hist.new.Reg(1, 0, 30).Double())", "return X['x'].fill(events.x).sum()"),
+    ],
+)
+def test_accumulator_beside_a_timestamp_is_counted_once(project, initial_value, statement):
+    source = f"import time\nX = {initial_value}\ndef count(events): {statement}"
+    analysis = load_analysis(project, source, "config.count(events)")
+    assert project.compute_outputs(analysis) == 30
+    analysis(ak.Array([{"x": 1}]))
+    with pytest.raises(QueryFailedError, match=r"modifies config\.X"):
+        project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize("function", ["int", "time.ctime"])
+def test_analysis_may_modify_a_global_with_a_timestamp_in_seconds(project, function):
+    source = f"import time\nX = [{function}(time.time())]\ndef count(events): X.append(len(events)); return sum(X[1:])"
+    analysis = load_analysis(project, source, "config.count(events)")
+    sys.modules["config"].X[0] = eval(function)(time.time() - 3600)  # The value of an import an hour ago.
+    assert project.compute_outputs(analysis) == 30
+
+
+def test_assignment_to_a_nondeterministic_global_reaches_the_executor(project):
+    analysis = load_analysis(project, "import time\nX = dict(start=time.time())", "config.X['start']")
+    sys.modules["config"].X["start"] = 5.0
+    assert project.compute_outputs(analysis) == 15
+
+
+def test_modification_that_an_alias_would_miss_is_refused(project):
+    source = "import time\nTOTAL = hist.Hist.new.Reg(1, 0, 30).Double()\nX = [time.time(), TOTAL]"
+    analysis = load_analysis(project, source, "(config.X[1].fill(events.x), config.TOTAL)[1]")
+    with pytest.raises(QueryFailedError, match=r"modifies config\.X"):
+        project.compute_outputs(analysis)

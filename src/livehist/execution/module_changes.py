@@ -21,11 +21,13 @@ from livehist.execution.module_variables import (
     find_used_names,
     iter_code_names,
     iter_variables,
+    list_cached_properties,
 )
 from livehist.execution.pickling import AnalysisPickler, is_loaded_specially
 from livehist.execution.random_state import GENERATOR_TYPES
 from livehist.execution.reference_import import ImportRequest, Reference, import_reference
 from livehist.execution.value_digests import compute_digest
+from livehist.execution.value_leaves import has_aliases, list_leaf_digests
 
 _ENVIRONMENT_NAMES = ("environ", "expandvars", "getenv")
 _REMEDY = "call importlib.reload on the module to discard the change"
@@ -35,11 +37,15 @@ _confirmed_variables: set[tuple[Variable, float]] = set()
 
 
 class ModuleChanges(NamedTuple):
-    """`settings` apply as each module is imported, and `values` after the import of all `module_names`."""
+    """`settings` apply as each module is imported, and `values` after the import of all `module_names`.
+
+    `modifiable_variables` are those of `values` that hold nothing from a call on the client.
+    """
 
     settings: dict[str, dict[str, str]]
     values: dict[Variable, Any]
     module_names: list[str]
+    modifiable_variables: Collection[Variable] = ()
 
 
 class ChangedValueThatCannotBePickled:
@@ -49,8 +55,11 @@ class ChangedValueThatCannotBePickled:
 class AnalysisWithChanges:
     """Unpickling it assigns `values`. Stored queries refer to this class by its name."""
 
+    _modifiable_variables: Collection[Variable] = ()  # For stored queries that lack it.
+
     def __init__(self, analysis: Callable[[Any], Any], changes: ModuleChanges) -> None:
         self._analysis, self._values, self._module_names = analysis, changes.values, changes.module_names
+        self._modifiable_variables = changes.modifiable_variables
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
@@ -71,7 +80,8 @@ class AnalysisWithChanges:
         return outputs
 
     def _compute_digests(self) -> set[tuple[Variable, bytes]]:
-        return {(variable, compute_digest(variable.get_value(), (), GENERATOR_TYPES)) for variable in self._values}
+        variables = self._values.keys() - self._modifiable_variables
+        return {(variable, compute_digest(variable.get_value(), (), GENERATOR_TYPES)) for variable in variables}
 
 
 @cached(LRUCache(64), key=compute_digest, condition=threading.Condition())
@@ -79,8 +89,12 @@ def _get_reference(request: ImportRequest) -> Reference:
     return import_reference(request)
 
 
+def _list_directories(roots: Collection[Path]) -> set[str]:
+    return {convert(path) for path in (Path(), *roots) for convert in (os.path.abspath, os.path.realpath)}
+
+
 def _find_differences(values: Mapping[Variable, Any], reference: Reference, roots: Collection[Path]) -> list[Variable]:
-    directories = {convert(path) for path in (Path(), *roots) for convert in (os.path.abspath, os.path.realpath)}
+    directories = _list_directories(roots)
     return [
         variable
         for variable, value in values.items()
@@ -102,6 +116,25 @@ def _find_environment_values(
         variable: value for variable, value in values.items() if variable.get_source_name() in needed_names
     }
     return _find_differences(needed_values, reference, roots)
+
+
+def _find_nondeterministic_values(
+    values: Mapping[Variable, Any], request: ImportRequest, roots: Collection[Path]
+) -> list[Variable]:
+    """Return those of `values` that differ from an import only in leaves in which two imports differ too."""
+
+    def repeat_import(repetition: int) -> Reference:
+        return _get_reference(request._replace(leaf_digest_variables=list(values), repetition=repetition))
+
+    def is_nondeterministic(variable: Variable) -> bool:
+        is_stable = repeat_import(1).digests.get(variable) == _get_reference(request).digests.get(variable)
+        first, second = (repeat_import(repetition).leaf_digests[variable] for repetition in (1, 1 if is_stable else 2))
+        actual = list_leaf_digests(values[variable], _list_directories(roots), len(first))
+        return 0 < len(actual) == len(first) == len(second) and all(
+            digest == first[index] or first[index] != second[index] for index, digest in enumerate(actual)
+        )
+
+    return list(filter(is_nondeterministic, values))
 
 
 def _find_pickling_problem(variable: Variable, value: Any) -> str | None:
@@ -171,10 +204,11 @@ def find_module_changes(
     optional_names = [
         name for name in module_names if name in collector.root_names or name.rpartition(".")[2] in used_names
     ]
-    request = ImportRequest(imported_contents, settings, required_names, optional_names)
+    request = ImportRequest(imported_contents, settings, required_names, optional_names, list_cached_properties(values))
     reference, roots = _get_reference(request), list_import_roots(collector.paths)
     values = {variable: value for variable, value in values.items() if variable.module_name in reference.module_names}
     differences = _find_differences(values, reference, roots)
+    unchanged_variables = values.keys() - differences
     if not used_names.isdisjoint(_ENVIRONMENT_NAMES):
         differences += _find_environment_values(values, request, find_used_names(root_names, sources), roots)
 
@@ -185,4 +219,13 @@ def find_module_changes(
     write_times |= {Variable(name, path): get_write_time([name]) for name in settings for path in settings[name]}
     changes = _exclude_edits(values, write_times)
     changed_values = {variable: values[variable] for variable in differences if variable in changes}
-    return ModuleChanges(settings, _select_values(changed_values, used_names), reference.module_names)
+    selected_values = _select_values(changed_values, used_names)
+    unchanged_variables.update(_find_nondeterministic_values(changed_values, request, roots))
+    # Shipping detaches a value from the variables that are not shipped, which would then miss a modification.
+    unshipped_values = [value for variable, value in values.items() if variable not in changed_values]
+    modifiable_variables = [
+        variable
+        for variable, value in changed_values.items()
+        if variable in unchanged_variables and not has_aliases(value, unshipped_values)
+    ]
+    return ModuleChanges(settings, selected_values, reference.module_names, modifiable_variables)

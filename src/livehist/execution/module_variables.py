@@ -2,10 +2,11 @@
 
 import ast
 import functools
+import inspect
 import operator
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
@@ -55,6 +56,17 @@ def iter_variables(module_name: str, owner: Any = None, prefix: str = "") -> Ite
             yield variable, value
         if variable.is_defined_as(value):
             yield from iter_variables(module_name, value, f"{variable.path}.")
+
+
+def list_cached_properties(values: Mapping[Variable, Any]) -> list[tuple[Variable, str]]:
+    """Return the name of each `cached_property` that has been evaluated on one of `values`."""
+    return [
+        (variable, name)
+        for variable, value in values.items()
+        if not isinstance(value, ModuleType | type)
+        for name in list(getattr(value, "__dict__", ()))
+        if isinstance(inspect.getattr_static(type(value), name, None), functools.cached_property)
+    ]
 
 
 def iter_code_names(code: CodeType) -> Iterator[str]:

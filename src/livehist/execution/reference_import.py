@@ -21,19 +21,26 @@ from livehist.execution.local_modules import get_module_name
 from livehist.execution.module_settings import apply_settings
 from livehist.execution.module_variables import Variable, iter_variables
 from livehist.execution.value_digests import compute_digest
+from livehist.execution.value_leaves import list_leaf_digests
 
 IMPORT_TIMEOUT_SECONDS = 600
 _ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR", "USER"})  # A worker has its own.
 
 
 class ImportRequest(NamedTuple):
-    """`contents` has the shipped files by relative path. The analysis may never import `optional_module_names`."""
+    """`contents` has the shipped files by relative path. The analysis may never import `optional_module_names`.
+
+    `cached_properties` are evaluated after the import. `repetition` distinguishes the imports of equal requests.
+    """
 
     contents: Mapping[str, bytes]
     settings: Mapping[str, dict[str, str]]
     module_names: Sequence[str]
     optional_module_names: Sequence[str]
+    cached_properties: Sequence[tuple[Variable, str]]
     keeps_environment: bool = True
+    leaf_digest_variables: Sequence[Variable] = ()
+    repetition: int = 0
 
 
 class Reference(NamedTuple):
@@ -42,6 +49,7 @@ class Reference(NamedTuple):
     module_names: list[str]
     digests: dict[Variable, bytes]
     library_object_ids: dict[Variable, int]
+    leaf_digests: dict[Variable, list[bytes]]
 
 
 def _import_modules(request: ImportRequest, directory: str) -> Reference:
@@ -65,14 +73,21 @@ def _import_modules(request: ImportRequest, directory: str) -> Reference:
             importlib.import_module(name)
     module_names = [name for name in sys.modules if name in shipped_names]
     values = dict(item for name in module_names for item in iter_variables(name))
+    digests = {variable: compute_digest(value, [directory]) for variable, value in values.items()}
+    leaf_digests = {item: list_leaf_digests(values.get(item), [directory]) for item in request.leaf_digest_variables}
+    for variable, name in request.cached_properties:  # Last, so that their effects on other variables are differences.
+        with contextlib.suppress(Exception):
+            getattr(values[variable], name)
+            digests[variable] = compute_digest(values[variable], [directory])
     return Reference(
         module_names,
-        {variable: compute_digest(value, [directory]) for variable, value in values.items()},
+        digests,
         {
             variable: id(value)
             for variable, value in values.items()
             if client_values.get(variable) is value and not isinstance(value, str)
         },
+        leaf_digests,
     )
 
 

@@ -21,15 +21,22 @@ _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 MAX_DEPTH = 200
 
 
-def _list_definition_parts(value: Any) -> Sequence[Any] | None:
+def _list_cells(function: FunctionType) -> Sequence[CellType]:
+    """Return the closure of `function`, without the cache that a call of a `singledispatch` function fills."""
+    cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
+    cache_names = ("cache_token", "dispatch_cache") if function.__globals__ is vars(functools) else ()
+    return [cell for name, cell in cells.items() if name not in cache_names]
+
+
+def list_definition_parts(value: Any) -> Sequence[Any] | None:
     """Return what determines a function, class or decorated function, or None for any other object."""
     if isinstance(value, FunctionType):
-        return [value.__module__, value.__code__, value.__closure__]
+        return [value.__module__, value.__code__, _list_cells(value)]
     if isinstance(value, type):
         return [value.__module__, value.__qualname__, value.__bases__]
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
         wrapped = value.__wrapped__
-        return [type(value), _list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
+        return [type(value), list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
     return None
 
 
@@ -43,11 +50,12 @@ def list_members(owner: Any) -> dict[str, Any]:
         if isinstance(value, FunctionType) or not (name.startswith("__") and name.endswith("__"))
     }
     if isinstance(owner, FunctionType):
+        members.pop("_clear_cache", None)  # A bound method of the cache of `singledispatch`.
         members |= {"__defaults__": owner.__defaults__, "__kwdefaults__": owner.__kwdefaults__}
     return members
 
 
-def _list_parts(value: Any) -> Sequence[Any]:
+def list_parts(value: Any) -> Sequence[Any]:
     if type(value) in (list, tuple):
         return [repr(value)] if _NUMBER_TYPES.issuperset(map(type, value)) else list(value)
     if type(value) in (dict, MappingProxyType):
@@ -67,7 +75,7 @@ def _list_parts(value: Any) -> Sequence[Any]:
             return [value.dtype.str, value.shape, xxhash.xxh3_128_digest(value.ravel().data)]
     if callable(value) and is_importable(value):
         return [value.__module__, value.__qualname__]
-    if (parts := _list_definition_parts(value)) is not None:
+    if (parts := list_definition_parts(value)) is not None:
         return [parts, list_members(value)]
     if isinstance(reduction := value.__reduce_ex__(4), str):
         return [reduction]
@@ -94,7 +102,7 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
                 hasher.update(b"".join(sorted(hash_value(member, depth + 1) for member in item)))
             elif depth < MAX_DEPTH and not isinstance(item, ignored_types):
                 try:
-                    parts = _list_parts(item)
+                    parts = list_parts(item)
                 except Exception:  # An extension type that cannot be pickled shows only its `repr`.
                     parts = [_ADDRESS.sub("", repr(item))]
                 for part in parts:
@@ -102,4 +110,4 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
             digest_by_id[id(item)] = item, hasher.digest()
         return digest_by_id[id(item)][1]
 
-    return hash_value(_list_definition_parts(value) or value, 0)
+    return hash_value(list_definition_parts(value) or value, 0)
