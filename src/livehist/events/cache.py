@@ -4,39 +4,32 @@ import contextlib
 import os
 import threading
 import uuid
-from collections import OrderedDict
 from collections.abc import Hashable
+from operator import itemgetter
 from typing import Generic, TypeVar
+
+from cachetools import LRUCache
 
 T = TypeVar("T")
 
 
 class LruCache(Generic[T]):
-    """A thread-safe cache that evicts the least recently used values when their total size exceeds `capacity`."""
+    """A thread-safe `LRUCache` whose caller gives the size of each value. A value above `capacity` is not stored."""
 
     def __init__(self, capacity: int) -> None:
-        self.capacity = capacity
-        self.size = 0
-        self._items: OrderedDict[Hashable, tuple[T, int]] = OrderedDict()
+        self._items: LRUCache[Hashable, tuple[T, int]] = LRUCache(capacity, getsizeof=itemgetter(1))
         self._lock = threading.Lock()
 
     def get(self, key: Hashable) -> T | None:
         with self._lock:
-            if (item := self._items.get(key)) is None:
-                return None
-            self._items.move_to_end(key)
-            return item[0]
+            return self._items[key][0] if key in self._items else None
 
     def put(self, key: Hashable, value: T, size: int = 1) -> None:
         with self._lock:
-            if key in self._items:
-                self.size -= self._items.pop(key)[1]
-            if size > self.capacity:
-                return
-            self._items[key] = value, size
-            self.size += size
-            while self.size > self.capacity:
-                self.size -= self._items.popitem(last=False)[1][1]
+            if size <= self._items.maxsize:
+                self._items[key] = value, size
+            else:
+                self._items.pop(key, None)
 
 
 def write_cache_file(path: str, content: bytes) -> None:
