@@ -7,7 +7,6 @@ import random
 import shutil
 import ssl
 import sys
-from pathlib import Path
 
 import psutil
 import pytest
@@ -21,6 +20,7 @@ from livehist.storage.etcd_announcements import receive_announcements
 from livehist.storage.etcd_log import commit_logged_entries
 from livehist.storage.etcd_member import FORCE_FILE_NAME
 from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
+from tests.history.faults import emulate_reboot
 from tests.metadata_checks import check_metadata_store
 
 ADMISSION_WAIT_SECONDS = 4
@@ -61,11 +61,6 @@ def restore_backup(backup_directory, directory, *, is_block_level=False):
         record = json.loads((directory / "state.json").read_text())
         record["marker_ctime_ns"] = (directory / f"data/marker-{record['marker_index']}").stat().st_ctime_ns
         (directory / "state.json").write_text(json.dumps(record))
-
-
-def emulate_reboot(directory):
-    disk_id = json.loads((directory / "state.json").read_text())["state"]["disk_id"]
-    Path(f"/dev/shm/livehist-etcd-{disk_id}").unlink(missing_ok=True)
 
 
 def fail_write(path, content):

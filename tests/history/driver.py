@@ -74,7 +74,8 @@ class FaultDriver:
             leader = self._client.get_cluster_status().leader
             time.sleep(REBOOT_INTERVAL_SECONDS)
             masters = [node for node in self._cluster.nodes if node.role == "master"]
-            assert any(faults.find_volatile_path(node).exists() for node in masters), "a reboot would be a mere kill"
+            counter_paths = (faults.find_volatile_path(node.state_directory / "etcd") for node in masters)
+            assert any(path.exists() for path in counter_paths), "a reboot would be a mere kill"
             masters = sorted(masters, key=lambda node: node.name != leader)[:count]
             with contextlib.ExitStack() as stack:
                 for node in masters:

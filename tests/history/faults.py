@@ -40,17 +40,21 @@ def kill_nodes(cluster, nodes):
         cluster.restart_node(node.name)
 
 
-def find_volatile_path(master):
-    """Return the path of the counter that `master` keeps on tmpfs. It is absent from a reboot until the admission."""
-    disk_id = json.loads((master.state_directory / "etcd/state.json").read_bytes())["state"]["disk_id"]
+def find_volatile_path(etcd_directory):
+    """Return the path of the counter that a member keeps on tmpfs. It is absent from a reboot until the admission."""
+    disk_id = json.loads((etcd_directory / "state.json").read_bytes())["state"]["disk_id"]
     return Path(f"/dev/shm/livehist-etcd-{disk_id}")
+
+
+def emulate_reboot(etcd_directory):
+    find_volatile_path(etcd_directory).unlink(missing_ok=True)
 
 
 @contextlib.contextmanager
 def reboot_masters(cluster, masters):
     with kill_nodes(cluster, masters):
         for master in masters:
-            find_volatile_path(master).unlink(missing_ok=True)
+            emulate_reboot(master.state_directory / "etcd")
         yield
 
 
