@@ -5,7 +5,7 @@ import hashlib
 import itertools
 import re
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
@@ -37,6 +37,7 @@ class QueryTable:
         self._blobs = blobs
         self._catalog = catalog
         self._blobs_by_digest: dict[str, str] = {}
+        self._definition_blob_counts: Counter[str] = Counter()  # Many queries share their code and manifests.
         self._pinned_artifacts: dict[str, dict[str, str]] = {}  # By the ID of a query that is being submitted.
         self._submission_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -66,7 +67,8 @@ class QueryTable:
 
     def list_blobs(self) -> set[str]:
         pinned = (blobs_by_digest.values() for blobs_by_digest in self._pinned_artifacts.values())
-        return set[str]().union(*pinned, *(query.list_blobs() for query in self.queries.values()))
+        outputs = (query.state.blobs for query in self.queries.values())
+        return set(self._definition_blob_counts).union(*pinned, *outputs)
 
     def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
         return [
@@ -116,9 +118,13 @@ class QueryTable:
                 if query.status.is_final and query.state.info.committed_at < cutoff:
                     await query.commit_deletion()
                     del self.queries[query.id], self._queries_by_user[query.state.info.user][query.id]
-                    self._forget_artifacts(query)
+                    self._forget_definition(query)
 
-    def _forget_artifacts(self, deleted: StoredQuery) -> None:
+    def _forget_definition(self, deleted: StoredQuery) -> None:
+        for name in deleted.list_definition_blobs():
+            self._definition_blob_counts[name] -= 1
+            if not self._definition_blob_counts[name]:
+                del self._definition_blob_counts[name]
         for digest in deleted.definition.blobs_by_digest:
             blobs = (query.definition.blobs_by_digest.get(digest) for query in self.queries.values())
             if blob := next(filter(None, blobs), None):
@@ -128,6 +134,7 @@ class QueryTable:
 
     def _add_query(self, query: StoredQuery) -> None:
         self.queries[query.id] = self._queries_by_user[query.state.info.user][query.id] = query
+        self._definition_blob_counts.update(query.list_definition_blobs())
         self._blobs_by_digest.update(query.definition.blobs_by_digest)
 
     async def _build_query(self, request: Submit, user: str, status: Status, pinned: dict[str, str]) -> StoredQuery:

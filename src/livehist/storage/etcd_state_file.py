@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import secrets
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 # A block-level restore preserves ctimes. It needs a reboot, which empties this tmpfs, or it leaves this tmpfs as it is.
 VOLATILE_DIRECTORY = Path("/dev/shm")
+_VOLATILE_PREFIX = "livehist-etcd-"
+_VOLATILE_RETENTION_SECONDS = 7 * 86400
 
 
 class _StateRecord(msgspec.Struct):
@@ -53,6 +56,7 @@ class MemberStateFile:
         create_directory(directory)
         delete_temporary_files(directory)
         self._load_record()
+        _delete_expired_counters()
 
     async def update_state(self, **changes: Any) -> None:
         await asyncio.wrap_future(self._executor.submit(self._write_record, changes))
@@ -61,7 +65,7 @@ class MemberStateFile:
         return self.data_directory / f"marker-{index}"
 
     def _get_volatile_path(self, state: MemberState) -> Path:
-        return VOLATILE_DIRECTORY / f"livehist-etcd-{state.disk_id}"
+        return VOLATILE_DIRECTORY / (_VOLATILE_PREFIX + state.disk_id)
 
     def _has_latest_counter(self, state: MemberState) -> bool:
         path = self._get_volatile_path(state)
@@ -109,3 +113,11 @@ class MemberStateFile:
         write_file(self._path, [msgspec.json.encode(_StateRecord(state, marker_index, marker_path.stat().st_ctime_ns))])
         self.state, self.is_copy, self._marker_index = state, False, marker_index
         self._write_volatile_counter()
+
+
+def _delete_expired_counters() -> None:
+    """Temporary clusters leave counters behind. A member that loses its counter starts as after a reboot."""
+    for path in VOLATILE_DIRECTORY.glob(_VOLATILE_PREFIX + "*"):
+        with contextlib.suppress(OSError):  # It may belong to another account.
+            if path.lstat().st_mtime < time.time() - _VOLATILE_RETENTION_SECONDS:
+                path.unlink()
