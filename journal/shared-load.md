@@ -97,5 +97,11 @@ fills its queue.
 ### Heavy query
 
 Executors get about 80% of a worker's only core. On ten workers, `top` gave 11 to 14% to the virtual machine's memory monitor
-(`kdamond`), 3 to 4% to its agent and network tunnel, 2% to other tenants and **1% to the worker daemon**. So no scheduler can get
-under about 1.22 times CPU time per slot on these machines.
+(`kdamond`), 3 to 4% to its agent and network tunnel, 2% to other tenants and **1% to the worker daemon**. That alone made
+1.22 times CPU time per slot. It varies: in one later run executors got 91%.
+
+### On 600 workers
+
+The first run met every target but the wait for views of 20 MB results. A later run on the same cluster was slower: small queries
+took 3.7 s at p95 instead of 2.8 s. We did not profile it. One suspect was that the leader listed every module of all 1,100
+retained queries each second to collect garbage. It now keeps reference counts, with no measurement of the gain.
