@@ -12,7 +12,10 @@ that ran nothing else. Seconds, as the median and range.
 | `baseline`, new data (`--seed 7`) | 3.27 (2.88 to 4.83) | 0.52 (0.51 to 0.55) | 2.08 (1.96 to 2.21) | 2.67 (2.43 to 2.82) | 5.18 (5.02 to 5.54) |
 | 82b0d66, on those data | 1.25 (1.15 to 1.26) | 0.35 (0.35 to 0.36) | 1.83 (1.83 to 1.87) | 1.52 (1.49 to 1.52) | 3.70 (3.70 to 3.71) |
 | `baseline`, new data (`--seed 11`) | 3.89 (3.53 to 4.12) | 0.53 (0.51 to 0.55) | 2.14 (2.06 to 2.23) | 2.62 (2.49 to 2.97) | 5.22 (5.14 to 5.76) |
-| 899032c, on those data | 1.40 (1.22 to 1.74) | 0.33 (0.32 to 0.40) | 1.88 (1.64 to 2.04) | 1.65 (1.52 to 1.94) | 3.86 (3.47 to 4.38) |
+| 899032c, with the same seed | 1.40 (1.22 to 1.74) | 0.33 (0.32 to 0.40) | 1.88 (1.64 to 2.04) | 1.65 (1.52 to 1.94) | 3.86 (3.47 to 4.38) |
+
+Alternating with release 0.1.0 (04acd23), 899032c took 3.75 s (3.59 to 3.99) against 4.18 s (3.71 to 4.24), which is within the
+noise: the work between them was on concurrent queries and on large clusters.
 
 The changes' own gains are in awkward-fast-paths.md (light and heavy), executor-transfer.md (typical), basket-index.md
 (registration) and packet-policies.md.
