@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import json
 import statistics
 import sys
 
@@ -92,15 +93,11 @@ def _print_table(title, columns, cells_by_row):
     print(*(f"| {' | '.join(row)} |" for row in rows), "", sep="\n", flush=True)
 
 
-def _format_first_run(results):
-    return "" if results[0]["first_seconds"] is None else f"{_compute_median(results, 'first_seconds'):.2f} s"
-
-
 def _print_measurements(rounds, queries):
     formats = {
         "Median time (range)": lambda results: format_times(_list_times(results)),
-        "First run, with compilation": _format_first_run,
-        "Chosen settings": lambda results: ", ".join(sorted({str(result["setting"]) for result in results})),
+        "First run, with compilation": lambda results: f"{_compute_median(results, 'first_seconds'):.2f} s",
+        "Chosen settings": lambda results: ", ".join(sorted({json.dumps(result["setting"]) for result in results})),
         "Difference in counts": lambda results: f"{max(result['count_difference'] for result in results):.0f}",
     }
     for title, format_cell in formats.items():

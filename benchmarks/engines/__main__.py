@@ -14,17 +14,16 @@ from benchmarks.timing import time_call
 MIN_TIMED_SECONDS = 0.5
 
 
-def measure_query(engine, query, settings, needs_first_run):
-    """Choose the fastest of `settings` with one run of each. Then time it, repeatedly if it is short."""
-    first_seconds, outputs, times = None, [], []
+def measure_query(engine, query, settings):
+    """Warm up, and choose the fastest of `settings` with one run of each. Then time it, repeatedly if it is short."""
+    outputs, times = [], []
 
     def time_setting(setting):
         seconds, result = time_call(engine.run_query, query, setting)
         outputs.append(result)
         return seconds
 
-    if needs_first_run:
-        first_seconds = time_setting(settings[0])
+    first_seconds = time_setting(settings[0])
     setting = min(settings, key=time_setting) if len(settings) > 1 else settings[0]
     while sum(times) < MIN_TIMED_SECONDS:
         times.append(time_setting(setting))
@@ -45,10 +44,8 @@ def main():
         engine = importlib.import_module(f"benchmarks.engines.{task.module}").Engine(task, stack)
         results = {}
         for query in task.queries:
-            # livehist compiles and starts executors for each analysis. The peers warm up only once.
-            needs_first_run = not results or task.module.startswith("livehist")
             settings = [task.setting_by_query[query]] if query in task.setting_by_query else engine.settings
-            results[query] = measure_query(engine, query, settings, needs_first_run)
+            results[query] = measure_query(engine, query, settings)
             if pass_count := task.pass_count_by_query.get(query):
                 seconds, outputs = time_call(engine.run_query, query, results[query]["setting"], pass_count)
                 results[query] |= {"long_times": [seconds], "long_outputs": outputs}
