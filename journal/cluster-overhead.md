@@ -1,6 +1,26 @@
 # The cluster against a bare loop
 
-The target is 90% of a bare loop's throughput. **It is missed:** the cluster reaches about 76 to 80%.
+The target is 90% of a bare loop's throughput. **It is missed:** in runs of several seconds the cluster reaches 86% with
+awkward code and 78% with compiled code.
+
+## Short and long runs
+
+The loop's Q1 over 1,600 files lasts 0.1 s, so it measured submit latency as much as throughput. **Wrong guess:** that
+longer runs would close the gap. At 2edc53b, on 16 cores, medians of three alternating runs:
+
+| Runs | Q1, awkward | Q1, compiled | Five queries, awkward | Five queries, compiled |
+| --- | --- | --- | --- | --- |
+| 1,600 files | 51% | 50% | 78% | 71% |
+| 2 to 20 names for each file | 67% | 64% | 86% | 78% |
+
+The cluster adds 0.10 s to 1,600 chunks of awkward Q1, and 0.97 s to 32,000. That is about 60 ms per query and 0.45 ms per
+chunk and slot.
+
+- The loop used to pickle its 1,600 file records for each process in each run, which flattered the cluster. Its processes
+  now inherit them. Its Q1 took 0.12 to 0.13 s before and 0.105 s after (not alternating), so the ratios further down are
+  too high.
+- Registering the same names as several data sets was rejected. Chunks are ordered by a hash of the file name, so the
+  cluster would read a file 20 times in a row, from the CPU's cache, and the loop would not.
 
 ## Where the time goes
 
@@ -44,6 +64,6 @@ time limit of 240 s, where the others took 195 and 238 s, and left no output. At
 
 ## The limit of this design
 
-The loop takes 120 ms for Q1. Submission and the durable commit alone take about 20 ms, which caps Q1 at 86% and Q4 at
-95%. Not built: sending the next packet to an executor that is still busy. It would remove the wait between packets, but a
+The loop takes 105 ms for the short Q1. Submission and the durable commit alone take about 20 ms, which caps it at 84% and
+Q4 at 95%. Not built: sending the next packet to an executor that is still busy. It would remove the wait between packets, but a
 queued packet could no longer be cancelled or overtaken without the executor's cooperation.
