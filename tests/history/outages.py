@@ -47,7 +47,9 @@ class Outages:
         return any(first <= start and end <= last for first, last in intervals)
 
     def has_fault(self, start, end):
-        intervals = (self._get_interval(fault, RECOVERY_SECONDS) for fault in self._faults)
+        """A worker's `slow_disk` does not count: it explains no failed request, and may last for the whole run."""
+        faults = (fault for fault in self._faults if (fault["role"], fault["kind"]) != ("worker", "slow_disk"))
+        intervals = (self._get_interval(fault, RECOVERY_SECONDS) for fault in faults)
         return any(first <= end and start <= last for first, last in intervals)
 
     def list_stall_intervals(self):

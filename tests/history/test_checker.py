@@ -188,6 +188,14 @@ VIOLATING_CHANGES = {
         "error",
         {"register": {"error": "RegistrationError"}, "audit": {"counts_by_dataset": {}}},
     ),
+    "failed registration with only a slow disk": (
+        "error",
+        {
+            "register": {"error": "RegistrationError"},
+            "audit": {"counts_by_dataset": {}},
+            "fault2": build_fault("worker", "slow_disk", "worker0", 0, None),
+        },
+    ),
     "failed registration that took effect": ("registration", {"register": {"error": "RegistrationError", "end": 102}}),
     "lost token": ("error", {"view1": {"error": "AuthenticationError"}}),
 }
