@@ -34,7 +34,7 @@ A model that wrote neither the system nor the original checker repeated that run
 [extended checker](#extension-to-the-documented-promises). The node faults' schedule started 29 s late by accident, so its
 first faults came back to back, and one of the five full disks on masters was skipped. Of the final commits, 326 were
 complete, 142 stopped, 41 cancelled and 21 incomplete. The longest query took 39 s. No daemon exited by itself. Two
-scheduling fixes, 20a791f and be7fa5c, are later than this run, and have not run on separate machines.
+scheduling fixes, 20a791f and be7fa5c, are later than this run.
 
 ## Extension to the documented promises
 
@@ -111,7 +111,7 @@ In the failed run, a master refused writes for 2.2 s and then replaced its intac
 not be written either, so the cause is inferred: three exits of etcd with free disk space counted as corruption. The earlier
 finding on `RLIMIT_FSIZE` had seen this rejoin and treated it as harmless. Another master lost its disk 3.5 s later, before
 the promotion, which left one of two voters, and only a forced recovery could have continued. An exit now counts only if a
-probe write succeeds. That run has not been repeated with the fix. Every rejoin has the same window, including the one that
+probe write succeeds. The [repetition](#repetition-at-899032c) passed. Every rejoin has the same window, including the one that
 follows the reboot of a single master.
 
 ## 995 machines
@@ -129,3 +129,60 @@ chunks have no logged start. Its time of loss is known only within 290 s, and th
 held sole replicas, and 19 attempts ended `incomplete`.
 
 Queries of 100 files took 3.6 s at the median and 8.3 s at p95, behind chunks of 17 s.
+
+## 610 machines
+
+Commit 407fd17, with 600 workers. The heavy query (440 scales) ended complete after 630 s, beside 186 other queries. A model that
+did not run it checked the record.
+
+Faults: 25 workers killed for 20 s; one disk at 1 MiB/s; one site's executors paused for 95% of 100 s; a sub-master cut off for about
+40 s; a power loss and emulated reboot of the leader. The pause has no fault record, so it excuses nothing.
+
+One machine was lost with its execution log after the load had ended. With `--no-all-logs` there is **no violation** in 4,591 views.
+Without it there are **51 `evidence` violations**, one per query: 1,276 of 212,632 saved chunks have no logged start. They are
+plausibly that worker's alone, but this is not proven:
+
+- The other 599 logs are present.
+- The lost worker holds a replica of 197 of these chunks, and no other worker of more than 22. A third of an average worker's chunks
+  are on its own disk, so a second lost log would show. All but 35 have a replica at its site.
+- Against it, that worker must have been the fastest of all. The median worker was alone in starting 323 saved chunks, and the
+  fastest 1,030. For the heavy query, 96 chunks have no start, while the median worker started 34 and the fastest 76.
+
+The worst lag was 7.0 s, for the heavy query at the leader's power loss; no other exceeded 3 s. None of the 235,625 logged starts
+followed its chunk's save. Five attempts over unreplicated files ended `incomplete`, with one to three chunks missing. Queries of
+100 files that were not stopped took 3.3 s at the median and 7.4 s at p95.
+
+32 of 130 registrations failed, since a registration needs every storage root. The `error` rule was too weak here: any fault excused
+a failure, and the slow disk lasted 522 s. A worker's slow disk no longer counts. The result is the same, and each of the 32 messages
+names a root or site that had a fault at that time.
+
+## Repetition at 899032c
+
+| Run | Faults | Queries | Views | Chunks saved / started | Lag (s) | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 sites, seed 1, 12 rounds | 210 | 423 | 6,381 | 63,278 / 73,146 | 8.3 (11.8) | 0 |
+| 22 machines, seed 1 | 227 | 355 | 6,515 | 53,809 / 64,233 | **10.08** (12.5) | 0 |
+
+The first is the run that had lost its quorum at cafa5e7. An attempt at bb951a1 was killed by accident within three minutes, without
+a result. In neither run of the table did a chunk start after its save.
+
+**The lag of 10.08 s exceeds the limit of 10 s, and passed only by the clock tolerance of 0.1 s.** Two masters rebooted in succession:
+
+| Time (s) | Event |
+| --- | --- |
+| 0.0 | A commit of a query with a 20 MB result |
+| 0.2 | The leader loses power, before the client has that view. |
+| 2.5 | It listens again, which ends its fault for the checker. Its etcd member has yet to rejoin. |
+| 3.5 | A second master loses power, and etcd has no quorum. |
+| 6.3 | That master listens again. |
+| 11.8 | The third master leads. |
+| 12.5 | The client receives a view. Of this wait, 2.4 s coincide with a sub-master fault and do not count. |
+
+Another query lagged 9.9 s in the same interval; elsewhere the maximum was 5.7 s. The same seed gave 3.6 s at 6b93eea, where a
+rebooted master could vote without a rejoin, so this is probably the cost of treating its disk as a copy. The logs do not show how the
+5.5 s after the second restart divide between admission and the two elections. It is not fixed.
+
+The test's boot script called a helper with an outdated signature, and was corrected during the run. The loss of all three masters
+therefore lasted 47 s instead of 2 s, and one had already been down for 35 s. Every client waited, and views resumed within 5 s of
+the restart. The later power losses began late, and the last two, which the table does not count, came after the load. No daemon
+exited by itself.
