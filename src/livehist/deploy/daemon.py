@@ -6,7 +6,6 @@ import faulthandler
 import gc
 import logging
 import signal
-import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -58,12 +57,7 @@ def _serve_metrics(config: NodeConfig) -> None:
 
 
 def load_credentials(config: NodeConfig) -> Credentials:
-    """The TLS contexts enforce the revocation list in `ca_file`, if it has one."""
-    credentials = load_node_credentials(config.tls) if config.tls else Credentials(cluster_secret=config.cluster_secret)
-    for context in (credentials.client_context, credentials.server_context):
-        if context is not None and context.cert_store_stats()["crl"]:
-            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
-    return credentials
+    return load_node_credentials(config.tls) if config.tls else Credentials(cluster_secret=config.cluster_secret)
 
 
 async def _serve_node(config: NodeConfig) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Annotated, Any
 
 from msgspec import Meta, field
+from msgspec.structs import replace
 
 from livehist.deploy.config import (
     ConfigTable,
@@ -198,9 +199,8 @@ class TopologyPlanner:
 
     def _resolve_root(self, root: StorageRoot) -> StorageRoot:
         index_directory = root.index_directory or get_index_directory(self._state_directory, root.name)
-        return StorageRoot(
-            root.name,
-            resolve_location(self._base_directory, root.location),
-            resolve_location(self._base_directory, index_directory),
-            root.data_server_count,
+        return replace(
+            root,
+            location=resolve_location(self._base_directory, root.location),
+            index_directory=resolve_location(self._base_directory, index_directory),
         )

@@ -193,14 +193,14 @@ def _pad_size(size: int) -> int:
 
 
 def encode_partial(coverage: BitMap, root: AnyNode | None, compress: bool, dense: bool) -> list[Buffer]:
-    writer = _BodyWriter(dense)
-    header = msgspec.msgpack.encode(_Header(coverage.serialize(), root), enc_hook=writer.add_field)
+    writer, fields = _BodyWriter(dense), _Header(coverage.serialize(), root)
+    header = msgspec.msgpack.encode(fields, enc_hook=writer.add_field)
     if writer.decoded_size > MAX_DECODED_BYTES:
         raise OutputError(f"the exact sums need {writer.decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
     if writer.unpacked_pairs:
         writer.pack_body()
         records = iter(writer.records)
-        header = msgspec.msgpack.encode(_Header(coverage.serialize(), root), enc_hook=lambda _: next(records))
+        header = msgspec.msgpack.encode(fields, enc_hook=lambda _: next(records))
     body = writer.list_buffers()
     prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, compress, len(header), sum(map(len, body)))
     if compress:
