@@ -94,6 +94,12 @@ rarer scan for overdue packets gave 14 and 15 ms. Sharing one report among sever
 gave 19 and 22 ms, and were dropped. Over 95% of the slow pulls fall in the first seconds, while grants arrive and every worker
 fills its queue.
 
+### The first query of a cluster
+
+Workers fetched every module again for each user, and their first fetch made a sub-master perform 100 TLS handshakes at once. They
+now cache 32 MB of modules and keep one call connection open. Neither gain was measured apart from spare executors
+(executor-start.md). Together they took the first light query on 600 workers from 7.4 to 3.4 s, in one run each.
+
 ### Heavy query
 
 Executors get about 80% of a worker's only core. On ten workers, `top` gave 11 to 14% to the virtual machine's memory monitor
