@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tracemalloc
 
+import hist
 import numpy as np
 import pytest
 import zstandard
@@ -60,6 +61,27 @@ def test_encoded_size_follows_occupancy(occupancy, max_bytes_per_element):
     partial = merge_partials(create_partial(generator.lognormal(size=len(mask)) * mask, rank) for rank in range(8))
     assert sum(map(len, partial.encode())) < max_bytes_per_element * len(mask)
     assert np.array_equal(transmit_partial(partial).outputs.to_user(), partial.outputs.to_user())
+
+
+@pytest.mark.parametrize(
+    "create_value",
+    [
+        create_mixed_output,
+        lambda rank: hist.Hist.new.Var(np.arange(1e4)).StrCat([], growth=True).Double(),
+        lambda rank: hist.Hist.new.Reg(1, 0, 1, label="x" * 10_000).Double(),
+        lambda rank: hist.Hist(hist.axis.Boolean(), metadata="x" * 10_000),
+        lambda rank: hist.Hist.new.StrCat(["x" * 10_000]).Double(),
+        lambda rank: hist.Hist.new.StrCat([], growth=True).Double().fill([str(rank) * 1000]),
+        lambda rank: {key: [] for key in range(100)},
+        lambda rank: {key: {} for key in range(100)},
+        lambda rank: set(range(1000)),
+        lambda rank: 2**60_000,
+        lambda rank: np.full(100, 2.0 ** (-50 * rank)),
+    ],
+)
+def test_byte_count_is_close_to_the_encoded_size(create_value):
+    partial = merge_partials(create_partial(create_value(rank), rank) for rank in range(20))
+    assert 0.7 < partial.byte_count / sum(map(len, partial.encode())) < 5
 
 
 def test_encoded_buffers_survive_a_later_merge():

@@ -17,7 +17,7 @@ from livehist.errors import OutputError, ProtocolError
 from livehist.model.chunks import MAX_CHUNK_COUNT
 from livehist.model.codec import Buffer, check_format_version
 from livehist.outputs.compression import compress_buffers, compress_tags, decompress_frame, decompress_tags
-from livehist.outputs.exact import ExactArray, ExactScalar, drop_zero_terms, iter_pairs
+from livehist.outputs.exact import MIN_PACKED_LENGTH, ExactArray, ExactScalar, drop_zero_terms, iter_pairs
 from livehist.outputs.kernels import Bytes, Floats, compute_max_packed_size, join_buffers, pack_pairs, unpack_pairs
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.mapping import AnyNode
@@ -27,7 +27,6 @@ from livehist.outputs.plain import decode_integer, encode_integer
 FORMAT_VERSION = 1
 _MAGIC = b"LHPT"
 _PREFIX = struct.Struct("<4sHHQQ")  # Magic, version, is_compressed, header size, uncompressed body size.
-_MIN_PACKED_LENGTH = 2048
 _MAX_JOINED_BYTES = 2**16  # Smaller sections are copied into one buffer, to save system calls.
 _MAX_TERM_COUNT = 256
 
@@ -114,7 +113,7 @@ class _BodyWriter:
         terms = drop_zero_terms(array.terms)
         record = _ArrayRecord(array.length, len(terms), array.carries is not None, [])
         self.decoded_size += record.decoded_size
-        if self._dense or array.length < _MIN_PACKED_LENGTH:
+        if self._dense or array.length < MIN_PACKED_LENGTH:
             self._sections += [term.data for term in terms]
         else:
             for pair in iter_pairs(terms):
@@ -176,7 +175,7 @@ class _BodyReader:
     def _read_dense(self, length: int, dtype: type) -> Any:
         values: Any = np.frombuffer(self._read_section(8 * length), dtype)
         # A small array is copied, so that it does not keep a large payload alive.
-        is_shared = length >= _MIN_PACKED_LENGTH and values.flags.writeable and values.flags.aligned
+        is_shared = length >= MIN_PACKED_LENGTH and values.flags.writeable and values.flags.aligned
         return values if is_shared else values.copy()
 
 

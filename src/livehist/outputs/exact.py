@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from livehist.outputs.kernels import ABSENT_TERM, Floats, Offsets, Rows, add_rows, find_filled_rows, two_sum
 
 ZERO_OFFSET: Offsets = np.zeros(1, np.int64)
+MIN_PACKED_LENGTH = 2048  # The terms of a shorter array are encoded densely.
 _CARRY_EXPONENT = 1000
 
 
@@ -86,6 +87,8 @@ class ExactArray:
 
     def estimate_encoded_size(self) -> int:
         term_count = len(self.buffers)
+        if self.carries is not None or (term_count > 2 and self.length < MIN_PACKED_LENGTH):
+            return 8 * self.length * (term_count + 1)
         return self.length * (9 if term_count == 2 else 8 * min(term_count, 2))
 
     @np.errstate(invalid="ignore")

@@ -10,11 +10,12 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
+from livehist.model.codec import encode
 from livehist.outputs.axes import Axis, Category, combine_offsets, list_axis_offsets
 from livehist.outputs.exact import ExactArray
 from livehist.outputs.kernels import Offsets, Rows
 from livehist.outputs.limits import MAX_AXIS_COUNT, MAX_OUTPUT_BYTES
-from livehist.outputs.nodes import Count, Node, check_equal, check_format
+from livehist.outputs.nodes import NODE_HEADER_BYTES, Count, Node, check_equal, check_format
 from livehist.outputs.plain import decode_plain
 
 RowKey = tuple[Category, ...]
@@ -80,7 +81,8 @@ class HistogramNode(Node):
         return self._compute_size([{}] * len(self.axes))
 
     def estimate_encoded_size(self) -> int:
-        return self.total.estimate_encoded_size() + (64 + 8 * len(self.row_by_key)) * len(self.axes)
+        description = encode((self.attributes, self.axes, self.category_orders, self.row_by_key))
+        return NODE_HEADER_BYTES + len(description) + self.total.estimate_encoded_size()
 
     def check_merge(self, other: Self) -> int:
         check_equal("storage", self.storage, other.storage)

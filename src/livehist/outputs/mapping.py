@@ -11,6 +11,7 @@ from livehist.model.client_messages import OutputSelection
 from livehist.outputs.histogram import HistogramNode
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.nodes import (
+    NODE_HEADER_BYTES,
     ArrayNode,
     Node,
     NoneNode,
@@ -24,6 +25,7 @@ from livehist.outputs.plain import decode_plain, encode_plain
 
 KeyPath = tuple[Any, ...]
 _ROOT_NAME = "output"
+_ENTRY_HEADER_BYTES = 16
 
 
 def format_path(path: KeyPath) -> str:
@@ -82,7 +84,10 @@ class DictNode(Node):
         return sum(len(key) + entry.node.get_size() for key, entry in self.entries.items())
 
     def estimate_encoded_size(self) -> int:
-        return sum(2 * len(key) + 32 + entry.node.estimate_encoded_size() for key, entry in self.entries.items())
+        return NODE_HEADER_BYTES + sum(
+            _ENTRY_HEADER_BYTES + len(key) + len(entry.key) + entry.node.estimate_encoded_size()
+            for key, entry in self.entries.items()
+        )
 
     def check_merge(self, other: Self) -> int:
         added_size = 0

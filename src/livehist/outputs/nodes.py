@@ -15,6 +15,10 @@ from livehist.errors import OutputError, ProtocolError
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
 
+NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
+_SEGMENT_HEADER_BYTES = 12
+_SET_ITEM_HEADER_BYTES = 3
+
 Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
 SequenceContainer = Literal["list", "tuple", "list_accumulator", "Column", "column_accumulator"]
 
@@ -47,7 +51,7 @@ class Node(Struct, array_like=True, tag=True):
         return 0
 
     def estimate_encoded_size(self) -> int:
-        return self.get_size()
+        return NODE_HEADER_BYTES
 
     def check_merge(self, other: Self) -> int:
         """Return how much merging `other` would add to `get_size`, or raise `OutputError`. Changes nothing."""
@@ -81,6 +85,9 @@ class NumberNode(Node):
     def get_size(self) -> int:
         return 8
 
+    def estimate_encoded_size(self) -> int:
+        return NODE_HEADER_BYTES + self.total.numerator.bit_length() // 8
+
     def merge(self, other: Self) -> None:
         self.total += other.total
         self.is_integer &= other.is_integer
@@ -100,7 +107,7 @@ class ArrayNode(Node):
         return 8 * self.total.length
 
     def estimate_encoded_size(self) -> int:
-        return self.total.estimate_encoded_size()
+        return NODE_HEADER_BYTES + len(self.shape) + self.total.estimate_encoded_size()
 
     def check_merge(self, other: Self) -> int:
         check_equal("shape of a summed array (livehist.Column concatenates instead)", self.shape, other.shape)
@@ -132,6 +139,9 @@ class SetNode(Node):
 
     def get_size(self) -> int:
         return self.size
+
+    def estimate_encoded_size(self) -> int:
+        return NODE_HEADER_BYTES + _SET_ITEM_HEADER_BYTES * len(self.items) + self.size
 
     def check_merge(self, other: Self) -> int:
         return sum(len(item) for item in other.items if item not in self.items)
@@ -176,6 +186,9 @@ class SequenceNode(Node):
 
     def get_size(self) -> int:
         return self.size
+
+    def estimate_encoded_size(self) -> int:
+        return NODE_HEADER_BYTES + len(self.item_type) + _SEGMENT_HEADER_BYTES * len(self.segments) + self.size
 
     def check_merge(self, other: Self) -> int:
         check_equal("item type", self.item_type, other.item_type)

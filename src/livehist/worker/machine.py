@@ -84,8 +84,7 @@ class _WorkerJob:
         if partial is self._attached or partial.byte_count > MAX_ATTACHED_PARTIAL_BYTES:
             return None
         self._attached = partial
-        content = b"".join(partial.encode())  # The estimate leaves out bin edges and labels.
-        return content if len(content) <= 2 * MAX_ATTACHED_PARTIAL_BYTES else None
+        return b"".join(partial.encode())
 
 
 class WorkerMachine:
