@@ -13,11 +13,11 @@ import pytest
 import uvloop
 
 from livehist.errors import NotLeaderError, UnavailableError
-from livehist.storage import etcd_admin, etcd_member, etcd_state_file
+from livehist.storage import etcd_admin, etcd_log, etcd_member, etcd_state_file
 from livehist.storage.election import Election
 from livehist.storage.etcd import EtcdGateway
 from livehist.storage.etcd_announcements import receive_announcements
-from livehist.storage.etcd_log import commit_logged_entries
+from livehist.storage.etcd_log import commit_logged_entries, read_log_position
 from livehist.storage.etcd_member import FORCE_FILE_NAME
 from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
 from tests.history.faults import emulate_reboot
@@ -225,6 +225,59 @@ async def test_snapshot_with_a_current_counter_does_not_outvote_the_latest_log(t
         await asyncio.sleep(ADMISSION_WAIT_SECONDS)
         release_a.set()
         await cluster.check_saved_entries("abc")
+
+
+@pytest.mark.parametrize("rebooted_names", ["c", "bc", "abc"])
+@run_in_event_loop
+async def test_rebooted_members_keep_their_membership(tmp_path, rebooted_names):
+    async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
+        member_ids = await cluster.bootstrap_members()
+        await cluster.stop_members(rebooted_names)
+        for name in rebooted_names:
+            emulate_reboot(tmp_path / name)
+        cluster.start_members(rebooted_names)
+        assert await cluster.wait_for_voters("abc") == member_ids
+        await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_snapshot_with_a_current_counter_does_not_vote_while_a_running_peer_lags(tmp_path, monkeypatch):
+    """Only a has the last entry. b announces itself as a voter, but its etcd is paused."""
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        (paused_process := cluster.find_process("b")).suspend()
+        with monkeypatch.context() as patch:
+            patch.setattr(etcd_state_file, "write_file", fail_write)  # Holds the counters.
+            await cluster.save_entry()
+            backup_directory = shutil.copytree(tmp_path / "c", tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+            await cluster.save_entry()
+            await cluster.stop_members("c")
+        restore_backup(backup_directory, tmp_path / "c", is_block_level=True)
+        emulate_reboot(tmp_path / "c")
+        cluster.start_members("c")
+        await asyncio.sleep(ADMISSION_WAIT_SECONDS)
+        assert cluster.find_process("c") is None
+        paused_process.kill()
+        await cluster.wait_for_voters("abc")
+        await cluster.stop_members("a")
+        await cluster.save_entry()
+        await cluster.check_saved_entries("bc")
+
+
+@run_in_event_loop
+async def test_log_position_is_that_of_the_last_intact_entry(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await cluster.save_entry()
+        await cluster.check_saved_entries("a")
+    term, index = read_log_position(tmp_path / "a/data")
+    assert term > 1 and index > len(cluster.peers)
+    with monkeypatch.context() as patch:
+        patch.setattr(etcd_log, "_MAX_TORN_RECORDS", 8)
+        assert read_log_position(tmp_path / "a/data") == (term, index)
+    [segment] = (tmp_path / "a").glob("data/member/wal/*.wal")
+    segment.write_bytes(segment.read_bytes().replace(b"saved/1", b"saved/X"))
+    assert 0 < read_log_position(tmp_path / "a/data")[1] < index
 
 
 @run_in_event_loop

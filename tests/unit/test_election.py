@@ -105,6 +105,23 @@ async def test_resignation_transfers_leadership_before_the_lease_expires():
     assert get_time() - start_time >= RESIGNATION_BACKOFF_SECONDS
 
 
+@run_with_virtual_clock
+async def test_resignation_during_an_outage_of_the_store_is_recorded_afterwards():
+    masters = await LeaderAndFollower().start()
+    masters.stores[1].is_available = False
+    await asyncio.sleep(1)  # The follower misses the last renewals, so it would wait for a whole lease.
+    masters.stores[0].is_available = False
+    await masters.holding
+    await masters.leader.resign(masters.fenced)
+    reacquiring = asyncio.create_task(masters.leader.acquire())
+    for store in masters.stores:
+        store.is_available = True
+    start_time = get_time()
+    assert (await masters.acquiring).term == 2
+    assert get_time() - start_time < LEASE_SECONDS / 2
+    reacquiring.cancel()
+
+
 @pytest.mark.parametrize(("name", "is_sole_master"), [("a", False), ("renamed", True)])
 @run_with_virtual_clock
 async def test_restarted_leader_does_not_wait_for_its_own_lease(name, is_sole_master):

@@ -79,6 +79,8 @@ class Election:
                     record = await self._propose_term(record)
                 if record == self._proposed_record:
                     return self._begin_term(record.term)
+                if record == self._build_record(record.term) and loop.time() < self._backoff_end_time:
+                    await self._vacate_term(record.term)
             except UnavailableError as error:
                 if not has_failed:
                     logger.info("%s cannot reach the metadata store: %s", self._name, error)
@@ -106,12 +108,14 @@ class Election:
         fenced.end_term("the master resigned")
         self.leader_address = None
         self._backoff_end_time = asyncio.get_running_loop().time() + RESIGNATION_BACKOFF_SECONDS
-        vacant_record = _LeaderRecord(RECORD_VERSION, fenced.term, self._name, None)
-        with contextlib.suppress(UnavailableError):  # the lease then expires
-            await self._metadata.transact(
-                {_LEADER_KEY: encode(self._build_record(fenced.term))},
-                {_LEADER_KEY: encode(vacant_record), FENCE_KEY: None},
-            )
+        with contextlib.suppress(UnavailableError):  # repeated by `acquire`
+            await self._vacate_term(fenced.term)
+
+    async def _vacate_term(self, term: int) -> None:
+        vacant_record = _LeaderRecord(RECORD_VERSION, term, self._name, None)
+        await self._metadata.transact(
+            {_LEADER_KEY: encode(self._build_record(term))}, {_LEADER_KEY: encode(vacant_record), FENCE_KEY: None}
+        )
 
     def _build_record(self, term: int) -> _LeaderRecord:
         return _LeaderRecord(RECORD_VERSION, term, self._name, self._address)

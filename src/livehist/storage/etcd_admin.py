@@ -27,16 +27,16 @@ async def find_quorum_member(gateways: Sequence[EtcdGateway]) -> EtcdGateway:
 
 async def replace_with_learner(gateway: EtcdGateway, peer_url: str) -> set[str]:
     """Remove the member at `peer_url`, add a learner with a new ID there, and return the peer URLs of all members."""
-    for member in (await _call_cluster(gateway, "list", {}))["members"]:
-        if peer_url in member["peerURLs"]:
-            await _call_cluster(gateway, "remove", {"ID": member["ID"]})
+    if member := await _find_member(gateway, peer_url):
+        await _call_cluster(gateway, "remove", {"ID": member["ID"]})
     response = await _call_cluster(gateway, "add", {"peerURLs": [peer_url], "isLearner": True})
     return {url for member in response["members"] for url in member["peerURLs"]}
 
 
-async def promote_learner(gateway: EtcdGateway, member_id: str) -> None:
-    """Raises `UnavailableError` while the learner lags."""
-    await _call_cluster(gateway, "promote", {"ID": member_id})
+async def promote_learner(gateway: EtcdGateway, peer_url: str) -> None:
+    """Make the member at `peer_url` a voter. Raises `UnavailableError` while it lags."""
+    if (member := await _find_member(gateway, peer_url)) and member.get("isLearner"):
+        await _call_cluster(gateway, "promote", {"ID": member["ID"]})
 
 
 async def reclaim_space(gateway: EtcdGateway, status: Any, quota_bytes: int) -> None:
@@ -58,6 +58,11 @@ async def reclaim_space(gateway: EtcdGateway, status: Any, quota_bytes: int) -> 
     for alarm in (await gateway.call("maintenance/alarm", {"action": "GET"})).get("alarms", ()):
         if alarm["alarm"] == "NOSPACE":
             await gateway.call("maintenance/alarm", {"action": "DEACTIVATE", **alarm})
+
+
+async def _find_member(gateway: EtcdGateway, peer_url: str) -> Any:
+    members = (await _call_cluster(gateway, "list", {}))["members"]
+    return next((member for member in members if peer_url in member["peerURLs"]), None)
 
 
 async def _call_cluster(gateway: EtcdGateway, operation: str, request: object) -> Any:

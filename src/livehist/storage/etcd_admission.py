@@ -51,6 +51,7 @@ class Admission(enum.Enum):
     WAIT = enum.auto()
     BOOTSTRAP = enum.auto()
     START = enum.auto()
+    DEFER = enum.auto()  # a copy starts once the peers have committed an entry without it
     REJOIN = enum.auto()  # the data stays valid until the peers prove that they have a quorum
     DISCARD = enum.auto()  # the data is proven to be old
 
@@ -71,6 +72,6 @@ def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_co
     if local.is_copy:
         if not has_all_peers:
             return Admission.WAIT
-        # The copy with the earliest log does not vote, so no quorum forms without the member that has every commit.
-        return Admission.REJOIN if all(peer.supersedes(local) for peer in peers) else Admission.START
+        # The copy with the earliest log starts last, so no quorum forms without the member that has every commit.
+        return Admission.DEFER if all(peer.supersedes(local) for peer in peers) else Admission.START
     return Admission.START if has_all_peers or peer_phases - {Phase.EMPTY, Phase.STALE} else Admission.WAIT

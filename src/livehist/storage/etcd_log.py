@@ -3,7 +3,9 @@
 import contextlib
 import io
 import logging
+import mmap
 import os
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,7 +15,7 @@ import google_crc32c
 logger = logging.getLogger(__name__)
 
 # Values of `walpb.Record.type`.
-_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
+_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
 # Protocol Buffers field numbers of `walpb.Record`, `raftpb.Entry`, `walpb.Snapshot` and `raftpb.HardState`.
 _RECORD_TYPE, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
 _ENTRY_TERM, _ENTRY_INDEX = 2, 3
@@ -21,7 +23,9 @@ _SNAPSHOT_TERM, _SNAPSHOT_INDEX = 2, 1
 _STATE_COMMIT_INDEX = 3
 _LENGTH_DELIMITED = 2
 # A frame's header has the record's size in 7 bytes. Its last byte is 0, or this flag plus the size of the padding.
-_HEADER_BYTES, _PADDING_FLAG = 8, 0x80
+_HEADER_BYTES, _SIZE_MASK, _PADDING_FLAG = 8, (1 << 56) - 1, 0x80
+# More than etcd flushes at once: a follower that lags by over 10,000 entries receives a snapshot instead.
+_MAX_TORN_RECORDS = 12_000
 
 
 class _Record(NamedTuple):
@@ -64,21 +68,28 @@ def _encode_fields(fields: dict[int, Any]) -> bytes:
     )
 
 
-def _read_records(segment: Path) -> Iterator[_Record]:
-    """Raise `ValueError` or `KeyError` unless `segment` consists of intact records and then only zeros."""
-    checksum, segment_size = 0, segment.stat().st_size
-    with segment.open("rb") as file:
-        while any(header := file.read(_HEADER_BYTES)):
-            if (size := int.from_bytes(header[:-1], "little")) > segment_size:
-                raise ValueError(f"the record at offset {file.tell()} is larger than {segment.name}")
-            fields = _decode_fields(file.read(size))
-            record_type, data = fields[_RECORD_TYPE], fields.get(_RECORD_DATA, b"")
-            if record_type != _CHECKSUM_RECORD and fields[_RECORD_CHECKSUM] != google_crc32c.extend(checksum, data):
-                raise ValueError(f"the record before offset {file.tell()} of {segment.name} has a wrong checksum")
-            checksum = fields[_RECORD_CHECKSUM]
-            yield _Record(record_type, checksum, data, file.seek(header[-1] & ~_PADDING_FLAG, os.SEEK_CUR))
-        if file.read().strip(b"\0"):
-            raise ValueError(f"{segment.name} has data after its last record")
+def _iterate_frames(content: mmap.mmap) -> Iterator[tuple[int, int, int]]:
+    """Yield the start and end offsets of each record, and the offset of the next frame."""
+    offset = 0
+    while header := int.from_bytes(content[offset : (start := offset + _HEADER_BYTES)], "little"):
+        end = start + (header & _SIZE_MASK)
+        offset = end + (header >> 56 & ~_PADDING_FLAG)
+        yield start, end, offset
+
+
+def _read_records(segment: Path, max_count: int | None = None) -> Iterator[_Record]:
+    """Yield the last `max_count` records. Raise `ValueError` or `KeyError` at one that is not intact."""
+    checksum = None
+    with segment.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        for start, end, next_offset in deque(_iterate_frames(content), max_count):
+            if end > len(content):
+                raise ValueError(f"the record at offset {start} is larger than {segment.name}")
+            fields = _decode_fields(content[start:end])
+            record = _Record(fields[_RECORD_TYPE], fields[_RECORD_CHECKSUM], fields.get(_RECORD_DATA, b""), next_offset)
+            if checksum is not None and record.checksum != google_crc32c.extend(checksum, record.data):
+                raise ValueError(f"the record at offset {start} of {segment.name} has a wrong checksum")
+            checksum = record.checksum
+            yield record
 
 
 def _append_state(segment: Path, previous: _Record, state: bytes) -> None:
@@ -97,7 +108,7 @@ def read_log_position(data_directory: Path) -> tuple[int, int]:
     for segment in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
         last_entry = None
         with contextlib.suppress(ValueError, KeyError, TypeError):  # A power loss can tear the last record.
-            for record in _read_records(segment):
+            for record in _read_records(segment, _MAX_TORN_RECORDS):
                 if record.type == _ENTRY_RECORD:
                     last_entry = record.data
                 elif record.type == _SNAPSHOT_RECORD:
@@ -120,8 +131,11 @@ def commit_logged_entries(data_directory: Path) -> None:
     last_record_by_type = {}
     try:
         for segment in segments:
+            end_offset = 0
             for record in _read_records(segment):
-                last_record_by_type[record.type] = record
+                last_record_by_type[record.type], end_offset = record, record.end_offset
+            if len(segment.read_bytes().rstrip(b"\0")) > end_offset:
+                raise ValueError(f"{segment.name} has data after its last record")
         state = _decode_fields(last_record_by_type[_STATE_RECORD].data)
         last_index = _decode_fields(last_record_by_type[_ENTRY_RECORD].data)[_ENTRY_INDEX]
     except (ValueError, KeyError, TypeError) as error:

@@ -28,11 +28,12 @@ FORCE_FILE_NAME = "force-new-cluster"
 CURRENT_DISK_FILE_NAME = "disk-is-current"
 _FORCED_COUNTER_INCREMENT = 10**9
 _COUNTER_PREFIX = "etcd/counters/"
+_BARRIER_KEY = "etcd/barrier"  # never exists; its deletion is a commit that changes nothing
 _MONITOR_INTERVAL_SECONDS = 0.5
 _RESTART_DELAY_SECONDS = 0.5
 _ADMISSION_POLL_SECONDS = 0.05
 _ALL_PEERS_TIMEOUT_SECONDS = 1.5
-_COUNTER_READ_TIMEOUT_SECONDS = 0.7
+_FIRST_VALIDATION_TIMEOUT_SECONDS = 0.7
 _WARNING_INTERVAL_SECONDS = 10.0
 _MAX_CONSECUTIVE_CRASHES = 3
 _MIN_HEALTHY_UPTIME_SECONDS = 30.0
@@ -150,7 +151,6 @@ class EtcdMember:
             counters.update({member.name: _FORCED_COUNTER_INCREMENT for member in self._members})
             await self._state_file.update_state(phase=Phase.VOTER, counters=dict(counters))
         else:
-            await self._compare_committed_counter()
             admission, peers = await self._wait_for_admission()
             if admission is Admission.BOOTSTRAP:
                 await self._record_bootstrap(peers)
@@ -161,30 +161,43 @@ class EtcdMember:
         is_new_cluster = self._state_file.state.phase is Phase.BOOTSTRAPPING
         return self._configuration.build_arguments(cluster, is_new_cluster=is_new_cluster, is_forced=is_forced)
 
-    async def _compare_committed_counter(self) -> None:
-        """If the peers have a quorum, etcd has a more recent counter than their announcements."""
-        name = self._member.name
+    async def _validate_disk(self, timeout: float | None) -> bool:
+        """Return whether the peers have a quorum. If so, mark the disk as stale or as safe to vote with.
+
+        A commit without this member puts every earlier commit on both peers' disks, so a copy can forget none of them.
+        etcd also has a more recent counter than the peers' announcements.
+        """
+        state = self._state_file.state
         with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(_COUNTER_READ_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout):
+                if self._state_file.is_copy:
+                    await self._store.transact({}, {_BARRIER_KEY: None})
                 counters = await self._read_counters()
-            if counters.get(name, 0) > self._state_file.state.counters.get(name, 0):
+            if counters.get(state.name, 0) > state.counters.get(state.name, 0):
                 await self._mark_stale([counters])
+            elif self._state_file.is_copy:
+                await self._state_file.update_state()
+            return True
+        return False
 
     async def _wait_for_admission(self) -> tuple[Admission, list[Announcement]]:
         loop = asyncio.get_running_loop()
         peer_names = {peer.name for peer in self._peers}
         async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
             deadline = loop.time() + _ALL_PEERS_TIMEOUT_SECONDS
+            is_validated = await self._validate_disk(_FIRST_VALIDATION_TIMEOUT_SECONDS)
             while True:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
                 peers = get_announcements()
-                if len(peers) < len(self._peers) and loop.time() < deadline:
+                if not is_validated and len(peers) < len(self._peers) and loop.time() < deadline:
                     continue
                 if (self._directory / CURRENT_DISK_FILE_NAME).exists():
                     (self._directory / CURRENT_DISK_FILE_NAME).unlink()
                     await self._state_file.update_state()
                 admission = decide_admission(self._build_announcement(), peers, len(self._peers))
-                if admission is not Admission.WAIT:
+                if admission is Admission.DEFER:
+                    await self._validate_disk(timeout=None)
+                elif admission is not Admission.WAIT:
                     return admission, peers
                 phases = {peer.state.name: peer.state.phase.value for peer in peers}
                 self._log_problem(f"waiting for its peers: {dict.fromkeys(sorted(peer_names), 'unreachable') | phases}")
@@ -241,6 +254,7 @@ class EtcdMember:
     async def _run_process(self, arguments: list[str]) -> None:
         async with run_etcd(self._executable, arguments) as process, asyncio.TaskGroup() as tasks:
             monitor = tasks.create_task(self._monitor_process(process))
+            promotion = tasks.create_task(self._promote_member())
             try:
                 async with asyncio.timeout(_MIN_HEALTHY_UPTIME_SECONDS):
                     await process.wait()
@@ -248,6 +262,7 @@ class EtcdMember:
                 self._crash_count = 0
             exit_code = await process.wait()
             monitor.cancel()
+            promotion.cancel()
         logger.warning("etcd member %s exited with code %d", self._member.name, exit_code)
         # Neither a signal from outside nor a disk that refuses writes indicates corrupt data.
         is_crash = exit_code >= 0 and await asyncio.to_thread(self._is_disk_writable)
@@ -270,9 +285,7 @@ class EtcdMember:
             try:
                 # etcd answers only once it has applied an entry that it proposed after its start.
                 status = await self._local_gateway.call("maintenance/status", {})
-                if status.get("isLearner"):
-                    await promote_learner(await find_quorum_member(self._peer_gateways), status["header"]["member_id"])
-                elif not is_voter:
+                if not is_voter and not status.get("isLearner"):
                     await self._record_voter()
                     is_voter = True
                 quota_bytes = self._configuration.quota_bytes
@@ -285,6 +298,16 @@ class EtcdMember:
                 self._log_problem(error)
         if process.returncode is None:
             process.kill()
+
+    async def _promote_member(self) -> None:
+        """Ask the peers, because a learner that has caught up may not answer for another 6 s."""
+        peer_url = self._configuration.get_peer_url(self._member)
+        while True:
+            await asyncio.sleep(_ADMISSION_POLL_SECONDS)
+            try:
+                return await promote_learner(await find_quorum_member(self._peer_gateways), peer_url)
+            except UnavailableError as error:
+                self._log_problem(error)
 
     async def _record_voter(self) -> None:
         (self._directory / FORCE_FILE_NAME).unlink(missing_ok=True)

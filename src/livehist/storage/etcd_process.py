@@ -80,6 +80,8 @@ class EtcdConfiguration:
             "heartbeat-interval": 50,
             "election-timeout": 500,  # over 10 round trips of 40 ms
             "pre-vote": True,  # a member that returns from a partition does not depose the leader
+            # The check delays a rejoin until the peers have been connected for 5 s. Their quorum is confirmed instead.
+            "strict-reconfig-check": False,
             "max-txn-ops": 2 * MAX_COMMIT_KEYS,
             "max-request-bytes": MAX_COMMIT_BYTES + (1 << 20),
             "quota-backend-bytes": self.quota_bytes,
