@@ -50,3 +50,38 @@ The price is that a rebooted master needs both peers or an operator, and rejoins
 Waiting for both peers was not enough. If all three had rebooted, all three started, and B and C could elect a leader
 before A's etcd was up; a test that delays A's etcd lost the entry. Copies now announce the position of their logs, and
 the one with the earliest rejoins, so the first quorum includes the latest log.
+
+## Reboots without a rejoin
+
+**Problem.** On 22 machines, two masters rebooted 3 s apart and a view lagged by 10.08 s. The logs showed two causes.
+The first master had removed its member, and etcd refused the learner because the peers had been connected for under
+5 s; so the second reboot cost the quorum. The leader's resignation then failed for lack of a quorum and was never
+repeated, so its successor waited for a whole lease after the quorum had returned.
+
+The rejoin of a copy served one purpose: no quorum may form without the member that has every commit. One commit by the
+two peers proves the same, since it needs the whole log on both of their disks. A forgotten vote is harmless too: the
+peers' term is at least that of every vote that they requested. If a rolled-back member has lost entries that the
+current etcd leader counted, etcd panics, and the third exit leads to a rejoin as before. A linearizable read on each
+peer was considered; it proves that entries are applied, not that they are flushed.
+
+`benchmarks.master_recovery` reproduces the stall. Seconds, by the delay of the second fault:
+
+| Leader's fault | Version | 0.1 | 0.6 | 1.4 | 1.8 | 2.0 | 2.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Reboot | Before | 9.0 | 9.0 | 6.3 | 9.7 | 8.9 | 4.5 |
+| | A | 8.7 | 9.2 | 3.9 | 4.6 | 3.6 | 3.6 |
+| | A and B | 8.2 | 5.5 | 4.0 | 4.4 | 4.4 | 4.1 |
+| Empty disk | Before | 9.1 | 13.1 | 5.7 | 9.6 | 5.7 | 3.8 |
+| | A | 9.5 | 9.0 | 5.4 | 4.3 | 5.5 | 4.3 |
+| | A and B | 8.2 | 8.6 | 10.5 | 5.0 | 5.0 | 4.4 |
+
+- A, measured together: the commit instead of the rejoin; a repeated resignation; no `--strict-reconfig-check`; and
+  promotion through the peers. A learner had stayed unpromoted for 5 s because it did not answer its own status request,
+  probably since etcd repeats the proposal that publishes a member only after 6 s.
+- B: no wait for the second peer's announcement after a quorum has answered (1.5 s in one trace), and a faster
+  `read_log_position`. It had decoded a whole log segment: 0.33 s when nearly empty, and 3.5 to 4.5 s for a generated
+  segment of 60 MB, which no test cluster lives long enough to write. It now skips to the last 12,000 records: 0.02 s
+  and 0.3 to 0.5 s.
+
+The remaining long stalls are real losses of the quorum: a learner needs about 1.7 s until its promotion, and commits
+resume 1.3 to 2 s after the second master listens again (three traces; the run of 10.5 s was not traced).
