@@ -10,8 +10,8 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from livehist.errors import OutputError
-from livehist.outputs.kernels import pack_pairs, unpack_pairs
-from tests.unit.output_samples import merge_randomly
+from livehist.outputs.kernels import compute_max_packed_size, pack_pairs, unpack_pairs
+from tests.unit.output_samples import create_partial, merge_randomly, transmit_partial
 
 MAX_FLOAT = sys.float_info.max
 POWERS_OF_TWO = st.builds(math.ldexp, st.sampled_from([-1.0, 1.0, 3.0]), st.integers(-5, 2).map(lambda n: 53 * n))
@@ -53,7 +53,30 @@ def test_any_merge_order_gives_the_bits_of_fsum(addends, seed):
         assert result["array"].tobytes() == np.repeat([0.0, expected], [2100, 3]).tobytes()
 
 
-@pytest.mark.parametrize("log_weight_spread", [0.5, 10, 60])
+@pytest.mark.parametrize("dense", [False, True])
+@pytest.mark.parametrize("length", [301, 3001])
+@pytest.mark.parametrize(
+    ("addends", "expected_item_sizes"),
+    [
+        ([1.0, 2.0**-60, 2.0**-83], [8, 4]),
+        ([1.0, 2.0**-60, 2.0**-84], [8, 8]),
+        ([1.0, 2.0**-150], [8, 8]),
+        ([2.0**200, 2.0**128], [8, 8]),
+        ([1.0, 2.0**-60, 2.0**-120], [8, 8, 8, 8]),
+    ],
+)
+def test_low_term_is_float32_only_while_that_is_exact(addends, expected_item_sizes, length, dense):
+    """The last addend cancels the first, so the result consists of the lower terms."""
+    mask, partial = np.arange(length) % 200 == 199, create_partial(np.zeros(length))
+    for addend in addends:
+        partial.outputs.add_user(mask * addend, 0)
+    assert [term.itemsize for term in partial.outputs.root.total.terms] == expected_item_sizes
+    for total in (transmit_partial(partial, dense=dense), partial):
+        total.outputs.add_user(mask * -addends[0], 0)
+        assert np.array_equal(transmit_partial(total, dense=dense).outputs.to_user(), mask * math.fsum(addends[1:]))
+
+
+@pytest.mark.parametrize("log_weight_spread", [0.5, 3, 10, 60])
 @pytest.mark.parametrize("growth", [False, True])
 def test_every_bin_equals_fsum_of_its_chunk_values(log_weight_spread, growth):
     generator = np.random.default_rng(1)
@@ -72,7 +95,8 @@ def test_every_bin_equals_fsum_of_its_chunk_values(log_weight_spread, growth):
 @given(st.lists(st.tuples(*[FINITE_FLOATS | WIDE_FLOATS | POWERS_OF_TWO | st.floats(-9, 9)] * 2), min_size=1))
 def test_packing_preserves_the_exact_value(pairs):
     high, low = np.tile(np.array(pairs).T, 20).copy()
-    unpacked = zip(*unpack_pairs([(*pack_pairs([(high, low)])[0], 2)])[0], strict=True)
+    (packed,) = pack_pairs([(high, low)], np.empty(compute_max_packed_size(len(high)), np.uint8))
+    unpacked = zip(*unpack_pairs([(*packed, 2)])[0], strict=True)
     assert [sum(map(Fraction, pair)) for pair in unpacked] == [sum(map(Fraction, pair)) for pair in pairs] * 20
 
 

@@ -84,6 +84,16 @@ def test_byte_count_is_close_to_the_encoded_size(create_value):
     assert 0.7 < partial.byte_count / sum(map(len, partial.encode())) < 5
 
 
+def test_sections_before_a_packed_array_do_not_overwrite_it():
+    """Random signs, exponents and significand lengths make the tags nearly incompressible."""
+    generator = np.random.default_rng(0)
+    significands = generator.integers(-(2**53), 2**53, 50_000) >> generator.integers(53, size=50_000)
+    array = np.ldexp(np.frexp(significands)[0], generator.integers(-60, 60, 50_000))
+    value = {"list": [generator.bytes(100_001)], "short": array[:2000], **{index: array * index for index in range(5)}}
+    result = transmit_partial(create_partial(value)).outputs.to_user()
+    assert all(np.array_equal(result[key], expected) for key, expected in value.items())
+
+
 def test_encoded_buffers_survive_a_later_merge():
     value = {"small": np.ones(2000), "large": np.ones(100_000)}
     partial = create_partial(value)

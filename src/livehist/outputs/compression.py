@@ -19,6 +19,11 @@ def compress_tags(tags: Sequence[Bytes]) -> list[bytes]:
     return [frames[index].tobytes() for index in range(len(tags))]
 
 
+def compute_max_frame_size(size: int) -> int:
+    """Return at least `ZSTD_COMPRESSBOUND(size)`."""
+    return size + size // 256 + 64
+
+
 def decompress_tags(frames: Sequence[memoryview], sizes: Sequence[int]) -> list[Bytes]:
     try:
         tags = zstandard.ZstdDecompressor().multi_decompress_to_buffer([*frames], np.array(sizes, np.uint64).tobytes())

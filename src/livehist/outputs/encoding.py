@@ -11,13 +11,20 @@ from typing import Annotated, Any
 import msgspec
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
 from livehist.model.chunks import MAX_CHUNK_COUNT
-from livehist.model.codec import Buffer, check_format_version
-from livehist.outputs.compression import compress_buffers, compress_tags, decompress_frame, decompress_tags
-from livehist.outputs.exact import MIN_PACKED_LENGTH, ExactArray, ExactScalar, drop_zero_terms, iter_pairs
+from livehist.model.codec import Buffer, check_format_version, count_bytes
+from livehist.outputs.compression import (
+    compress_buffers,
+    compress_tags,
+    compute_max_frame_size,
+    decompress_frame,
+    decompress_tags,
+)
+from livehist.outputs.exact import MIN_PACKED_LENGTH, ExactArray, ExactScalar, drop_zero_terms, iter_pairs, widen_term
 from livehist.outputs.kernels import Bytes, Floats, compute_max_packed_size, join_buffers, pack_pairs, unpack_pairs
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.mapping import AnyNode
@@ -61,12 +68,24 @@ class _ArrayRecord(Struct, array_like=True):
     def decoded_size(self) -> int:
         return 8 * self.length * (self.term_count + self.has_carries)
 
+
+class _LocalArrayRecord(_ArrayRecord):
+    """Only `dense=True`, whose result is never stored, writes the flag for a second term of float32."""
+
+    has_narrow_term: bool = False
+
+    def list_dense_dtypes(self) -> list[type]:
+        if self.has_narrow_term:
+            check_format(self.term_count == 2 and not self.packed_sizes, "term count")
+            return [np.float64, np.float32]
+        return [] if self.packed_sizes else [np.float64] * self.term_count
+
     def compute_body_size(self) -> int:
-        if not self.packed_sizes:
-            return self.decoded_size
         sizes = [size for pair in self.packed_sizes for size in pair]
-        check_format(len(self.packed_sizes) == (self.term_count + 1) // 2, "term count")
-        check_format(self.length > 0 and max(sizes) <= compute_max_packed_size(self.length), "packed size")
+        if sizes:
+            check_format(len(self.packed_sizes) == (self.term_count + 1) // 2, "term count")
+            check_format(self.length > 0 and max(sizes) <= compute_max_packed_size(self.length), "packed size")
+        sizes += [np.dtype(dtype).itemsize * self.length for dtype in self.list_dense_dtypes()]
         return sum(map(_pad_size, sizes)) + 8 * self.length * self.has_carries
 
 
@@ -90,11 +109,23 @@ class _BodyWriter:
             self.records.append(self._add_array(field))
         return self.records[-1]
 
-    def pack_body(self) -> None:
-        tags, data = zip(*pack_pairs([pair for *_, pair in self.unpacked_pairs]), strict=True)
+    def pack_body(self) -> Buffer:
+        """Return one buffer, since hashing, writing and sending each hand over the GIL once per buffer.
+
+        The pairs are packed into that buffer, after enough space for all other sections, and then moved forward.
+        """
+        pairs = [pair for *_, pair in self.unpacked_pairs]
+        start = count_bytes(self._sections) + 8 * len(self._sections)
+        start += sum(compute_max_frame_size(len(high)) for high, _ in pairs)
+        body = np.empty(start + sum(compute_max_packed_size(len(high)) for high, _ in pairs), np.uint8)
+        tags, data = zip(*pack_pairs(pairs, body[start:]), strict=True)
         for (record, index, _), frame, packed in zip(self.unpacked_pairs, compress_tags(tags), data, strict=True):
             self._sections[index : index + 2] = frame, packed.data
             record.packed_sizes.append((len(frame), len(packed)))
+        size = join_buffers(self.list_buffers(), body)
+        self._sections.clear()  # Resizing invalidates the slices of `body`.
+        body.resize(size, refcheck=False)
+        return body.data
 
     def list_buffers(self) -> list[Buffer]:
         buffers: list[Buffer] = []
@@ -113,8 +144,12 @@ class _BodyWriter:
         terms = drop_zero_terms(array.terms)
         record = _ArrayRecord(array.length, len(terms), array.carries is not None, [])
         self.decoded_size += record.decoded_size
-        if self._dense or array.length < MIN_PACKED_LENGTH:
+        if self._dense:
+            record = _LocalArrayRecord(*astuple(record))
+            record.has_narrow_term = any(term.dtype == np.float32 for term in terms)
             self._sections += [term.data for term in terms]
+        elif array.length < MIN_PACKED_LENGTH:
+            self._sections += [widen_term(term).data for term in terms]
         else:
             for pair in iter_pairs(terms):
                 self.unpacked_pairs.append((record, len(self._sections), pair))
@@ -128,7 +163,7 @@ class _BodyReader:
     """Creates empty fields while the header is decoded, and fills them once their total size has been checked."""
 
     def __init__(self) -> None:
-        self._fields: list[tuple[Any, _SegmentRecord | _ArrayRecord]] = []
+        self._fields: list[tuple[Any, _SegmentRecord | _LocalArrayRecord]] = []
         self._remaining = memoryview(b"")
         self.output_size = 0
         self.decoded_size = 0
@@ -144,7 +179,7 @@ class _BodyReader:
             self.output_size += segment.size
             self.body_size += _pad_size(segment.size)
         else:
-            array = msgspec.convert(raw_record, _ArrayRecord)
+            array = msgspec.convert(raw_record, _LocalArrayRecord)
             self._fields.append((ExactArray(array.length), array))
             self.output_size += 8 * array.length
             self.decoded_size += array.decoded_size
@@ -161,8 +196,7 @@ class _BodyReader:
             for index, sizes in enumerate(record.packed_sizes):
                 frame, data = map(self._read_section, sizes)
                 pairs.append((field, frame, np.frombuffer(data, np.uint8), min(2, record.term_count - 2 * index)))
-            if not record.packed_sizes:
-                field.buffers = [self._read_dense(record.length, np.float64) for _ in range(record.term_count)]
+            field.buffers = [self._read_dense(record.length, dtype) for dtype in record.list_dense_dtypes()]
             if record.has_carries:
                 field.carries = self._read_dense(record.length, np.int64)
         if pairs:
@@ -173,7 +207,7 @@ class _BodyReader:
         return section
 
     def _read_dense(self, length: int, dtype: type) -> Any:
-        values: Any = np.frombuffer(self._read_section(8 * length), dtype)
+        values: Any = np.frombuffer(self._read_section(np.dtype(dtype).itemsize * length), dtype)
         # A small array is copied, so that it does not keep a large payload alive.
         is_shared = length >= MIN_PACKED_LENGTH and values.flags.writeable and values.flags.aligned
         return values if is_shared else values.copy()
@@ -196,16 +230,13 @@ def encode_partial(coverage: BitMap, root: AnyNode | None, compress: bool, dense
     header = msgspec.msgpack.encode(fields, enc_hook=writer.add_field)
     if writer.decoded_size > MAX_DECODED_BYTES:
         raise OutputError(f"the exact sums need {writer.decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
+    body = [writer.pack_body()] if writer.unpacked_pairs else writer.list_buffers()
     if writer.unpacked_pairs:
-        writer.pack_body()
         records = iter(writer.records)
         header = msgspec.msgpack.encode(fields, enc_hook=lambda _: next(records))
-    body = writer.list_buffers()
     prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, compress, len(header), sum(map(len, body)))
     if compress:
         body = compress_buffers(body)
-    elif writer.unpacked_pairs and len(body) > 1:
-        body = [join_buffers(body).data]  # Hashing, writing and sending would each hand over the GIL once per buffer.
     return [b"".join([prefix, header, bytes(-len(header) % 8)]), *body]
 
 

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.outputs.kernels import ABSENT_TERM, Floats, Offsets, Rows, add_rows, find_filled_rows, two_sum
+from livehist.outputs.kernels import ABSENT_TERM, Floats, LowTerm, Offsets, Rows, add_rows, find_filled_rows, two_sum
 
 ZERO_OFFSET: Offsets = np.zeros(1, np.int64)
 MIN_PACKED_LENGTH = 2048  # The terms of a shorter array are encoded densely.
@@ -52,13 +52,20 @@ def iter_pairs(terms: Sequence[Floats]) -> Iterator[tuple[Floats, Floats]]:
 
 
 def drop_zero_terms(terms: Sequence[Floats]) -> list[Floats]:
-    return [term for term in terms if find_filled_rows([term], Rows(ZERO_OFFSET, len(term)))[0]]
+    """Return the non-zero `terms`, of which the first is float64."""
+    filled = [term for term in terms if find_filled_rows([term], Rows(ZERO_OFFSET, len(term)))[0]]
+    return [*map(widen_term, filled[:1]), *filled[1:]]
+
+
+def widen_term(term: LowTerm) -> Floats:
+    return term.astype(np.float64, copy=False)
 
 
 class ExactArray:
-    """A flat array whose value is the unrounded sum of its float64 terms, plus `carries * 2**1000`.
+    """A flat array whose value is the unrounded sum of its terms, plus `carries * 2**1000`.
 
     Two terms nearly always suffice; more appear on demand. `carries` exists only after a finite sum has overflowed.
+    Terms are float64, except that the second of two is float32 for as long as that is exact.
     `buffers` holds the terms, followed by zeros where `grow` has reserved capacity.
     """
 
@@ -66,7 +73,7 @@ class ExactArray:
 
     def __init__(self, length: int, terms: Sequence[Floats] = (), carries: Offsets | None = None) -> None:
         self.length = length
-        self.buffers = list(terms)
+        self.buffers: list[Floats | LowTerm] = list(terms)
         self.carries = carries
 
     @classmethod
@@ -100,7 +107,7 @@ class ExactArray:
         """Append zeros up to `length`, in amortized linear time."""
         for index, buffer in enumerate(self.buffers):
             if len(buffer) < length:
-                self.buffers[index] = np.zeros(max(length, len(buffer) * 3 // 2))
+                self.buffers[index] = np.zeros(max(length, len(buffer) * 3 // 2), buffer.dtype)
                 self.buffers[index][: self.length] = buffer[: self.length]
         if self.carries is not None:
             self.carries = np.pad(self.carries, (0, length - self.length))
@@ -121,9 +128,10 @@ class ExactArray:
         """Add two terms to the first two of this array, their residuals to the next two, and so on."""
         for level in itertools.count(0, 2):
             while len(self.buffers) < level + 2:
-                self.buffers.append(np.zeros(self.length))
+                self.buffers.append(np.zeros(self.length, np.float32 if len(self.buffers) == 1 else np.float64))
             high, low = self.buffers[level : level + 2]
-            if (residuals := add_rows(high, low, targets, first, second, rows)) is None:
+            self.buffers[level + 1], residuals = add_rows(high, low, targets, first, second, rows)
+            if residuals is None:
                 return
             if max(residuals.max(), -residuals.min()) >= 2.0**_CARRY_EXPONENT:
                 carries = np.trunc(np.ldexp(residuals, -_CARRY_EXPONENT))
@@ -148,7 +156,7 @@ class ExactArray:
         if len(terms) > 2 or self.carries is not None:
             carries = np.zeros(self.length, np.int64) if self.carries is None else self.carries
             indexes = np.flatnonzero(functools.reduce(np.logical_or, terms[2:], carries != 0))
-            result[indexes] = _round_terms([term[indexes] for term in terms])
+            result[indexes] = _round_terms([widen_term(term[indexes]) for term in terms])
             for index in indexes[~np.isfinite(result[indexes]) | (carries[indexes] != 0)]:
                 carry = ExactScalar(int(carries[index]) << _CARRY_EXPONENT)
                 result[index] = sum((ExactScalar.from_float(term[index]) for term in terms), carry).to_float()

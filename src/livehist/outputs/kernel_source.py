@@ -18,7 +18,7 @@ from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic, register_jitable
 
-from livehist.outputs.kernels import MAX_BATCHED_PARAMETERS, PARAMETER_TYPES, TILE_LENGTH, two_sum
+from livehist.outputs.kernels import MAX_BATCHED_PARAMETERS, PARAMETER_TYPES, RAW_PAIR_BYTES, TILE_LENGTH, two_sum
 from livehist.outputs.object_code import create_target_machine
 
 _RAW_TAG = 15
@@ -63,6 +63,14 @@ def _cast_bits(_: Any, value: Any) -> Any:
 
 
 @intrinsic
+def _view_as_float32(_: Any, values: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
+
+    return types.CPointer(types.float32)(values), generate_code
+
+
+@intrinsic
 def _call_row(_: Any, table: Any, start: Any) -> Any:
     """Call the function at the address `table[start]` with the integers that follow. It ignores surplus arguments."""
 
@@ -84,19 +92,14 @@ def run_calls(table: Any, row_count: int) -> int:
     return 0
 
 
-def copy_bytes(target: Any, offset: int, source: Any, count: int) -> int:
-    for index in range(count):
-        target[offset + index] = source[index]
-    return 0
-
-
 def add_rows(
     high: Any,
     low: Any,
+    low_item_size: int,
     targets: Any,
     first: Any,
     second: Any,
-    addend_count: int,
+    second_item_size: int,
     sources: Any,
     row_count: int,
     row_length: int,
@@ -104,14 +107,16 @@ def add_rows(
     has_columns: int,
     tile: Any,
     residuals: Any,
+    has_residuals: int,
     resumed_step: int,
 ) -> int:
     """Add one tile per step. Returns -1 when done.
 
-    A first call, with `resumed_step` -1, stops at the first step that leaves a non-zero residual in `tile`, and returns
-    that step. The caller then allocates `residuals` and resumes.
+    Without `residuals`, it stops at the first step that leaves a non-zero residual in `tile`, and returns that step.
+    The caller then widens `low` or allocates `residuals`, and resumes. The first call has `resumed_step` -1.
     """
     tile_count = (row_length + TILE_LENGTH - 1) // TILE_LENGTH
+    addend_count = 2 if second_item_size else 1
     for step in range(max(resumed_step, 0), tile_count * row_count * addend_count):
         position, addend_index = step // addend_count, step % addend_count
         # Interleaved rows share cache lines, so one tile of every row is added before the next.
@@ -119,46 +124,69 @@ def add_rows(
         start = (position // row_count if has_columns else position % tile_count) * TILE_LENGTH
         length = min(TILE_LENGTH, row_length - start)
         if step != resumed_step:
-            addends, source = second if addend_index else first, sources[row]
-            if has_columns:
-                for index in range(length):
-                    tile[index] = addends[source + columns[start + index]]
+            location = sources[row], columns, has_columns, start, length
+            if addend_index and second_item_size == 4:
+                _load_tile(tile, _view_as_float32(second), *location)
             else:
-                for index in range(length):
-                    tile[index] = addends[source + start + index]
-            if not _add_tile(high, low, targets[row] + start, tile, length):
-                continue
-            if resumed_step < 0:
-                return step
+                _load_tile(tile, second if addend_index else first, *location)
+        if low_item_size == 4:
+            residual_count = _add_tile(high, _view_as_float32(low), True, targets[row] + start, tile, length)
+        else:
+            residual_count = _add_tile(high, low, False, targets[row] + start, tile, length)
+        if not residual_count:
+            continue
+        if not has_residuals:
+            return step
         for index in range(length):
             residuals[(addend_index * row_count + row) * row_length + start + index] = tile[index]
     return -1
 
 
 @register_jitable
-def _add_tile(high: Any, low: Any, target: int, tile: Any, length: int) -> int:
-    """Replace each addend in `tile` by its residual, and return the number of non-zero residuals."""
+def _load_tile(tile: Any, values: Any, source: int, columns: Any, has_columns: int, start: int, length: int) -> None:
+    if has_columns:
+        for index in range(length):
+            tile[index] = values[source + columns[start + index]]
+    else:
+        for index in range(length):
+            tile[index] = values[source + start + index]
+
+
+@register_jitable
+def _add_tile(high: Any, low: Any, is_narrow: bool, target: int, tile: Any, length: int) -> int:
+    """Replace each addend in `tile` by its residual, and return the number of non-zero residuals.
+
+    The whole addend remains if the sum overflows, or if `low` is float32 and would be rounded.
+    """
     residual_count = 0
     for index in range(length):
-        old_high, old_low, addend = high[target + index], low[target + index], tile[index]
+        old_high, old_low, addend = high[target + index], np.float64(low[target + index]), tile[index]
         new_high, error = two_sum(old_high, addend)
         # A non-finite value stays in the high term, where IEEE addition is independent of order.
         is_finite = (abs(old_high) < np.inf) & (abs(addend) < np.inf)
         new_low, residual = two_sum(old_low, error if is_finite else 0.0)
-        has_overflowed = residual != residual
-        high[target + index] = old_high if has_overflowed else new_high
-        low[target + index] = old_low if has_overflowed else new_low
-        tile[index] = addend if has_overflowed else residual
-        residual_count += residual != 0.0
+        is_rejected = (residual != residual) | (is_narrow & (np.float32(new_low) != new_low))
+        high[target + index] = old_high if is_rejected else new_high
+        low[target + index] = old_low if is_rejected else new_low
+        tile[index] = addend if is_rejected else residual
+        residual_count += is_rejected | (residual != 0.0)
     return residual_count
 
 
 def mark_filled_rows(
-    values: Any, sources: Any, row_count: int, row_length: int, columns: Any, has_columns: int, is_filled: Any
+    values: Any,
+    item_size: int,
+    sources: Any,
+    row_count: int,
+    row_length: int,
+    columns: Any,
+    has_columns: int,
+    is_filled: Any,
 ) -> int:
     for row in range(row_count):
         for index in range(row_length):
-            if values[sources[row] + (columns[index] if has_columns else index)] != 0.0:
+            offset = sources[row] + (columns[index] if has_columns else index)
+            if (values[offset] if item_size == 8 else _view_as_float32(values)[offset]) != 0.0:
                 is_filled[row] = 1
                 break
     return 0
@@ -206,20 +234,34 @@ def _get_layout(tag: Any) -> Any:
     return 7 + is_raw, (tag & 15) + is_raw
 
 
-def pack_pairs(high: Any, low: Any, has_low: int, count: int, tags: Any, data: Any, words: Any) -> int:
-    """Per tile, a vectorized loop computes `words` and a scalar loop appends them. Returns the size of the data."""
-    position = 0
+@register_jitable
+def _pack_tile(high: Any, low: Any, has_low: bool, start: int, length: int, tags: Any, words: Any) -> None:
+    for index in range(length):
+        packed = _pack_pair(high[start + index], np.float64(low[start + index]) if has_low else 0.0)
+        tags[start + index], words[index], words[TILE_LENGTH + index] = packed
+
+
+def pack_pairs(high: Any, low: Any, low_item_size: int, count: int, tags: Any, data: Any, end: Any, words: Any) -> int:
+    """Append to `data` at the offset `end[0]`, with `RAW_PAIR_BYTES` of padding. Updates and returns that offset.
+
+    Per tile, a vectorized loop computes `words` and a scalar loop appends them.
+    """
+    position = end[0]
     for start in range(0, count, TILE_LENGTH):
         length = min(TILE_LENGTH, count - start)
-        for index in range(length):
-            packed = _pack_pair(high[start + index], low[start + index] if has_low else 0.0)
-            tags[start + index], words[index], words[TILE_LENGTH + index] = packed
+        if low_item_size == 4:
+            _pack_tile(high, _view_as_float32(low), True, start, length, tags, words)
+        else:
+            _pack_tile(high, low, low_item_size > 0, start, length, tags, words)
         for index in range(length):
             low_offset, size = _get_layout(np.int64(tags[start + index]))
             _store_word(data, position, words[index])
             _store_word(data, position + low_offset, words[TILE_LENGTH + index])
             position += size
-    return position
+    for index in range(RAW_PAIR_BYTES):
+        data[position + index] = 0
+    end[0] = position + RAW_PAIR_BYTES
+    return int(end[0])
 
 
 def unpack_pairs(high: Any, low: Any, has_low: int, count: int, tags: Any, data: Any, words: Any, limit: int) -> int:

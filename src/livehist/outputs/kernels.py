@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from livehist.model.codec import Buffer
 
 Floats = NDArray[np.float64]
+LowTerm = NDArray[Any]  # float64 or float32
 Offsets = NDArray[np.int64]
 Bytes = NDArray[np.uint8]
 
@@ -25,11 +26,10 @@ TILE_LENGTH = 128
 RAW_PAIR_BYTES = 16
 # "n" is an integer; the others are the numpy type codes of arrays. Every kernel returns an integer.
 PARAMETER_TYPES = {
-    "add_rows": "ddqddnqnnqnddn",
-    "mark_filled_rows": "dqnnqnB",
-    "pack_pairs": "ddnnBBq",
+    "add_rows": "ddnqddnqnnqnddnn",
+    "mark_filled_rows": "dnqnnqnB",
+    "pack_pairs": "ddnnBBqq",
     "unpack_pairs": "ddnnBBqn",
-    "copy_bytes": "BnBn",
     "run_calls": "qn",
 }
 MAX_BATCHED_PARAMETERS = 8
@@ -48,7 +48,6 @@ class Rows(NamedTuple):
 
 class _Kernel(NamedTuple):
     engine: Any  # Owns the code.
-    address: int
     with_gil: Any
     without_gil: Any
 
@@ -70,7 +69,7 @@ def load_kernels() -> dict[str, _Kernel]:
         signature = [ctypes.c_int64, *(ctypes.c_int64 if code == "n" else ctypes.c_void_p for code in codes)]
         address = engine.get_function_address(name)
         functions = (prototype(*signature)(address) for prototype in (ctypes.PYFUNCTYPE, ctypes.CFUNCTYPE))
-        kernels[name] = _Kernel(engine, address, *functions)
+        kernels[name] = _Kernel(engine, *functions)
     return kernels
 
 
@@ -79,14 +78,14 @@ def _select_kernel(name: str, rows: Rows, max_brief_length: int) -> Any:
     return kernel.with_gil if len(rows.offsets) * rows.length <= max_brief_length else kernel.without_gil
 
 
-def _run_batch(name: str, calls: Sequence[Sequence[Any]]) -> list[int]:
-    """Call a kernel with each of `calls`, whose items are integers and arrays, and return the results."""
+def _run_batch(function: Any, calls: Sequence[Sequence[Any]]) -> list[int]:
+    """Call a C `function` with each of `calls`, whose items are integers and arrays, and return the results."""
     if not calls:
         return []
-    kernels = load_kernels()
+    address = ctypes.cast(function, ctypes.c_void_p).value
     padding = [0] * (MAX_BATCHED_PARAMETERS - len(calls[0]))
-    table = np.array([[kernels[name].address, *map(_to_integer, call), *padding] for call in calls], np.int64)
-    kernels["run_calls"].without_gil(_get_pointer(table), len(table))
+    table = np.array([[address, *map(_to_integer, call), *padding] for call in calls], np.int64)
+    load_kernels()["run_calls"].without_gil(_get_pointer(table), len(table))
     return cast(list[int], table[:, 0].tolist())
 
 
@@ -103,19 +102,29 @@ def _get_row_arguments(rows: Rows) -> tuple[Any, ...]:
     return _get_pointer(rows.offsets), len(rows.offsets), rows.length, _get_pointer(rows.columns), len(rows.columns)
 
 
-def add_rows(high: Floats, low: Floats, targets: Offsets, first: Floats, second: Floats, rows: Rows) -> Floats | None:
+def _get_item_size(term: LowTerm) -> int:
+    return term.itemsize if len(term) else 0
+
+
+def add_rows(
+    high: Floats, low: LowTerm, targets: Offsets, first: Floats, second: LowTerm, rows: Rows
+) -> tuple[LowTerm, Floats | None]:
     """Add the `rows` of `first` and `second` to the contiguous rows of `high` and `low` at the offsets `targets`.
 
-    Returns what two terms cannot hold, in the shape (2, row count, row length), or None if that is zero throughout.
+    Returns `low`, or its float64 replacement if float32 is not exact; and what two terms cannot hold, in the shape
+    (2, row count, row length), or None if that is zero throughout.
     """
     kernel = _select_kernel("add_rows", rows, _MAX_BRIEF_ADDITION_LENGTH)
-    arrays = map(_get_pointer, (high, low, targets, first, second))
-    arguments = (*arrays, 2 if len(second) else 1, *_get_row_arguments(rows), _get_pointer(np.empty(TILE_LENGTH)))
-    if (step := kernel(*arguments, None, -1)) < 0:
-        return None
-    residuals = np.zeros((2, len(rows.offsets), rows.length))
-    kernel(*arguments, _get_pointer(residuals), step)
-    return residuals
+    arrays = map(_get_pointer, (targets, first, second))
+    arguments = (*arrays, _get_item_size(second), *_get_row_arguments(rows), _get_pointer(np.empty(TILE_LENGTH)))
+    step = -1
+    while (step := kernel(_get_pointer(high), _get_pointer(low), low.itemsize, *arguments, None, False, step)) >= 0:
+        if low.itemsize == 8:
+            residuals = np.zeros((2, len(rows.offsets), rows.length))
+            kernel(_get_pointer(high), _get_pointer(low), low.itemsize, *arguments, _get_pointer(residuals), True, step)
+            return low, residuals
+        low = low.astype(np.float64)
+    return low, None
 
 
 def find_filled_rows(terms: list[Floats], rows: Rows) -> NDArray[np.bool_]:
@@ -123,22 +132,22 @@ def find_filled_rows(terms: list[Floats], rows: Rows) -> NDArray[np.bool_]:
     is_filled = np.zeros(len(rows.offsets), np.bool_)
     kernel = _select_kernel("mark_filled_rows", rows, _MAX_BRIEF_SCAN_LENGTH)
     for term in terms:
-        kernel(_get_pointer(term), *_get_row_arguments(rows), _get_pointer(is_filled))
+        kernel(_get_pointer(term), term.itemsize, *_get_row_arguments(rows), _get_pointer(is_filled))
     return is_filled
 
 
-def pack_pairs(pairs: Sequence[tuple[Floats, Floats]]) -> list[tuple[Bytes, Bytes]]:
-    """For each (high, low), return one tag per element, and the significant bytes with `RAW_PAIR_BYTES` of padding."""
-    words = np.empty(2 * TILE_LENGTH, np.int64)
+def pack_pairs(pairs: Sequence[tuple[Floats, LowTerm]], destination: Bytes) -> list[tuple[Bytes, Bytes]]:
+    """For each (high, low), return one tag per element, and the significant bytes with `RAW_PAIR_BYTES` of padding.
+
+    The latter are consecutive slices of `destination`, which must have the `compute_max_packed_size` of every pair.
+    """
+    words, end = np.empty(2 * TILE_LENGTH, np.int64), np.zeros(1, np.int64)
     calls = [
-        (high, low, len(low), len(high), _allocate(len(high)), _allocate(compute_max_packed_size(len(high))), words)
+        (high, low, _get_item_size(low), len(high), np.empty(len(high), np.uint8), destination, end, words)
         for high, low in pairs
     ]
-    packed = []
-    for (*_, tags, data, _), size in zip(calls, _run_batch("pack_pairs", calls), strict=True):
-        data[size : size + RAW_PAIR_BYTES] = 0
-        packed.append((tags, data[: size + RAW_PAIR_BYTES]))
-    return packed
+    data = np.split(destination, _run_batch(load_kernels()["pack_pairs"].without_gil, calls))
+    return [(tags, data[index]) for index, (*_, tags, _, _, _) in enumerate(calls)]
 
 
 def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]]) -> list[list[Floats]]:
@@ -153,21 +162,20 @@ def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]]) -> list[list[Floats
         calls.append((high, low, len(low), len(high), tags, data, words, len(data) - RAW_PAIR_BYTES))
         terms.append([high, low][:term_count])
     sizes = [call[-1] for call in calls]
-    if min(sizes, default=0) < 0 or _run_batch("unpack_pairs", calls) != sizes:
+    if min(sizes, default=0) < 0 or _run_batch(load_kernels()["unpack_pairs"].without_gil, calls) != sizes:
         raise ValueError("the tags of a packed array do not describe its data")
     return terms
 
 
-def join_buffers(buffers: Sequence[Buffer]) -> Bytes:
+def join_buffers(buffers: Sequence[Buffer], destination: Bytes) -> int:
+    """Concatenate `buffers`, and return their size. One may be a slice of `destination`, after its new offset."""
     *offsets, size = itertools.accumulate(map(len, buffers), initial=0)
-    joined = _allocate(size)
-    sources = (np.frombuffer(buffer, np.uint8) for buffer in buffers)
-    _run_batch("copy_bytes", [(joined, at, source, len(source)) for at, source in zip(offsets, sources, strict=True)])
-    return joined
-
-
-def _allocate(size: int) -> Bytes:
-    return np.empty(size, np.uint8)
+    calls = [
+        (destination[offset:], np.frombuffer(buffer, np.uint8), len(buffer))
+        for offset, buffer in zip(offsets, buffers, strict=True)
+    ]
+    _run_batch(ctypes.memmove, calls)
+    return size
 
 
 def compute_max_packed_size(length: int) -> int:

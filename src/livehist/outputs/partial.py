@@ -50,7 +50,8 @@ class Partial:
 
         `compress` adds zstd. It shrinks columns, lists and unweighted counts, but not packed weighted sums, so it is
         off by default; set it for slow links. `dense` makes the buffers views of the arrays, so that neither side
-        packs or copies. It doubles the size, so set it only for shared memory. See journal/output-encoding.md.
+        packs or copies. It doubles the size, so set it only within a node, and never for storage.
+        See journal/output-encoding.md.
         """
         return encode_partial(self.coverage, self.outputs.root, compress, dense)
 
