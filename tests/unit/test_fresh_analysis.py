@@ -152,6 +152,25 @@ def test_numba_function_is_compiled_once_per_node(project, load, signature):
     assert (second["value"], second["compiled"]) == (63, [0, 0, 0])
 
 
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize("caller_decorator", ["", "@numba.njit", "@livehist.jit"])
+def test_numba_function_checks_indexes_unless_it_opts_out(project, load, caller_decorator):
+    source = f"""
+        import livehist, numba, numpy
+        @numba.njit
+        def read_checked(values): return values[2]
+        @numba.njit(boundscheck=False)
+        def read_unchecked(values): return values[2]
+        {caller_decorator}
+        def read_value(values, is_checked): return read_checked(values) if is_checked else read_unchecked(values)
+        def process(events): return [read_value(numpy.arange(3)[:2], events.metadata["is_checked"])]
+    """
+    analysis = getattr(project, load)(source)
+    assert project.compute_outputs(analysis, metadata={"is_checked": False}) == [2, 2, 2]
+    with pytest.raises(QueryFailedError, match="IndexError"):
+        project.compute_outputs(analysis, metadata={"is_checked": True})
+
+
 def test_cached_numba_closures_keep_their_own_constants(project):
     analysis = project.load_cell("""
         import numba, os

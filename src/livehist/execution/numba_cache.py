@@ -21,6 +21,7 @@ from numba.core import bytecode, caching, errors, registry, target_extension, ut
 from numba.core.compiler_lock import global_compiler_lock
 
 from livehist.compiled.program import Program
+from livehist.execution.local_modules import is_local_path
 from livehist.execution.pickling import AnalysisPickler
 
 
@@ -82,6 +83,13 @@ class SharingDispatcher(registry.CPUDispatcher):
 
     cache_directory: ClassVar[Path | None] = None
     _cache: Any
+
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
+        is_user_code = is_local_path(self.py_func.__module__ or "", self.py_func.__code__.co_filename)
+        if is_user_code and self.targetoptions.get("boundscheck") is None:
+            # An unchecked index would read what earlier chunks left in memory.
+            self.targetoptions["boundscheck"] = True
 
     def enable_caching(self) -> None:
         with suppress(RuntimeError):  # Neither the installation nor the home directory is writable.
