@@ -1,3 +1,4 @@
+import hashlib
 import itertools
 import random
 
@@ -39,6 +40,13 @@ def test_chunks_partition_any_file():
         ranges = list(split_file(file, chunk_size))
         assert [entry for start, stop in ranges for entry in range(start, stop)] == list(range(file.entry_count))
         assert all(0 < stop - start <= chunk_size for start, stop in ranges)
+
+
+def test_chunk_order_is_that_of_stored_coverage():
+    files = [build_file(f"{index}.root", [10] * (1 + index % 3)) for index in range(100)]
+    chunks = ChunkPlan({"a": files, "b": files[:50]}, chunk_size=10).chunks
+    keys = [(hashlib.blake2s(chunk.file.name.encode(), digest_size=8).digest(), chunk.rank) for chunk in chunks]
+    assert keys == sorted(keys)
 
 
 def test_plan_is_independent_of_input_order_and_replicas():

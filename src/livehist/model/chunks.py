@@ -4,7 +4,9 @@ import hashlib
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from operator import attrgetter, itemgetter
+from typing import cast
 
 import numpy as np
 from msgspec import Struct
@@ -50,25 +52,28 @@ def split_file(file: FileRecord, chunk_size: int) -> Iterator[tuple[int, int]]:
         yield start, file.entry_count
 
 
-def _compute_shuffle_key(file: FileRecord) -> bytes:
-    return hashlib.blake2s(file.name.encode(), digest_size=8).digest()
+def _shuffle_ranks(files: Iterable[FileRecord]) -> list[int]:
+    """Return the positions in `files`, ordered by a hash of the name."""
+    keys = b"".join([hashlib.blake2s(file.name.encode(), digest_size=8).digest() for file in files])
+    return cast(list[int], np.argsort(np.frombuffer(keys, ">u8"), kind="stable").tolist())
 
 
 def _split_dataset(
-    files: Sequence[FileRecord], chunk_size: int, max_events: int | None, fraction: float | None
-) -> Iterator[tuple[FileRecord, int, int]]:
+    name: str, files: Sequence[FileRecord], chunk_size: int, max_events: int | None, fraction: float | None
+) -> Iterator[tuple[str, FileRecord, int, int]]:
     """Yield the data set's ranges in sequential order, up to the lower of the two limits."""
     remaining = sum(file.entry_count for file in files)
     if fraction is not None:
         remaining = max(1, round(remaining * fraction))
     if max_events is not None:
         remaining = min(remaining, max_events)
-    for file in sorted(files, key=lambda file: file.name):
-        for start, stop in split_file(file, chunk_size):
+    for file in sorted(files, key=attrgetter("name")):
+        is_one_chunk = 0 < file.entry_count <= chunk_size
+        for start, stop in [(0, file.entry_count)] if is_one_chunk else split_file(file, chunk_size):
             if remaining <= 0:
                 return
-            yield file, start, min(stop, start + remaining)
             remaining -= stop - start
+            yield name, file, start, stop if remaining >= 0 else stop + remaining
 
 
 class ChunkPlan:
@@ -81,24 +86,25 @@ class ChunkPlan:
         max_events: int | None = None,
         fraction: float | None = None,
     ) -> None:
-        all_ranges = (
-            (dataset, *file_range)
-            for dataset in sorted(files_by_dataset)
-            for file_range in _split_dataset(files_by_dataset[dataset], chunk_size, max_events, fraction)
+        all_ranges = itertools.chain.from_iterable(
+            _split_dataset(name, files_by_dataset[name], chunk_size, max_events, fraction)
+            for name in sorted(files_by_dataset)
         )
         ranges = list(itertools.islice(all_ranges, MAX_CHUNK_COUNT + 1))
         if len(ranges) > MAX_CHUNK_COUNT:
             raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
-        ranks = sorted(range(len(ranges)), key=lambda rank: _compute_shuffle_key(ranges[rank][1]))
+        ranks = _shuffle_ranks(map(itemgetter(1), ranges))
         self.chunks = [Chunk(index, rank, *ranges[rank]) for index, rank in enumerate(ranks)]
         self.all_chunks = BitMap(range(len(self.chunks)))
-        self.chunks_by_dataset = {dataset: BitMap() for dataset in sorted(files_by_dataset)}
-        chunks_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)
+        indexes_by_origin: defaultdict[tuple[str, tuple[str, ...]], list[int]] = defaultdict(list)
         for chunk in self.chunks:
-            self.chunks_by_dataset[chunk.dataset].add(chunk.index)
-            for replica in chunk.file.replicas:
-                chunks_by_replica[replica].add(chunk.index)
-        self.chunks_by_replica = dict(chunks_by_replica)
+            indexes_by_origin[chunk.dataset, chunk.file.replicas].append(chunk.index)
+        self.chunks_by_dataset = {dataset: BitMap() for dataset in sorted(files_by_dataset)}
+        self.chunks_by_replica: dict[str, BitMap] = {}
+        for (dataset, replicas), indexes in indexes_by_origin.items():
+            self.chunks_by_dataset[dataset].update(indexes)
+            for replica in replicas:
+                self.chunks_by_replica.setdefault(replica, BitMap()).update(indexes)
         self._event_counts = np.array([chunk.stop - chunk.start for chunk in self.chunks], dtype=np.int64)
         self.total_event_count = int(self._event_counts.sum())
 
