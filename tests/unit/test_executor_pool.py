@@ -3,6 +3,7 @@ import ctypes
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -22,6 +23,7 @@ from benchmarks.timing import wait_until
 from livehist.catalog.file_service import FileService
 from livehist.errors import UnavailableError
 from livehist.events.files import describe_file
+from livehist.events.reader import MAX_READAHEAD_COUNT
 from livehist.execution.bundle import build_bundle
 from livehist.execution.pool import ExecutorPool
 from livehist.execution.processes import MAX_PRINTED_BYTES
@@ -269,6 +271,24 @@ def test_crash_is_attributed_to_the_running_chunk(node, fail, chunk_timeout, exp
     (failure,) = result.failures
     assert (failure.chunk_index, failure.kind, result.partial) == (2, FailureKind.CRASH, None)
     assert expected in failure.message
+
+
+def test_long_packet_keeps_few_files_open_and_attributes_each_read_failure(node):
+    def analysis(events):
+        open_count = sum(file.path.endswith(".root") for file in psutil.Process().open_files())
+        return {"sum": sum_columns(events), "open_counts": [open_count]}
+
+    chunks, missing_indexes = [], [0, 7, 8, 59]
+    for index in range(60):
+        file = msgspec.structs.replace(node.file, name=f"{index}.root", replicas=("local",))
+        chunks.append(Chunk(index, index, "dy", file, 0, 10))
+        if index not in missing_indexes:
+            shutil.copy(node.directory / "data/a.root", node.directory / "data" / file.name)
+    result = node.runner.run(node.pool.run_packet(node.build_job(analysis), chunks, {}))
+    assert [failure.chunk_index for failure in result.failures] == missing_indexes
+    outputs = result.partial.outputs.to_user()
+    assert outputs["sum"] == 56 * 3 * sum(range(10))
+    assert 1 <= max(outputs["open_counts"]) <= MAX_READAHEAD_COUNT
 
 
 def test_partial_with_a_foreign_chunk_is_rejected(node):

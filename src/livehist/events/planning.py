@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterable
 
 from livehist.events.backends.interface import ByteRange
-from livehist.events.index import EMBEDDED_OFFSET, FileIndex
+from livehist.events.index import EMBEDDED_OFFSET, Blocks, FileIndex
 from livehist.events.schema import Branch, Stream
 from livehist.model.files import ColumnPrediction
 
@@ -21,17 +21,22 @@ def plan_ranges(
     schema = index.get_schema()
     ranges: list[ByteRange] = []
 
-    def add_blocks(stream: Stream | None, first: int, end: int, counter: str | None = None) -> None:
-        if stream is not None and (stream.id, first, end) not in planned:
-            planned.add((stream.id, first, end))
-            blocks = index.find_blocks(stream.id, first, end)
-            if counter is not None:
-                add_blocks(schema[counter].values, blocks.boundaries[0], blocks.boundaries[-1])
+    def find_new_blocks(stream: Stream | None, first: int, end: int) -> Blocks | None:
+        if stream is None or (stream.id, first, end) in planned:
+            return None
+        planned.add((stream.id, first, end))
+        return index.find_blocks(stream.id, first, end)
+
+    def add_blocks(stream: Stream | None, first: int, end: int) -> None:
+        if blocks := find_new_blocks(stream, first, end):
             ranges.extend(blocks.ranges)
 
     for branch in branches:
         if branch.offsets is None:
-            add_blocks(branch.values, start, stop, branch.counter)
+            if blocks := find_new_blocks(branch.values, start, stop):
+                if branch.counter is not None:
+                    add_blocks(schema[branch.counter].values, blocks.boundaries[0], blocks.boundaries[-1])
+                ranges.extend(blocks.ranges)
             continue
         add_blocks(branch.offsets, max(start - 1, 0), stop)
         boundaries = zip(index.cluster_boundaries, index.cluster_offsets[branch.offsets.id], strict=True)

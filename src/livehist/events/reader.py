@@ -11,10 +11,10 @@ import numpy as np
 from livehist.errors import InvalidRequestError
 from livehist.events.backends.retries import start_call
 from livehist.events.baskets import compute_offsets
-from livehist.events.cache import LruCache
 from livehist.events.columns import ChunkColumns
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.file_cache import FileCache, get_file_key
+from livehist.events.index import FileIndex
 from livehist.events.lazy_events import get_chunk_columns
 from livehist.events.planning import StreamRange, plan_prefetch
 from livehist.events.sources import Payloads, Source, is_local
@@ -24,6 +24,7 @@ __all__ = ["ChunkColumns", "EventReader", "get_chunk_columns", "warm_up"]
 
 DEFAULT_INDEX_CACHE_BYTES = 64 << 20
 MAX_PREFETCH_COUNT = 3
+MAX_READAHEAD_COUNT = 16
 MAX_PREFETCH_BYTES = 64 << 20
 USAGE_HISTORY_LENGTH = 4
 
@@ -41,17 +42,19 @@ class EventReader:
         self._cache = FileCache(index_cache_bytes)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
         self._prefetches: dict[Hashable, tuple[Source, Future[Payloads]]] = {}
-        self._readaheads: LruCache[set[StreamRange]] = LruCache(MAX_PREFETCH_COUNT)
+        self._readaheads: dict[Hashable, tuple[FileIndex | None, set[StreamRange]]] = {}
 
     def open_chunk(self, source: Source, file: FileRecord, start: int, stop: int) -> ChunkColumns:
         """Return the columns of entries [start, stop). `source` must stay open while they are read."""
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
-        planned = self._readaheads.get((get_file_key(file), start, stop)) if is_local(source) else None
-        fetcher = BlockFetcher(source, self._take_prefetch(source, file, start, stop), set(planned or ()))
-        if self._cache.get_index(file) is None:  # It arrives with the predicted baskets.
-            fetcher.receive_prefetch()
-        index = self._cache.load_index(source, file)
+        readahead = self._readaheads.pop((get_file_key(file), start, stop), None) if is_local(source) else None
+        index, planned = readahead or (None, set())
+        fetcher = BlockFetcher(source, self._take_prefetch(source, file, start, stop), planned)
+        if index is None:
+            if self._cache.get_index(file) is None:  # It arrives with the predicted baskets.
+                fetcher.receive_prefetch()
+            index = self._cache.load_index(source, file)
         used_names: set[str] = set()
         self._usage_history.append(used_names)
         return ChunkColumns(file, start, stop, index, fetcher, self._cache, used_names)
@@ -63,7 +66,9 @@ class EventReader:
         if is_local(source):
             index, planned = self._cache.find_index(source, file), set[StreamRange]()
             source.start_readahead(plan_prefetch(index, prediction, MAX_PREFETCH_BYTES, planned))
-            self._readaheads.put(key, planned)
+            self._readaheads[key] = index, planned
+            if len(self._readaheads) > MAX_READAHEAD_COUNT:
+                del self._readaheads[next(iter(self._readaheads))]
         elif key not in self._prefetches:
             if len(self._prefetches) >= MAX_PREFETCH_COUNT:
                 oldest_key = next(iter(self._prefetches))

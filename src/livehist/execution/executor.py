@@ -2,10 +2,9 @@
 
 import copy
 import gc
-import hashlib
+import math
 import os
 import queue
-import random
 import sys
 import time
 from collections.abc import Sequence
@@ -14,11 +13,11 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 from pyroaring import BitMap
 
 from livehist.errors import ReadError
-from livehist.events.reader import ChunkColumns, EventReader
+from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReader
+from livehist.events.sources import is_local
 from livehist.execution import failures
 from livehist.execution.channel import BlockingChannel
 from livehist.execution.loader import AnalysisLoader
@@ -30,15 +29,30 @@ from livehist.execution.protocol import (
     TemplateSettings,
     TrimHeap,
 )
+from livehist.execution.random_state import compute_seed, seed_global_generators
 from livehist.execution.snapshot import LibraryObjects
 from livehist.execution.sources import PacketSources
 from livehist.model.chunks import Chunk
+from livehist.model.codec import Buffer
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
+from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.partial import Partial
-from livehist.outputs.tree import Outputs
 from livehist.system.linux import libc
 
 _REQUEST_TYPES: Any = RunPacket | TrimHeap
+# Code that runs once per chunk finds the CPU's caches cold. Chunks that take this long together share one pass of it.
+_BATCH_SECONDS = 0.02
+
+
+class _PacketSum:
+    def __init__(self) -> None:
+        self.clear()
+
+    def clear(self) -> None:
+        self.coverage, self.accumulator = BitMap(), OutputAccumulator()
+
+    def encode(self) -> list[Buffer]:
+        return Partial(self.coverage, self.accumulator.finish_outputs()).encode(dense=True) if self.coverage else []
 
 
 def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
@@ -49,14 +63,6 @@ def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
         "entrystart": chunk.start,
         "entrystop": chunk.stop,
     }
-
-
-def _seed_generators(chunk: Chunk, loader: AnalysisLoader) -> None:
-    """Give each chunk its own reproducible stream. Forked executors would otherwise repeat the template's."""
-    seed = hashlib.blake2s(b"%b %d" % (chunk.file.fingerprint, chunk.start), digest_size=16).digest()
-    random.seed(int.from_bytes(seed))
-    np.random.seed(np.frombuffer(seed, np.uint32))
-    loader.seed_generators(int.from_bytes(seed))
 
 
 class Executor:
@@ -78,7 +84,9 @@ class Executor:
         for channel in read_channels:
             self._read_channels.put(channel)
         self._sources: PacketSources
-        self._knows_columns = False
+        self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
+        self._prefetched_position = 0
+        self._collected_at = 0.0
         self._reader = EventReader()
 
     def serve_packets(self, channel: BlockingChannel) -> None:
@@ -92,10 +100,12 @@ class Executor:
 
     def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()
-        partial, report = Partial(BitMap(), Outputs()), PacketReport([], Usage())
+        partial, report = _PacketSum(), PacketReport([], Usage())
         self._sources = PacketSources(packet, self._read_channels, self._status)
+        self._prefetched_position = 0
         for position, chunk in enumerate(packet.chunks):
-            if position >= self._status.chunk_limit or time.monotonic() > self._status.lease_deadline:
+            started_at = time.monotonic()
+            if position >= self._status.chunk_limit or started_at > self._status.lease_deadline:
                 break
             self._status.chunk_position = position
             self._log_chunk_start(packet.job, chunk)
@@ -104,10 +114,12 @@ class Executor:
                 report.failures.append(failure)
                 if failure.kind is not FailureKind.READ:
                     break
-            gc.collect(1)  # Lazy arrays form reference cycles, which hold a chunk's columns.
+            else:
+                self._chunk_seconds = time.monotonic() - started_at
+            self._collect_garbage()
         self._sources.close()
         encode_start = time.monotonic()
-        payload = partial.encode(dense=True) if partial.coverage else []
+        payload = partial.encode()
         report.usage.merge_seconds += time.monotonic() - encode_start
         report.usage.cpu_seconds = time.process_time() - cpu_start
         with suppress(OSError, ValueError):  # The analysis may have closed the streams.
@@ -116,7 +128,13 @@ class Executor:
         libc.fflush(None)
         channel.send(report, payload)
 
-    def _run_chunk(self, packet: RunPacket, position: int, partial: Partial, usage: Usage) -> ChunkFailure | None:
+    def _collect_garbage(self) -> None:
+        """Lazy arrays may form reference cycles, which hold a chunk's columns."""
+        if time.monotonic() > self._collected_at + _BATCH_SECONDS:
+            gc.collect(1)
+            self._collected_at = time.monotonic()
+
+    def _run_chunk(self, packet: RunPacket, position: int, partial: _PacketSum, usage: Usage) -> ChunkFailure | None:
         chunk = packet.chunks[position]
         try:
             columns = self._open_chunk(packet, position)
@@ -126,7 +144,7 @@ class Executor:
         try:
             self._analyze_chunk(packet.job, chunk, columns, partial, usage)
         except MemoryError:
-            partial.coverage, partial.outputs = BitMap(), Outputs()  # A merge may have been interrupted.
+            partial.clear()  # A merge may have been interrupted.
             reason = failures.describe_memory_limit(self._settings.memory_limit_bytes)
             failure = failures.build_crash_failure(chunk, reason)
         except BaseException as error:
@@ -136,17 +154,31 @@ class Executor:
         return failure if columns.read_error is None else failures.build_read_failure(chunk, columns.read_error)
 
     def _open_chunk(self, packet: RunPacket, position: int) -> ChunkColumns:
-        if position + 1 < len(packet.chunks) and self._knows_columns:
-            chunk = packet.chunks[position + 1]
-            with suppress(ReadError):  # That chunk reports it.
-                self._reader.prefetch(self._sources.select_source(position + 1), chunk.file, chunk.start, chunk.stop)
+        if position >= self._prefetched_position:
+            self._sources.close_other_files(position)
+            if self._chunk_seconds < math.inf:  # The reader can predict the columns.
+                self._prefetch_batch(packet, position)
         chunk = packet.chunks[position]
         return self._reader.open_chunk(self._sources.select_source(position), chunk.file, chunk.start, chunk.stop)
 
-    def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: Partial, usage: Usage) -> None:
+    def _prefetch_batch(self, packet: RunPacket, position: int) -> None:
+        """Prefetch the chunk after `position`, and further local ones if chunks are short."""
+        deadline = time.monotonic() + _BATCH_SECONDS
+        for count, chunk in enumerate(packet.chunks[position + 1 : position + MAX_READAHEAD_COUNT], start=1):
+            with suppress(ReadError):  # That chunk reports it.
+                source = self._sources.select_source(position + count)
+                if count > 1 and not is_local(source):
+                    return
+                self._reader.prefetch(source, chunk.file, chunk.start, chunk.stop)
+            self._prefetched_position = position + count
+            if time.monotonic() + count * self._chunk_seconds > deadline:
+                return
+
+    def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: _PacketSum, usage: Usage) -> None:
         load_start = time.monotonic()
         analysis = self._loader.load_analysis()
-        _seed_generators(chunk, self._loader)
+        seed_global_generators(seed := compute_seed(chunk))
+        self._loader.seed_generators(int.from_bytes(seed))
         usage.startup_seconds += time.monotonic() - load_start
         value = analysis(columns.build_events(_build_metadata(job, chunk)))
         if columns.read_error is not None:
@@ -154,9 +186,8 @@ class Executor:
         if self._loader.has_unseeded_generators():  # A warm executor would have drawn other numbers.
             self._analyze_chunk(job, chunk, columns, partial, usage)
             return
-        self._knows_columns = True
         merge_start = time.monotonic()
-        partial.outputs.add_user(value, chunk.rank)
+        partial.accumulator.add_user(value, chunk.rank)
         partial.coverage.add(chunk.index)
         usage.merge_seconds += time.monotonic() - merge_start
 

@@ -30,7 +30,7 @@ class PacketResult:
 
 class Executors(Protocol):
     async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
-        """Run `chunks` in order in one executor. The caller runs at most one packet per slot at a time.
+        """Run `chunks` in one executor. The caller runs at most one packet per slot at a time.
 
         Each chunk is read from `chunk.file.replicas[0]`: a URL, a storage root of this node, or a storage root
         that `servers` maps to the address of a file service. Cancellation frees the slot promptly.

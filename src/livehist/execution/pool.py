@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import math
+import operator
 import os
 import resource
 import time
@@ -137,7 +138,7 @@ class ExecutorPool:
 
     async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
         packet, unreadable = RunPacket(job, [], []), []
-        for chunk in chunks:
+        for chunk in sorted(chunks, key=operator.attrgetter("rank")):  # See `OutputAccumulator`.
             try:
                 packet.locations.append(self._locate_file(chunk, servers))
                 packet.chunks.append(chunk)

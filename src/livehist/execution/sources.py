@@ -3,7 +3,7 @@
 import functools
 import queue
 import threading
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 
@@ -14,8 +14,6 @@ from livehist.execution.protocol import FileLocation, ReadRemote, ReadReply, Run
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord, is_url
-
-_MAX_OPEN_SOURCE_COUNT = 3
 
 TrackRead = Callable[[], AbstractContextManager[None]]
 
@@ -128,7 +126,7 @@ class PacketSources:
         self._channels = channels
         self._status = status
         self._lock = threading.Lock()
-        self._sources: OrderedDict[FileRecord, Source] = OrderedDict()
+        self._sources: dict[FileRecord, Source] = {}
         self._read_counts: Counter[str] = Counter()
         self._position = 0
 
@@ -137,12 +135,14 @@ class PacketSources:
         file = self._packet.chunks[position].file
         self._position = position
         self._add_read_count(file.name, 0)
-        if file not in self._sources:
-            self._sources[file] = self._open_source(self._packet.chunks[position], self._packet.locations[position])
-        self._sources.move_to_end(file)
-        if len(self._sources) > _MAX_OPEN_SOURCE_COUNT:
-            self._sources.popitem(last=False)[1].close()
-        return self._sources[file]
+        if (source := self._sources.get(file)) is None:
+            source = self._open_source(self._packet.chunks[position], self._packet.locations[position])
+            self._sources[file] = source
+        return source
+
+    def close_other_files(self, position: int) -> None:
+        for file in self._sources.keys() - {self._packet.chunks[position].file}:
+            self._sources.pop(file).close()
 
     def close(self) -> None:
         while self._sources:
