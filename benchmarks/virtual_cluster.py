@@ -13,12 +13,13 @@ from unittest.mock import Mock, patch
 from pyroaring import BitMap
 
 from benchmarks.fault_injection import SLOWDOWN_FACTOR
+from livehist.deploy.topology import order_submaster_addresses
 from livehist.execution.interface import PacketResult
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import GetView, Submit
 from livehist.model.codec import encode
 from livehist.model.files import FileRecord
-from livehist.model.queries import Code, QueryOptions, Usage
+from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
 from livehist.outputs.partial import Partial, warm_up
 from livehist.outputs.tree import Outputs
 from tests.simulation.analysis import compute_checksum, decode_partial, get_nominal_size
@@ -48,6 +49,7 @@ class Workload:
 
     The k-th site has a share of the files proportional to `k ** -site_skew`, and likewise the k-th disk of a site.
     The last `slow_worker_count` workers are 20 times slower. A slow disk has a twentieth of the rate that a slot needs.
+    `is_round_robin` gives every disk the same number of first replicas.
     """
 
     workers_per_site: int = 10
@@ -62,6 +64,7 @@ class Workload:
     speed_sigma: float = 0.0
     slow_worker_count: int = 0
     has_slow_disk: bool = False
+    is_round_robin: bool = False
 
 
 class Outcome(NamedTuple):
@@ -135,7 +138,8 @@ class Model:
             for disk_rank in range(1, workload.workers_per_site + 1)
         ]
         files = []
-        for index, worker in enumerate(rng.choices(workers, weights, k=workload.file_count)):
+        for index, drawn_worker in enumerate(rng.choices(workers, weights, k=workload.file_count)):
+            worker = workers[index % len(workers)] if workload.is_round_robin else drawn_worker
             replicas = (worker.name,)
             if rng.random() < workload.replica_fraction:
                 replicas += (rng.choice([other.name for other in workers if other.site != worker.site]),)
@@ -160,7 +164,7 @@ class ModelledExecutors:
         self._host = host
 
     def set_lease_deadline(self, deadline):
-        """No lease expires without faults."""
+        """Every chunk counts as started when its packet starts, which the worker allows only under a lease."""
 
     def shorten_packet(self):
         """Packets always run to their end in this model."""
@@ -171,7 +175,10 @@ class ModelledExecutors:
         started_at = busy_until = host.process.time()
         read_seconds = 0.0
         for chunk in chunks:
-            await model.read_chunk(host, chunk.file.replicas[0])
+            [root] = chunk.file.replicas
+            if not model.workers[root].process.is_alive:
+                return PacketResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
+            await model.read_chunk(host, root)
             read_seconds += max(0.0, host.process.time() - busy_until)
             await asyncio.sleep(busy_until - host.process.time())
             busy_until = host.process.time() + model.cost_by_file[chunk.file.name] / model.speed_by_worker[host.name]
@@ -183,14 +190,22 @@ class ModelledExecutors:
         return PacketResult(Partial(BitMap(chunk.index for chunk in chunks), outputs), usage=usage)
 
 
-async def _run_query(world, options):
-    model, cluster = world.scenario, Cluster(world, checker=Mock())
+class ModelledCluster(Cluster):
+    def list_submaster_addresses(self, host):
+        sites = {site: site for site in self._world.scenario.sites}
+        return order_submaster_addresses(sites, host.site, int(host.name.partition("w")[2]))
+
+
+async def _run_query(world, options, inject_fault):
+    model, cluster = world.scenario, ModelledCluster(world, checker=Mock())
     for host in model.hosts:
         cluster.start_host(host)
     await asyncio.sleep(STARTUP_SECONDS)
     [leader] = cluster.list_leaders()
     leader.process.create_task(_add_dataset(leader.server, model.files))
     await asyncio.sleep(1.0)
+    if inject_fault is not None:
+        await inject_fault(world, cluster)
     task = world.hosts["client"].process.create_task(_watch_query(world, leader.name, options))
     while not task.done():
         if world.kernel.now > QUERY_TIMEOUT_SECONDS:
@@ -223,7 +238,8 @@ async def _watch_query(world, address, options):
     return Outcome(view_times[-1], ideal_seconds, view_times[0], model.packet_count, remote_fraction)
 
 
-def simulate_query(workload, seed, speculation):
+def simulate_query(workload, seed, speculation=True, inject_fault=None):
+    """The query is submitted when the coroutine `inject_fault(world, cluster)` returns."""
     warm_up()
     world = World(Model(workload, seed))
     with (
@@ -231,5 +247,5 @@ def simulate_query(workload, seed, speculation):
         patch("tests.simulation.cluster.SimulatedExecutors", ModelledExecutors),
         contextlib.closing(world.kernel),
     ):
-        task = world.loop.create_task(_run_query(world, QueryOptions(speculation=speculation)))
+        task = world.loop.create_task(_run_query(world, QueryOptions(speculation=speculation), inject_fault))
         return world.kernel.run_until_complete(task)

@@ -39,6 +39,11 @@ class Cluster:
         """Return the hosts of the running masters that believe that they lead."""
         return [host for host in self._world.list_hosts("master") if host.process.is_alive and get_leader(host)]
 
+    def list_submaster_addresses(self, host):
+        sites = self._world.scenario.sites
+        site_index = sites.index(host.site)
+        return sites[site_index:] + sites[:site_index]
+
     def _build_master(self, host, network):
         return MasterServer(
             name=host.name,
@@ -66,13 +71,11 @@ class Cluster:
         )
 
     def _build_worker(self, host, network):
-        sites = self._world.scenario.sites
-        site_index = sites.index(host.site)
         return WorkerServer(
             name=host.name,
             site=host.site,
             address=host.name,
-            submaster_addresses=sites[site_index:] + sites[:site_index],
+            submaster_addresses=self.list_submaster_addresses(host),
             slot_count=host.slot_count,
             profile=WORKER_PROFILE,
             network=network,

@@ -1,0 +1,90 @@
+"""The cost of a slow link and of a recovery from failures, in virtual time: `python -m benchmarks.virtual_faults`.
+
+Every result's checksum is checked. journal/packet-policies.md has the cost model.
+"""
+
+import argparse
+import asyncio
+import dataclasses
+import functools
+import itertools
+from concurrent.futures import ProcessPoolExecutor
+
+from benchmarks.faults import format_range
+from benchmarks.virtual_cluster import QUERY_TIMEOUT_SECONDS, Workload, simulate_query
+
+OUTAGE_SECONDS = 6.0  # Before the submission. It is long enough for workers to attach to another site.
+LARGE_RESULT = Workload(
+    workers_per_site=4,
+    file_count=1200,
+    chunk_seconds=0.18,
+    result_bytes=20_000_000,
+    replica_fraction=1.0,
+    cost_sigma=0.5,
+)
+HEAVY = Workload(
+    workers_per_site=100,
+    file_count=20_000,
+    chunk_seconds=1.5,
+    bytes_per_chunk=1_800_000,
+    replica_fraction=0.0,
+    cost_sigma=0.35,
+    speed_sigma=0.2,
+    is_round_robin=True,
+)
+
+
+async def throttle_link(world, cluster):
+    """Limit the link from the last site to the leader to 50 Mbit/s."""
+    [leader] = cluster.list_leaders()
+    world.set_condition(("slow link", world.list_hosts("submaster")[-1], leader), QUERY_TIMEOUT_SECONDS)
+
+
+async def restart_nodes(worker_stride, delay_seconds, world, cluster):
+    """Kill a sub-master and a tenth of the workers. They start again `delay_seconds` after the submission."""
+    workers = world.list_hosts("worker")
+    hosts = [world.list_hosts("submaster")[-1], *workers[::worker_stride][: len(workers) // 10]]
+    for host in hosts:
+        host.process.kill()
+        world.loop.call_later(OUTAGE_SECONDS + delay_seconds + world.random.random(), cluster.start_host, host)
+    await asyncio.sleep(OUTAGE_SECONDS)
+
+
+CASES = {
+    "large-result": (LARGE_RESULT, None),
+    "large-result-slow-link": (LARGE_RESULT, throttle_link),
+    "heavy-60": (dataclasses.replace(HEAVY, workers_per_site=10, file_count=2000), None),
+    "heavy": (HEAVY, None),
+    "heavy-uneven-sites": (dataclasses.replace(HEAVY, is_round_robin=False, site_skew=0.3), None),
+    "heavy-restart": (HEAVY, functools.partial(restart_nodes, 10, 1.0)),
+    "heavy-late-restart": (HEAVY, functools.partial(restart_nodes, 10, 15.0)),
+    "heavy-one-site-restart": (HEAVY, functools.partial(restart_nodes, 1, 15.0)),
+}
+
+
+def simulate_case(name, seed):
+    workload, inject_fault = CASES[name]
+    return simulate_query(workload, seed, inject_fault=inject_fault)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--seeds", type=int, default=4, help="each draws new placements, costs and speeds")
+    parser.add_argument("--processes", type=int, help="the default is one per core")
+    arguments = parser.parse_args()
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        results = [pool.map(simulate_case, itertools.repeat(name), range(arguments.seeds)) for name in arguments.cases]
+        print("case | seconds | time / ideal time | bytes read across sites")
+        for name, outcomes in zip(arguments.cases, map(list, results), strict=True):
+            cells = (
+                format_range([item.seconds for item in outcomes], ".1f"),
+                format_range([item.seconds / item.ideal_seconds for item in outcomes], ".3f"),
+                format_range([item.remote_fraction for item in outcomes], ".1%"),
+            )
+            print(" | ".join([name, *cells]), flush=True)
+    print("answers correct")
+
+
+if __name__ == "__main__":
+    main()
