@@ -51,3 +51,15 @@ def test_packets_share_a_report_until_the_queue_runs_low():
     first, second, [report] = (finish_packet(machine, work, 1) for work in running[:3])
     assert first == second == []
     assert list(report.holdings["job"].finished) == [0, 1, 2]
+
+
+def test_drained_worker_returns_to_its_own_site_although_it_is_offered_packets():
+    machine = WorkerMachine("worker", "worker:1", "first", ["own:1", "other:1"], Capacity("site", {"worker": 1}, {}))
+    for now in (0.0, 30.0):
+        machine.tick(now, is_stalled=False)
+    assert machine.take_commands(30.0)[-1].address == "other:1"
+    machine.receive_probe_reply(30.0)
+    orders = {"job": Orders(JOB, [Assignment([Chunk(0, 0, "data", FILE, 0, 1)])])}
+    machine.receive_directive(Directive("other:1", "parent", 1, "first", 1, 40.0, orders), 30.0)
+    machine.tick(30.1, is_stalled=False)
+    assert [command.address for command in machine.take_commands(30.1)] == ["own:1"]

@@ -177,7 +177,7 @@ class WorkerMachine:
             self._attach_deadline = now + FIRST_ATTACH_TIMEOUT_SECONDS
         elif is_stalled:
             self._attach_deadline = max(self._attach_deadline, now + SILENCE_TIMEOUT_SECONDS)
-        if now >= self._drain_deadline or (self._drain_deadline < math.inf and not self._jobs):
+        if now >= self._drain_deadline or (self._drain_deadline < math.inf and not self._has_chunks()):
             self._attach(0, now)
         elif now >= self._attach_deadline:
             self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
@@ -207,6 +207,10 @@ class WorkerMachine:
             report.partials = {key: content for key, job in self._jobs.items() if (content := job.encode_attachment())}
             commands.append(Send(address, report))
         return commands
+
+    def _has_chunks(self) -> bool:
+        holdings = (job.build_holding() for job in self._jobs.values())
+        return any(holding.working or holding.finished for holding in holdings)
 
     def _can_defer_report(self, work: Work, partial: Partial) -> bool:
         """While enough packets wait for slots, several ordinary packets share one report."""
