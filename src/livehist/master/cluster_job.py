@@ -1,5 +1,6 @@
 """The master's scheduling state for one job."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -18,7 +19,8 @@ class SiteProgress:
     """One site's part of a job.
 
     `remote` chunks were granted for remote reading.
-    `waiting_since` is when the site began to hold outputs that it could not deliver.
+    `waiting_since` is when the site began to hold outputs that it could not deliver. `waited_seconds` is the length
+    of that wait at its latest report, and `delivery_seconds` that of the wait for its last accepted batch.
     """
 
     first_granted_at: float | None = None
@@ -28,6 +30,8 @@ class SiteProgress:
     balance_at: float = 0.0  # When the site may next look for chunks that other sites hold.
     partial_bytes: int = 0
     waiting_since: float | None = None
+    waited_seconds: float = 0.0
+    delivery_seconds: float = 0.0
     startup_error: str | None = None
 
 
@@ -50,12 +54,19 @@ class ClusterJob:
         self.sites: defaultdict[str, SiteProgress] = defaultdict(SiteProgress)
         self.reservations: dict[str, Reservation] = {}  # By site.
         self.fastest_chunk_seconds: float | None = None
+        self.fastest_delivery_seconds = math.inf
+        self.started_at = 0.0
         self.is_ending = False
         self.is_processed = False
 
     def set_chunk_seconds(self, site: str, chunk_seconds: float) -> None:
         self.sites[site].chunk_seconds = chunk_seconds
         self.fastest_chunk_seconds = min([item.chunk_seconds for item in self.sites.values() if item.chunk_seconds])
+
+    def record_delivery(self, site: str) -> None:
+        progress = self.sites[site]
+        progress.delivery_seconds, progress.waited_seconds, progress.waiting_since = progress.waited_seconds, 0.0, None
+        self.fastest_delivery_seconds = min(self.fastest_delivery_seconds, progress.delivery_seconds)
 
     def estimate_chunk_seconds(self, site: str, now: float) -> float:
         """A site that has finished no chunk takes at least as long for one as it has had so far."""
@@ -73,6 +84,9 @@ class ClusterJob:
         for _, chunks in holder.unconfirmed:
             queued |= chunks
         return queued
+
+    def count_unstarted(self) -> int:
+        return len(self.ledger.pending) + sum(len(self.compute_queued(site)) for site in self.ledger.holders)
 
     def compute_unfinished(self, site: str) -> BitMap:
         holder = self.ledger.holders.get(site)

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from pyroaring import BitMap
 
+from livehist.master import slow_links
 from livehist.master.cluster_job import ClusterJob, Reservation
 from livehist.scheduling.parent import Child
 
@@ -14,6 +15,9 @@ MIN_RECALL_SECONDS = 0.4  # A queue that drains sooner is left alone.
 MIN_REMOTE_SECONDS = 0.3
 REMOTE_QUEUED_SECONDS = 1.0  # Several times a refill, which takes a heartbeat, a recall and a grant.
 MAX_REMOTE_BYTES = 60e6  # Of one site's unfinished remote chunks.
+REMOTE_WINDOW_UTILIZATION = 0.5  # Allows for the refills, and for errors in the estimated rates.
+MIN_CHUNKS_PER_SLOT = 2  # Until then, the measured times are those of the cheapest chunks.
+MIN_SPARE_SECONDS = 1.5
 RESERVATION_SECONDS = 0.5
 LINK_BYTES_PER_SECOND = 30e6  # What one batch may expect of a link between sites.
 MIN_STALL_SECONDS = 2.5
@@ -31,6 +35,7 @@ def select_local_grant(job: ClusterJob, site: Child, sites: Mapping[str, Child],
     grant = (available - job.availability.replicated) | (available & job.get_reserved(site.name))
     target_count = _compute_queue_target(job, site, sites, now)
     if 2 * (queued_count + len(grant)) <= target_count:
+        available -= slow_links.select_withheld_chunks(job, site.name, now)
         grant |= (available - grant)[: target_count - queued_count - len(grant)]
     return grant[: min(max_count, MAX_QUEUED_CHUNKS - queued_count)]
 
@@ -46,34 +51,44 @@ def select_remote_grant(job: ClusterJob, site: Child, now: float) -> BitMap:
 
 
 def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now: float) -> str | None:
-    """Reserve for `site`, whose queue is empty, part of the queue that would drain last. Return that queue's site."""
+    """Reserve for `site` part of the queue that would drain last. Return that queue's site."""
     progress = job.sites[site.name]
     if not any(holder.reported.backlog and holder.reported.backlog.queued for holder in job.ledger.holders.values()):
         return None
     rates = _estimate_rates(job, sites, now)
     queues = {name: job.compute_queued(name) - job.compute_reserved_for_others(name) for name in rates}
-    overhead_seconds = site.slot_count / rates[site.name]
+    overhead_seconds = (len(queues[site.name]) + 1) / rates[site.name] + slow_links.estimate_delay(job, site.name)
     if not job.compute_unfinished(site.name):  # More work would cost the site another batch.
         overhead_seconds += progress.partial_bytes / LINK_BYTES_PER_SECOND
     chunk_seconds = {name: sites[name].slot_count / rate for name, rate in rates.items()}
+    remote_seconds = MIN_REMOTE_SECONDS + max(0.0, (progress.remote_chunk_seconds or 0.0) - chunk_seconds[site.name])
     drain_seconds = {  # At a slower site, the last chunk also ends later after its start.
-        name: len(queue) / rates[name] + max(0.0, chunk_seconds[name] - chunk_seconds[site.name])
+        name: len(queue) / rates[name]
+        + max(0.0, chunk_seconds[name] - chunk_seconds[site.name])
+        + slow_links.estimate_delay(job, name)
         for name, queue in queues.items()
         if queue
     }
+    balanced_seconds = sum(map(len, queues.values())) / sum(rates.values())
+    if queues[site.name] and not _is_remote_reading_due(job, site, drain_seconds[site.name], balanced_seconds):
+        return None
     for victim in sorted(drain_seconds, key=lambda name: -drain_seconds[name]):
         gain_seconds = drain_seconds[victim] - overhead_seconds
         if gain_seconds < MIN_RECALL_SECONDS:
             break
-        idle_rate = sum(rate for name, rate in rates.items() if not queues[name])
+        idle_rate = sum(rate for name, rate in rates.items() if not queues[name] or name == site.name)
         count = math.ceil(len(queues[victim]) * rates[site.name] / (idle_rate + rates[victim]))
         chunks = queues[victim] & job.availability.local_by_site[site.name]
-        if not chunks and gain_seconds > MIN_REMOTE_SECONDS + (progress.remote_chunk_seconds or 0.0):
+        if queues[site.name]:
+            if chunks:  # The site will read these from its own disks once its queue is empty.
+                break
+            count = min(count, len(queues[victim]) - math.ceil(balanced_seconds * rates[victim]))
+        if not chunks and gain_seconds - slow_links.estimate_delay(job, victim) > remote_seconds:
             is_unstartable = job.sites[victim].startup_error is not None
             movable = job.availability.readable if is_unstartable else job.availability.local_by_site[victim]
             chunks = queues[victim] & movable
             count = min(count, _count_remote_capacity(job, site))
-        if chunks and count:
+        if chunks and count > 0:
             job.reservations[site.name] = Reservation(chunks[max(0, len(chunks) - count) :], now + RESERVATION_SECONDS)
             return victim
     return None
@@ -124,13 +139,35 @@ def _compute_queue_target(job: ClusterJob, site: Child, sites: Mapping[str, Chil
     if job.fastest_chunk_seconds is None:
         return 3 * site.slot_count if len(job.ledger.owned) > 3 * site.slot_count * len(sites) else site.slot_count
     rates = _estimate_rates(job, sites, now)
-    unstarted_count = len(job.ledger.pending) + sum(len(job.compute_queued(name)) for name in rates)
-    share = unstarted_count * rates[site.name] / sum(rates.values())
+    remaining_seconds = job.count_unstarted() / sum(rates.values())
+    share = max(1.0, (remaining_seconds - slow_links.estimate_delay(job, site.name)) * rates[site.name])
     return math.ceil(max(share / 2, min(share, max(2 * site.slot_count, MIN_QUEUED_SECONDS * rates[site.name]))))
 
 
+def _is_remote_reading_due(job: ClusterJob, site: Child, drain_seconds: float, balanced_seconds: float) -> bool:
+    """Return whether the slot time that `site` has to spare would not fit into its remote window if it began later.
+
+    Its own queue takes `drain_seconds`. All queues, divided among all sites, take `balanced_seconds`.
+    """
+    spare_seconds = balanced_seconds - drain_seconds
+    is_measured = job.usage.chunk_count >= MIN_CHUNKS_PER_SLOT * site.slot_count * len(job.sites)
+    if (
+        spare_seconds < MIN_SPARE_SECONDS
+        or not is_measured
+        or job.ledger.pending.intersect(job.availability.local_by_site[site.name])
+    ):
+        return False
+    window = min(site.slot_count, _compute_remote_window(job, site))
+    return spare_seconds * site.slot_count > REMOTE_WINDOW_UTILIZATION * window * balanced_seconds
+
+
 def _count_remote_capacity(job: ClusterJob, site: Child) -> int:
-    """Return how many more chunks `site` may read remotely, which caps the bytes in flight on its links."""
+    remote_count = job.compute_unfinished(site.name).intersection_cardinality(job.sites[site.name].remote)
+    return max(0, _compute_remote_window(job, site) - remote_count)
+
+
+def _compute_remote_window(job: ClusterJob, site: Child) -> int:
+    """Return how many unfinished remote chunks `site` may have, which caps the bytes in flight on its links."""
     usage = job.usage
     limit = site.slot_count
     if chunk_seconds := job.sites[site.name].remote_chunk_seconds or job.fastest_chunk_seconds:
@@ -140,4 +177,4 @@ def _count_remote_capacity(job: ClusterJob, site: Child) -> int:
         slot_bytes_per_second = byte_count / max(usage.slot_seconds - usage.read_seconds, 1e-3)
         max_bytes = MAX_REMOTE_BYTES * min(1.0, LINK_BYTES_PER_SECOND / slot_bytes_per_second)
         limit = min(limit, math.ceil(max_bytes * usage.chunk_count / byte_count))
-    return max(0, limit - job.compute_unfinished(site.name).intersection_cardinality(job.sites[site.name].remote))
+    return limit

@@ -6,11 +6,12 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.master import grant_policy
+from livehist.master import grant_policy, slow_links
 from livehist.master.cluster_job import ClusterJob
 from livehist.model.control_messages import Assignment, Capacity, Notice, Orders
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling.commands import Send
+from livehist.scheduling.credits import Key
 from livehist.scheduling.parent import Child, Parent
 
 BATCH_BUDGET_BYTES = 600_000_000
@@ -20,6 +21,7 @@ MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a dire
 MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
 BALANCE_SPACING_SECONDS_PER_JOB = 0.015  # Bounds the time spent on searching for chunks to recall or duplicate.
 MAX_JOBS_WITH_URGENT_CREDITS = 4  # A directive lists every job, so with more jobs a credit waits for a heartbeat.
+MAX_JOBS_WITH_EARLY_RECALLS = 4  # With more, a site that has finished its part of one job has others to run.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
 
 
@@ -54,7 +56,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._commands: list[Command] = []
 
     def start_job(self, job: ClusterJob, now: float) -> None:
-        self.jobs[job.spec.id] = job
+        self.jobs[job.spec.id], job.started_at = job, now
         self.credits.add_job(job.spec.id, job.spec.options)
         for site in sorted(self.children.values(), key=lambda site: site.report.busy_slot_count - site.slot_count):
             self._grant_chunks(job, site, now)
@@ -62,7 +64,7 @@ class MasterMachine(Parent[ClusterJob]):
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
         if not super().accept_delivery(job_id, sender, coverage):
             return False
-        self.jobs[job_id].sites[sender].waiting_since = None
+        self.jobs[job_id].record_delivery(sender)
         return True
 
     def tick(self, now: float) -> None:
@@ -92,6 +94,12 @@ class MasterMachine(Parent[ClusterJob]):
         for job in self.jobs.values():
             self._update_progress(job, child, now)
             self._grant_chunks(job, child, now)
+
+    def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
+        if not is_final and slow_links.should_keep_link_idle(self.jobs[key[0]], key[1], now):
+            self.credits.release(key)
+        else:
+            super()._request_credit(key, byte_count, is_final, now)
 
     def _complete_orders(self, child: Child, job: ClusterJob, orders: Orders) -> None:
         super()._complete_orders(child, job, orders)
@@ -134,7 +142,9 @@ class MasterMachine(Parent[ClusterJob]):
         if not holding.is_sending:
             progress.waiting_since = None
         elif progress.waiting_since is None:
-            progress.waiting_since = now
+            progress.waiting_since, progress.waited_seconds = now, 0.0
+        else:
+            progress.waited_seconds = now - progress.waiting_since
         ledger = job.ledger
         if not job.is_processed and len(ledger.claimed) + len(ledger.received) == len(ledger.owned):
             job.is_processed = True
@@ -159,11 +169,12 @@ class MasterMachine(Parent[ClusterJob]):
         if now < progress.balance_at:
             return
         progress.balance_at = now + BALANCE_SPACING_SECONDS_PER_JOB * (len(self.jobs) - 1)
-        if job.get_reserved(site.name) or job.compute_queued(site.name):
+        has_queue = bool(job.compute_queued(site.name))
+        if job.get_reserved(site.name) or (has_queue and len(self.jobs) > MAX_JOBS_WITH_EARLY_RECALLS):
             return
         if victim := grant_policy.reserve_chunks(job, site, self.children, now):
             self._schedule_directive(victim)
-        else:
+        elif not has_queue:
             self._send_grant(job, site, grant_policy.select_duplicates(job, site, now), now, is_speculative=True)
 
     def _send_grant(

@@ -1,0 +1,53 @@
+"""A scripted child for the state machines of the master and the sub-master."""
+
+from pyroaring import BitMap
+
+from livehist.model.chunks import ChunkPlan
+from livehist.model.control_messages import Capacity, Directive, Orders
+from livehist.model.files import FileRecord
+from livehist.model.queries import Code, Job, QueryOptions
+from livehist.scheduling.commands import Send
+from livehist.scheduling.uplink import Uplink
+
+
+def build_job(replicas_by_file):
+    """Return a job with the ID "job" and its plan, which has one chunk per file."""
+    files = [
+        FileRecord(f"{index}.root", "Events", 1, 10, b"", (0, 10), tuple(replicas))
+        for index, replicas in enumerate(replicas_by_file)
+    ]
+    return Job("job", "query", "user", Code(""), QueryOptions(), {}, len(files)), ChunkPlan({"data": files})
+
+
+class FakeChild:
+    """`name` is also its address and its storage root. `assigned` has every chunk that `machine` has given it."""
+
+    def __init__(self, machine, name, slot_count=1):
+        self.uplink = Uplink(name, name, name, Capacity("site", {name: slot_count}, {name: [name]}))
+        self.assigned = BitMap()
+        self._machine = machine
+        for _ in ("handshake", "attachment"):
+            self.send_report(None, now=0.0)
+
+    def send_report(self, holding, now, partials=()):
+        """Return the orders of the directive that answers."""
+        report = self.uplink.build_report({} if holding is None else {"job": holding}, 0, now)
+        report.partials = dict(partials)
+        self._machine.receive_report(report, now)
+        return self.receive_orders(self._machine.take_commands(now), now)
+
+    def receive_orders(self, commands, now):
+        orders = Orders()
+        for command in commands:
+            match command:
+                case Send(self.uplink.name, Directive() as directive):
+                    self.uplink.accept_directive(directive, now)
+                    orders = directive.orders.get("job", orders)
+        self.assigned.update(chunk.index for assignment in orders.assignments for chunk in assignment.chunks)
+        return orders
+
+
+def deliver_directives(machine, children, now):
+    commands = machine.take_commands(now)
+    for child in children:
+        child.receive_orders(commands, now)

@@ -1,0 +1,58 @@
+import pytest
+from pyroaring import BitMap
+
+from livehist.master.cluster_job import ClusterJob
+from livehist.master.machine import MasterMachine
+from livehist.model.control_messages import Backlog, Holding
+from livehist.model.queries import Usage
+from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
+
+
+def start_job(replicas_by_file, slot_count=1):
+    machine = MasterMachine("master", 1, {}, ["a", "b"])
+    sites = [FakeChild(machine, name, slot_count) for name in "ab"]
+    job = ClusterJob(*build_job(replicas_by_file), BitMap(), Usage())
+    machine.start_job(job, now=0.0)
+    deliver_directives(machine, sites, now=0.0)
+    return machine, job, sites
+
+
+def report_queue(site, now):
+    return site.send_report(Holding(site.assigned.copy(), backlog=Backlog(site.assigned.copy(), BitMap(), 1.0)), now)
+
+
+@pytest.mark.parametrize(("own_chunk_count", "expected_count"), [(950, 0), (500, 3)])
+def test_site_reads_remotely_before_its_queue_is_empty_only_if_it_has_much_time_to_spare(
+    own_chunk_count, expected_count
+):
+    _, job, (helper, victim) = start_job(["a"] * own_chunk_count + ["b"] * 1000, slot_count=10)
+    report_queue(victim, now=0.1)
+    job.usage.add(Usage(100, slot_seconds=100.0, node_bytes=100 * 20_000_000))
+    report_queue(helper, now=0.1)
+    assert len(report_queue(victim, now=0.1).recalled or ()) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("delivery_seconds", "pending_count", "expects_grant", "expects_credit"),
+    [(0.0, 100, True, True), (3.0, 900, True, True), (3.0, 300, True, False), (3.0, 100, False, False)],
+)
+def test_site_with_a_slow_link_finishes_early(delivery_seconds, pending_count, expects_grant, expects_credit):
+    machine, job, (fast, slow) = start_job(["ab"] * 1000)
+    assert machine.accept_delivery("job", "a", fast.assigned[:1])
+    batch, buffered = slow.assigned[:1], slow.assigned[1:]
+    for now in (1.0, 1.0 + delivery_seconds):
+        slow.send_report(Holding(buffered, batch, is_sending=True, backlog=Backlog(buffered)), now)
+    assert machine.accept_delivery("job", "b", batch)
+    machine.remove_chunks("job", job.ledger.pending[pending_count:])
+
+    holding = Holding(finished=buffered, ready_bytes=20_000_000)
+    assert bool(slow.send_report(holding, now=10.0).assignments) == expects_grant
+    assert bool(machine.credits.grant_periodic(0, 1e9, now=11.0)) == expects_credit
+
+
+def test_contested_chunk_is_confirmed_after_its_site_has_yielded_its_claims():
+    _, job, (site, _) = start_job(["a"])
+    holding = Holding(finished=site.assigned, backlog=Backlog(unconfirmed_claims=site.assigned))
+    site.send_report(holding, now=0.1)
+    job.ledger.yield_claims("a")
+    assert site.send_report(holding, now=0.2).claimed == BitMap([0])
