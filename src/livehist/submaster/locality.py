@@ -57,7 +57,12 @@ class Locality:
         return job.ledger.owned - job.unplaced.union(*map(job.chunks_by_root.__getitem__, roots))
 
     def select_local_chunks(self, job: SiteJob, worker: Child, now: float) -> BitMap:
-        """Return the pending chunks of the first source that `worker` reads without another worker's help."""
+        """Return the pending chunks of the first source that `worker` reads without another worker's help.
+
+        Those of other sites come first, because the master grants the next ones only when they have finished.
+        """
+        if job.cross_site and (pending := job.cross_site & job.ledger.pending):
+            return pending
         roots = filter(job.chunks_by_root.__contains__, self._list_local_roots(worker))
         for root, chunks in [*((root, job.chunks_by_root[root]) for root in roots), (UNPLACED, job.unplaced)]:
             if pending := chunks & job.ledger.pending:

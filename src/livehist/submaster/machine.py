@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from livehist import metrics
 from livehist.model.codec import Buffer
 from livehist.model.control_messages import Backlog, Capacity, Directive, Holding, Notice, Orders, Report
 from livehist.model.node_messages import Receipt
@@ -84,7 +85,8 @@ class SubmasterMachine:
                 self._is_report_due = True
         for job_id, content in report.partials.items():
             if self.packetizer.take_attachment(report, job_id):
-                self.receive_partial(job_id, report.name, Partial.decode(content))
+                is_accepted = self.receive_partial(job_id, report.name, Partial.decode(content))
+                metrics.record_delivery(len(content), is_accepted)
 
     def receive_directive(self, directive: Directive, now: float) -> None:
         if not self.uplink.accept_directive(directive, now):

@@ -111,12 +111,13 @@ class Packetizer(Parent[SiteJob]):
                 job.startup_failures.record_failure(child.name, notice.startup_error, now)
             if usage.chunk_count:
                 job.startup_failures.clear_worker(child.name)
-                is_cross_site = any(packet.job is job and packet.assignment.is_cross_site for packet in ended_packets)
+                packets = [packet for packet in ended_packets if packet.job is job]
+                is_cross_site = any(packet.assignment.is_cross_site for packet in packets)
                 for times in (job.times, job.remote_times) if is_cross_site else (job.times,):
                     times.add_sample(child.name, (usage.slot_seconds - usage.startup_seconds) / usage.chunk_count)
-                roots = {packet.find_site_root() for packet in ended_packets if packet.job is job}
-                if len(roots) == 1 and (root := roots.pop()):
-                    self._classify_root(job, root, speculation.is_slow_read(job, usage), now)
+                is_slow = speculation.is_slow_read(job, usage)
+                if (is_slow or job.slow_roots) and (root := speculation.find_local_root(packets)):
+                    self._classify_root(job, root, is_slow, now)
             if notice.failures:  # The master decides what happens to a failed chunk.
                 failed = BitMap(failure.chunk_index for failure in notice.failures)
                 self.remove_chunks(notice.job_id, failed & job.ledger.pending)

@@ -31,6 +31,7 @@ class SiteJob:
         self.chunks: dict[int, Chunk] = {}
         self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.unplaced = BitMap()
+        self.cross_site = BitMap()  # A subset of `unplaced`.
         self.unreadable = BitMap()
         self.checked_capacity_version: int | None = None  # That for which `unreadable` was computed.
         self.remote_servers: dict[str, str] = {}
@@ -89,6 +90,8 @@ class SiteJob:
             for replica in chunk.file.replicas:
                 is_unplaced = grant.is_cross_site or is_url(replica)
                 (self.unplaced if is_unplaced else self.chunks_by_root[replica]).add(chunk.index)
+        if grant.is_cross_site:
+            self.cross_site |= indexes
         if grant.is_speculative:
             self.contested |= indexes
         self.remote_servers.update(grant.servers)
@@ -100,6 +103,7 @@ class SiteJob:
 
     def forget_chunks(self, indexes: BitMap) -> None:
         self.unplaced -= indexes
+        self.cross_site -= indexes
         self.contested -= indexes
         for index in indexes:
             for replica in self.chunks.pop(index).file.replicas:
@@ -122,6 +126,6 @@ class Packet:
     has_independent_duplicate: bool = False  # One that reads another replica.
 
     def find_site_root(self) -> str | None:
-        """Return the storage root from which the worker itself reads every chunk, if there is one."""
+        """Return the storage root of this site from which every chunk is read, if there is one."""
         root, *others = {chunk.file.replicas[0] for chunk in self.assignment.chunks}
-        return None if others or self.assignment.servers or is_url(root) else root
+        return None if others or self.assignment.is_cross_site or is_url(root) else root

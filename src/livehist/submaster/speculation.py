@@ -76,6 +76,12 @@ def is_slow_read(job: SiteJob, usage: Usage) -> bool:
     return usage.read_seconds > SLOW_READ_FACTOR * usage.chunk_count * chunk_seconds + GRACE_SECONDS
 
 
+def find_local_root(packets: Iterable[Packet]) -> str | None:
+    """Return the storage root that all `packets` read without a file service, whose own load could delay them."""
+    roots = {None if packet.assignment.servers else packet.find_site_root() for packet in packets}
+    return roots.pop() if len(roots) == 1 else None
+
+
 def find_stalled_roots(packets: Iterable[Packet], now: float) -> list[tuple[SiteJob, str]]:
     """Return the roots whose packets are all overdue, on several workers. A slow CPU or a costly chunk delays one."""
     packets_by_root = defaultdict(list)
@@ -86,6 +92,7 @@ def find_stalled_roots(packets: Iterable[Packet], now: float) -> list[tuple[Site
         key
         for key, readers in packets_by_root.items()
         if len({item.worker for item in readers}) > 1 and all(is_overdue_at_site(item, now) for item in readers)
+        if not all(item.assignment.servers for item in readers)
     ]
 
 
