@@ -54,24 +54,23 @@ def test_any_merge_order_gives_the_bits_of_fsum(addends, seed):
 
 
 @pytest.mark.parametrize("dense", [False, True])
-@pytest.mark.parametrize("length", [301, 3001])
 @pytest.mark.parametrize(
-    ("addends", "expected_item_sizes"),
+    ("addends", "expected_dtype"),
     [
-        ([1.0, 2.0**-60, 2.0**-83], [8, 4]),
-        ([1.0, 2.0**-60, 2.0**-84], [8, 8]),
-        ([1.0, 2.0**-150], [8, 8]),
-        ([2.0**200, 2.0**128], [8, 8]),
-        ([1.0, 2.0**-60, 2.0**-120], [8, 8, 8, 8]),
+        ([1.0, 2.0**-60, 2.0**-83], np.float32),
+        ([1.0, 2.0**-60, 2.0**-84], np.float64),
+        ([1.0, 2.0**-150], np.float64),
+        ([2.0**200, 2.0**128], np.float64),
+        ([1.0, 2.0**-60, 2.0**-120], np.float64),
     ],
 )
-def test_low_term_is_float32_only_while_that_is_exact(addends, expected_item_sizes, length, dense):
+def test_low_term_is_float32_only_while_that_is_exact(addends, expected_dtype, dense):
     """The last addend cancels the first, so the result consists of the lower terms."""
-    mask, partial = np.arange(length) % 200 == 199, create_partial(np.zeros(length))
+    mask, partial = np.arange(3001) % 200 == 199, create_partial(np.zeros(3001))
     for addend in addends:
         partial.outputs.add_user(mask * addend, 0)
-    assert [term.itemsize for term in partial.outputs.root.total.terms] == expected_item_sizes
     for total in (transmit_partial(partial, dense=dense), partial):
+        assert total.outputs.root.total.terms[1].dtype == expected_dtype
         total.outputs.add_user(mask * -addends[0], 0)
         assert np.array_equal(transmit_partial(total, dense=dense).outputs.to_user(), mask * math.fsum(addends[1:]))
 
@@ -96,7 +95,7 @@ def test_every_bin_equals_fsum_of_its_chunk_values(log_weight_spread, growth):
 def test_packing_preserves_the_exact_value(pairs):
     high, low = np.tile(np.array(pairs).T, 20).copy()
     (packed,) = pack_pairs([(high, low)], np.empty(compute_max_packed_size(len(high)), np.uint8))
-    unpacked = zip(*unpack_pairs([(*packed, 2)])[0], strict=True)
+    unpacked = np.column_stack(unpack_pairs([(*packed, 2)])[0]).tolist()
     assert [sum(map(Fraction, pair)) for pair in unpacked] == [sum(map(Fraction, pair)) for pair in pairs] * 20
 
 

@@ -219,6 +219,8 @@ def _unpack_fields(pairs: list[tuple[ExactArray, memoryview, Bytes, int]]) -> No
     tags = decompress_tags(frames, [array.length for array in arrays])
     for array, terms in zip(arrays, unpack_pairs(list(zip(tags, data, term_counts, strict=True))), strict=True):
         array.buffers += terms
+        if len(array.buffers) > 2:
+            array.buffers = list(map(widen_term, array.buffers))
 
 
 def _pad_size(size: int) -> int:

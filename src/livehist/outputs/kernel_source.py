@@ -264,8 +264,23 @@ def pack_pairs(high: Any, low: Any, low_item_size: int, count: int, tags: Any, d
     return int(end[0])
 
 
-def unpack_pairs(high: Any, low: Any, has_low: int, count: int, tags: Any, data: Any, words: Any, limit: int) -> int:
-    """Returns the size of the data, or -1 if a pair starts after the offset `limit`."""
+@register_jitable
+def _unpack_tile(high: Any, low: Any, low_item_size: int, start: int, length: int, tags: Any, words: Any) -> int:
+    """Return the number of low values that float32 cannot hold."""
+    inexact_count = 0
+    for index in range(length):
+        pair = _unpack_pair(np.int64(tags[start + index]), words[index], words[TILE_LENGTH + index])
+        high[start + index] = pair[0]
+        if low_item_size:
+            low[start + index] = pair[1]
+        inexact_count += np.float32(pair[1]) != pair[1]
+    return inexact_count
+
+
+def unpack_pairs(
+    high: Any, low: Any, low_item_size: int, count: int, tags: Any, data: Any, words: Any, limit: int
+) -> int:
+    """Returns the size of the data; or -1 if a pair starts after the offset `limit`, or `low` is too narrow."""
     position = 0
     for start in range(0, count, TILE_LENGTH):
         length = min(TILE_LENGTH, count - start)
@@ -276,11 +291,10 @@ def unpack_pairs(high: Any, low: Any, has_low: int, count: int, tags: Any, data:
             words[index] = _load_word(data, position)
             words[TILE_LENGTH + index] = _load_word(data, position + low_offset)
             position += size
-        for index in range(length):
-            pair = _unpack_pair(np.int64(tags[start + index]), words[index], words[TILE_LENGTH + index])
-            high[start + index] = pair[0]
-            if has_low:
-                low[start + index] = pair[1]
+        if low_item_size != 4:
+            _unpack_tile(high, low, low_item_size, start, length, tags, words)
+        elif _unpack_tile(high, _view_as_float32(low), low_item_size, start, length, tags, words):
+            return -1
     return position
 
 

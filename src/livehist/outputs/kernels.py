@@ -150,20 +150,27 @@ def pack_pairs(pairs: Sequence[tuple[Floats, LowTerm]], destination: Bytes) -> l
     return [(tags, data[index]) for index, (*_, tags, _, _, _) in enumerate(calls)]
 
 
-def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]]) -> list[list[Floats]]:
+def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]], low_dtype: type = np.float32) -> list[list[Floats]]:
     """Return the terms of each (tags, data, term count), which inverts `pack_pairs`.
 
-    Raises `ValueError`, without reading out of bounds, if tags and data disagree.
+    A low term is float64 if `low_dtype` is not exact. Raises `ValueError`, without reading out of bounds, if tags and
+    data disagree.
     """
     words = np.empty(2 * TILE_LENGTH, np.int64)
     calls, terms = [], []
     for tags, data, term_count in packed:
-        high, low = np.empty(len(tags)), np.empty(len(tags)) if term_count == 2 else ABSENT_TERM
-        calls.append((high, low, len(low), len(high), tags, data, words, len(data) - RAW_PAIR_BYTES))
+        high, low = np.empty(len(tags)), np.empty(len(tags), low_dtype) if term_count == 2 else ABSENT_TERM
+        calls.append((high, low, _get_item_size(low), len(high), tags, data, words, len(data) - RAW_PAIR_BYTES))
         terms.append([high, low][:term_count])
-    sizes = [call[-1] for call in calls]
-    if min(sizes, default=0) < 0 or _run_batch(load_kernels()["unpack_pairs"].without_gil, calls) != sizes:
-        raise ValueError("the tags of a packed array do not describe its data")
+    sizes = _run_batch(load_kernels()["unpack_pairs"].without_gil, calls)
+    if failed := [index for index, size in enumerate(sizes) if size < 0 or size != calls[index][-1]]:
+        if low_dtype is np.float64:
+            raise ValueError("the tags of a packed array do not describe its data")
+        calls.clear()
+        for index in failed:
+            terms[index].clear()  # The second attempt reuses the memory.
+        for index, wide_terms in zip(failed, unpack_pairs([packed[i] for i in failed], np.float64), strict=True):
+            terms[index] = wide_terms
     return terms
 
 
