@@ -67,7 +67,7 @@ class PacketSupervisor:
             if size < MIN_LIMITED_BYTES:
                 return report, await self._executor.channel.receive_bytes(size)
             self._timer.cancel()  # The wait for other transfers does not count towards `chunk_timeout`.
-            return report, await self._transfer_limit.run_transfer(lambda: self._receive_large_payload(size))
+            return report, await self._transfer_limit.run_transfer(size, lambda: self._receive_large_payload(size))
         finally:
             self._timer.cancel()
 

@@ -60,7 +60,8 @@ class MergeBuffer:
         return discarded
 
     def _take_partials(self) -> Merge:
-        partials, self._partials = self._partials, []
+        # The others are added to the last. The largest already has its low terms, so that takes the least work.
+        partials, self._partials = sorted(self._partials, key=lambda partial: partial.byte_count), []
         coverage = BitMap().union(*(partial.coverage for partial in partials))
         return Merge(self._job_id, partials, coverage, sum(partial.byte_count for partial in partials))
 
