@@ -2,6 +2,8 @@
 
 import ast
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -42,3 +44,8 @@ def test_packages_import_only_from_rows_above_their_own():
         if row_by_package[name] >= row_by_package[package]
     }
     assert upward_imports == set()
+
+
+def test_submitting_client_does_not_import_numba():
+    source = "import sys, livehist.client.client, livehist.execution.bundle; print('numba' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", source], text=True).strip() == "False"
