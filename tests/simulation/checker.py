@@ -11,7 +11,14 @@ import msgspec
 from pyroaring import BitMap
 
 from livehist.catalog.catalog import DATASET_PREFIX
-from livehist.master.records import DEFINITION_PREFIX, STATE_PREFIX, QueryDefinition, QueryState
+from livehist.master.records import (
+    ARCHIVE_PREFIX,
+    DEFINITION_PREFIX,
+    STATE_PREFIX,
+    ArchiveSegment,
+    QueryDefinition,
+    QueryState,
+)
 from livehist.model.codec import decode
 from livehist.model.queries import FailureKind, Status
 from livehist.model.view import View
@@ -46,6 +53,7 @@ class QueryHistory:
         self.chunk_start_count = 0
         self.read_failure_times = defaultdict(list)  # By (job ID, chunk index, replica).
         self.is_expired = False
+        self.segment_key = None  # While the query is archived.
 
     @property
     def has_ended(self):
@@ -99,8 +107,11 @@ class Checker:
         """Check a write of a transaction at the instant at which it takes effect."""
         if value is None:
             self._blobs_by_key.pop(key, None)
-            if key.startswith(STATE_PREFIX):
-                self._record_expiry(self.histories[key.removeprefix(STATE_PREFIX)])
+            for history in self.histories.values():
+                if key == (history.segment_key or STATE_PREFIX + history.query.id):
+                    self._record_expiry(history)
+        elif key.startswith(ARCHIVE_PREFIX):
+            self._record_segment(key, decode(value, ArchiveSegment))
         elif key.startswith(DATASET_PREFIX):
             entry = msgspec.msgpack.decode(value)
             self._reference_blobs(key, [entry["info"]["manifest_blob"], entry["patterns_blob"]])
@@ -112,7 +123,8 @@ class Checker:
             state = decode(value, QueryState)
             self._world.trace(f"COMMIT {format_value(state.info)} {format_value(state.coverage)} {state.blobs}")
             self._reference_blobs(key, state.blobs)
-            self._record_commit(self.histories[state.info.id], state)
+            history = self.histories[state.info.id]
+            (self._record_restoration if history.segment_key else self._record_commit)(history, state)
 
     def check_deletion(self, host, names):
         self._world.trace(f"{host} DELETE {names}")
@@ -214,6 +226,27 @@ class Checker:
             raise Violation("P4", f"{subject} has the status {status} with coverage {format_value(state.coverage)}")
         if status is Status.INCOMPLETE:
             check_missing_chunks(self._world, history, state)
+
+    def _record_segment(self, key, segment):
+        names = [segment.records_blob, segment.names_blob]
+        for query_id, history in self.histories.items():
+            if query_id in segment.query_ids.split():
+                if not history.has_ended or history.segment_key not in (None, key):
+                    raise Violation("P2", f"query {query_id} was archived twice or before its end")
+                history.segment_key = key
+                for prefix in (DEFINITION_PREFIX, STATE_PREFIX):
+                    names += self._blobs_by_key.get(prefix + query_id, [])
+            elif history.segment_key == key:
+                raise Violation("P2", f"query {query_id} left the archive without being restored")
+        if key not in self._blobs_by_key:
+            self._reference_blobs(key, [segment.records_blob, segment.names_blob])
+            self._blobs_by_key[key] = names
+
+    def _record_restoration(self, history, state):
+        if state != history.commits[-1].state:
+            raise Violation("P3", f"query {state.info.id} was restored with another state than its last")
+        self._world.counts["archived query restored"] += 1
+        history.segment_key = None
 
     def _record_expiry(self, history):
         if not (self._world.scenario.expires_queries and history.has_ended):

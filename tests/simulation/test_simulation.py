@@ -36,6 +36,13 @@ def test_seeds_pass_and_reach_rare_paths():
     assert not expected_labels.difference(counts)
 
 
+def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):
+    monkeypatch.setattr("livehist.master.query_table.SEGMENT_BYTES", 1)
+    outcomes = [run_seed(seed) for seed in range(QUICK_SEED_COUNT) if len(Scenario(seed).queries) > 2]
+    assert [outcome.error for outcome in outcomes if outcome.error] == []
+    assert any(outcome.counts["archived query restored"] for outcome in outcomes)
+
+
 @pytest.mark.parametrize(
     "seed", [32510, 78376, 92236], ids=["packet of an ended job", "chunks starved by repeated grants", "yielded claim"]
 )

@@ -6,6 +6,7 @@ import selectors
 from collections import Counter
 
 from livehist.errors import NotFoundError, UnavailableError
+from livehist.model.blob_messages import ReadBlob
 from livehist.storage.replication import handle_blob_request
 from livehist.transport.interface import Request, Response
 
@@ -129,7 +130,8 @@ class BlobNetwork:
         self.payload_byte_count += sum(map(len, payload))
         await asyncio.sleep(0.02)
         reply = await handle_blob_request(self.stores[address], Request(message, bytearray().join(payload), None))
-        self.payload_byte_count += sum(map(len, reply.payload))
+        if isinstance(message, ReadBlob):
+            self.payload_byte_count += sum(map(len, reply.payload))
         await asyncio.sleep(0.02)
         return Response(reply.message, bytearray().join(reply.payload))
 

@@ -1,6 +1,7 @@
 """What a master does during one term as leader. Nothing here outlives the term."""
 
 import asyncio
+import contextlib
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -74,10 +75,8 @@ class Leader:
         self.is_loaded = True
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         self.tasks.spawn(self._runner.admit_queries())
-        self.tasks.spawn(self._expire_queries())
-        self.tasks.spawn(
-            self._blobs.maintain(self._store, lambda: self.catalog.list_blobs() | self._table.list_blobs())
-        )
+        self.tasks.spawn(self._archive_and_expire_queries())
+        self.tasks.spawn(self._maintain_blobs())
 
     def receive_report(self, report: Report) -> None:
         for notice in self._machine.receive_report(report, get_time()):
@@ -107,24 +106,24 @@ class Leader:
             case messages.Submit():
                 return await self._submit_query(message, request.payload, user)
             case messages.GetView(query_id):
-                query = self._table.get_query(query_id, user)
+                query = await self._table.get_query(query_id, user)
                 reply = await self._views.get_view(query, message)
                 if query.status.is_final:
                     self._runner.retain_result(query)
                 return reply
             case messages.ControlQuery(query_id, action):
-                query = self._table.get_query(query_id, user)
+                query = await self._table.get_query(query_id, user)
                 if action == "resume":
                     await self._runner.resume_query(query)
                 else:
                     await self._runner.end_query(query, Status.STOPPED if action == "stop" else Status.CANCELLED)
                 return Reply(messages.Queries([query.info]))
             case messages.ListQueries(None, limit):
-                return Reply(messages.Queries(self._table.list_queries(user, limit)))
+                return Reply(messages.Queries(await self._table.list_queries(user, limit)))
             case messages.ListQueries(str(query_id)):
-                return Reply(messages.Queries([self._table.get_query(query_id, user).info]))
+                return Reply(messages.Queries([(await self._table.get_query(query_id, user)).info]))
             case messages.GetLogs(query_id):
-                query = self._table.get_query(query_id, user)
+                query = await self._table.get_query(query_id, user)
                 return Reply(messages.Logs(list(query.logs), query.timeline))
             case messages.GetClusterStatus():
                 return Reply(self._describe_cluster())
@@ -145,7 +144,7 @@ class Leader:
             return Reply(messages.MissingArtifacts(digests))
         # The query records the profile of the executors, whose platform may differ from the client's.
         await self._runner.submit_query(replace(request, profile=self._settings.profile), artifacts, user)
-        return Reply(messages.Queries([self._table.get_query(request.query_id, user).info]))
+        return Reply(messages.Queries([(await self._table.get_query(request.query_id, user)).info]))
 
     async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:
         batch = await run_sized(len(payload), Partial.decode, payload)
@@ -183,8 +182,18 @@ class Leader:
                 case RecordEvent(query_id, text):
                     self._table.queries[query_id].record_event(text)
 
-    async def _expire_queries(self) -> None:
+    async def _maintain_blobs(self) -> None:
+        await self._table.archive.load_blob_names()
+        await self._blobs.maintain(
+            self._store,
+            lambda: self.catalog.list_blobs() | self._table.list_blobs(),
+            self._table.archive.reference_counts,
+        )
+
+    async def _archive_and_expire_queries(self) -> None:
         while True:
+            with contextlib.suppress(UnavailableError):  # Repeated in the next iteration.
+                await self._table.archive_queries()
             await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_SECONDS, self._settings.retention_seconds / 2))
             await self._table.expire_queries(self._settings.retention_seconds)
 

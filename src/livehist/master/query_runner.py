@@ -84,7 +84,7 @@ class QueryRunner:
 
     async def resume_query(self, query: StoredQuery) -> None:
         async with query.lock:
-            if query.status.is_final and query.status is not Status.COMPLETE and query.id in self._table.queries:
+            if query.status.is_final and query.status is not Status.COMPLETE:
                 check_profile(self._profile, query.definition.profile, f"query {query.id}")
                 await query.commit_status(Status.QUEUED)
                 self._enqueue(query)

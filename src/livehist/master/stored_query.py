@@ -7,14 +7,21 @@ import itertools
 import math
 import time
 from collections import deque
-from typing import Any
+from typing import Any, Self
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.errors import ProtocolError
-from livehist.master.records import DEFINITION_PREFIX, STATE_PREFIX, QueryDefinition, QueryState
-from livehist.model.codec import encode
+from livehist.errors import ProtocolError, UnavailableError
+from livehist.master.records import (
+    DEFINITION_PREFIX,
+    RECORD_FORMAT_VERSION,
+    STATE_PREFIX,
+    EncodedQuery,
+    QueryDefinition,
+    QueryState,
+)
+from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
@@ -52,6 +59,17 @@ class StoredQuery:
         self._store = store
         self._blobs = blobs
         self._committed = asyncio.Event()
+        self._is_valid = True
+
+    @classmethod
+    def decode_records(cls, definition: bytes, state: bytes, store: FencedStore, blobs: ReplicatedBlobStore) -> Self:
+        decoded_state = decode(state, QueryState)
+        check_format_version(f"query {decoded_state.info.id}", decoded_state.format_version, RECORD_FORMAT_VERSION)
+        return cls(decode(definition, QueryDefinition), decoded_state, store, blobs)
+
+    @property
+    def record_keys(self) -> tuple[str, str]:
+        return DEFINITION_PREFIX + self.id, STATE_PREFIX + self.id
 
     @property
     def info(self) -> QueryInfo:
@@ -70,6 +88,7 @@ class StoredQuery:
         self.timeline.append((round(time.time() - self.state.info.submitted_at, 4), text))
 
     async def wait_for_commit(self, timeout: float) -> None:
+        self._check_valid()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 await self._committed.wait()
@@ -90,13 +109,17 @@ class StoredQuery:
         self.total = None
         self.logs = deque(self.state.logs, maxlen=MAX_LOG_RECORDS)
 
-    async def commit_submission(self) -> None:
-        await self._store.commit(
-            {DEFINITION_PREFIX + self.id: encode(self.definition), STATE_PREFIX + self.id: encode(self.state)}
-        )
+    def invalidate(self) -> None:
+        """Make the requests that still hold this object look the query up again."""
+        self._is_valid = False
+        self._committed.set()
 
-    async def commit_deletion(self) -> None:
-        await self._store.commit({DEFINITION_PREFIX + self.id: None, STATE_PREFIX + self.id: None})
+    def encode_records(self) -> EncodedQuery:
+        return EncodedQuery(self.state.info.user, encode(self.definition), encode(self.state))
+
+    def encode_entries(self) -> dict[str, bytes]:
+        records = self.encode_records()
+        return dict(zip(self.record_keys, (records.definition, records.state), strict=True))
 
     async def commit_status(
         self, status: Status, error: str | None = None, missing: dict[str, BitMap] | None = None
@@ -138,6 +161,7 @@ class StoredQuery:
             self._blobs.release(blob)
 
     async def _commit_state(self, state: QueryState, total: Partial | None, **info_changes: Any) -> None:
+        self._check_valid()
         info = replace(
             state.info,
             sequence=state.info.sequence + 1,
@@ -153,6 +177,10 @@ class StoredQuery:
         self.state, self.total = state, total
         self._committed.set()
         self._committed = asyncio.Event()
+
+    def _check_valid(self) -> None:
+        if not self._is_valid:
+            raise UnavailableError(f"query {self.id} was archived or deleted during the request")
 
     def _select_stored_logs(self) -> list[LogRecord]:
         lengths = itertools.accumulate(len(record.text) for record in reversed(self.logs))

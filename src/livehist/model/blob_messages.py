@@ -22,11 +22,7 @@ class DeleteBlobs(Message):
 
 
 class ListBlobs(Message):
-    """The response is `BlobNames`."""
-
-
-class BlobNames(Message):
-    names: list[str]
+    """The payload of the response is a list of names, which can exceed the size limit of a message."""
 
 
 class CountBlobs(Message):

@@ -2,8 +2,9 @@
 
 import asyncio
 import heapq
+import itertools
 import logging
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import AsyncIterator, Callable, Collection
 from typing import Protocol
 
 from livehist.model.codec import Buffer, encode
@@ -18,8 +19,9 @@ TOMBSTONE_VERSION = 1
 # A blob gets more copies than a majority only at this age, which a checkpoint of a running query rarely reaches.
 FULL_REPLICATION_AGE_SECONDS = 10.0
 _INTERVAL_SECONDS = 1.0
-# A collection takes time in proportion to the number of referenced blobs. This bounds its share of the CPU.
+# A collection takes time in proportion to the result of `list_referenced`. This bounds its share of the CPU.
 _COLLECTION_INTERVAL_SECONDS_PER_NAME = 4e-5
+_NAMES_PER_SLICE = 2_000
 _MAX_TOMBSTONES_PER_COMMIT = 5_000
 _MIN_LISTING_INTERVAL_SECONDS = 5.0
 _LISTING_INTERVAL_SECONDS_PER_NAME = 0.003
@@ -41,14 +43,29 @@ class MaintainedStore(Protocol):
     def pop_released_names(self) -> set[str]: ...
 
 
+async def _iter_slices(names: list[str]) -> AsyncIterator[set[str]]:
+    """Let the event loop run between slices, since a pass over millions of names would outlast the leader's lease."""
+    for start in range(0, len(names), _NAMES_PER_SLICE):
+        if start:
+            await asyncio.sleep(0)
+        yield set(names[start : start + _NAMES_PER_SLICE])
+
+
 class BlobMaintenance:
     """Each round handles only the names that changed. Listings, which are rare, correct the inventories."""
 
-    def __init__(self, store: MaintainedStore, fenced: FencedStore, list_referenced: Callable[[], set[str]]) -> None:
+    def __init__(
+        self,
+        store: MaintainedStore,
+        fenced: FencedStore,
+        list_referenced: Callable[[], set[str]],
+        archived_names: Collection[str],
+    ) -> None:
         self._store = store
         self._fenced = fenced
         self._list_referenced = list_referenced
         self._referenced_names = set(list_referenced())
+        self._archived_names = archived_names
         self._candidate_names: set[str] = set()  # possibly stored and unreferenced
         self._reference_times: dict[str, float] = {}  # of blobs younger than FULL_REPLICATION_AGE_SECONDS
 
@@ -80,16 +97,16 @@ class BlobMaintenance:
                 for replica in self._store.replicas:
                     replica.tombstoned_names += names
 
+    def _is_referenced(self, name: str) -> bool:
+        return name in self._referenced_names or name in self._archived_names
+
     def _update_references(self) -> None:
         now = asyncio.get_running_loop().time()
-        referenced_names = self._list_referenced()
-        added_names = referenced_names - self._referenced_names
-        self._referenced_names |= added_names
-        if len(self._referenced_names) > len(referenced_names):
-            dropped_names = self._referenced_names - referenced_names
-            self._referenced_names -= dropped_names
-            self._candidate_names |= dropped_names
-        self._candidate_names = (self._candidate_names | self._store.pop_released_names()) - referenced_names
+        previous_names, self._referenced_names = self._referenced_names, set(self._list_referenced())
+        added_names = self._referenced_names - previous_names
+        candidate_names = self._candidate_names | self._store.pop_released_names()
+        candidate_names |= previous_names - self._referenced_names
+        self._candidate_names = set(itertools.filterfalse(self._is_referenced, candidate_names))
         self._reference_times = {
             name: time for name, time in self._reference_times.items() if now - time < FULL_REPLICATION_AGE_SECONDS
         } | dict.fromkeys(added_names, now)
@@ -131,13 +148,17 @@ class BlobMaintenance:
             await replica.store.delete(names)
 
     async def _refresh_inventory(self, replica: Replica) -> None:
-        previous_names = replica.stored_names.copy()  # a write that ends during the listing stays in the inventory
-        listed_names = set(await replica.store.list_names())
-        replica.stored_names -= previous_names - listed_names
-        replica.stored_names |= listed_names
-        await asyncio.sleep(0)
-        replica.missing_names = self._referenced_names - replica.stored_names
-        self._candidate_names |= listed_names - self._referenced_names
+        previous_names = list(replica.stored_names)  # a write that ends during the listing stays in the inventory
+        listed_names: set[str] = set()
+        async for names in _iter_slices(await replica.store.list_names()):
+            listed_names |= names
+            replica.stored_names |= names
+            replica.missing_names -= names
+            self._candidate_names.update(itertools.filterfalse(self._is_referenced, names))
+        async for names in _iter_slices(previous_names):
+            replica.stored_names -= names - listed_names
+        async for names in _iter_slices([*self._referenced_names, *self._archived_names]):
+            replica.missing_names |= names - replica.stored_names
         replica.is_listed = True
 
     async def _repair_replica(self, replica: Replica) -> None:
@@ -153,7 +174,7 @@ class BlobMaintenance:
     async def _copy_missing_blobs(self, replica: Replica) -> str | None:
         """Return the reason if a write to `replica` fails."""
         loop = asyncio.get_running_loop()
-        for names in self._iter_copy_groups(replica):
+        async for names in self._iter_copy_groups(replica):
             start_time = loop.time()
             for failure in await asyncio.gather(*(self._copy_blob(name, replica) for name in names)):
                 if failure:
@@ -162,12 +183,13 @@ class BlobMaintenance:
                 await asyncio.sleep(loop.time() - start_time)
         return None
 
-    def _iter_copy_groups(self, replica: Replica) -> Iterator[list[str]]:
+    async def _iter_copy_groups(self, replica: Replica) -> AsyncIterator[list[str]]:
         """Yield groups of blobs to copy concurrently, those with the fewest copies first."""
         other_inventories = [other.stored_names for other in self._store.replicas if other.is_listed]
         names_by_copy_count: list[list[str]] = [[] for _ in range(len(other_inventories) + 1)]
-        for name in sorted(replica.missing_names):
-            names_by_copy_count[sum([name in inventory for inventory in other_inventories])].append(name)
+        async for missing_names in _iter_slices(list(replica.missing_names)):
+            for name in sorted(missing_names):
+                names_by_copy_count[sum([name in inventory for inventory in other_inventories])].append(name)
         group: list[str] = []
         byte_count = 0
         for copy_count, names in enumerate(names_by_copy_count[1:], start=1):
@@ -186,7 +208,7 @@ class BlobMaintenance:
             yield group
 
     async def _copy_blob(self, name: str, replica: Replica) -> str | None:
-        if name not in self._referenced_names:
+        if not self._is_referenced(name):
             replica.missing_names.discard(name)
         if name not in replica.missing_names:
             return None

@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 
 from livehist.errors import LivehistError, NotFoundError
-from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
-from livehist.model.codec import Buffer, count_bytes
+from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
+from livehist.model.codec import Buffer, count_bytes, decode
 from livehist.storage.blob_names import SMALL_BLOB_BYTES, parse_blob_name
 from livehist.storage.interface import BlobStore
 from livehist.transport.interface import Network
@@ -38,7 +38,7 @@ class RemoteBlobStore:
 
     async def list_names(self) -> list[str]:
         response = await self._network.call(self._address, ListBlobs(), timeout=_CALL_TIMEOUT_SECONDS)
-        return response.get_message(BlobNames).names
+        return decode(response.payload, list[str])
 
     async def count_blobs(self) -> int:
         response = await self._network.call(self._address, CountBlobs(), timeout=_PROBE_TIMEOUT_SECONDS)

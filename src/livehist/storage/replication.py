@@ -3,12 +3,12 @@
 import asyncio
 import itertools
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import nullcontext
 
 from livehist.errors import AuthenticationError, InvalidRequestError, UnavailableError
-from livehist.model.blob_messages import BlobCount, BlobNames, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
-from livehist.model.codec import Buffer, count_bytes
+from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
+from livehist.model.codec import Buffer, count_bytes, encode
 from livehist.storage.blob_maintenance import BlobMaintenance
 from livehist.storage.blob_names import SMALL_BLOB_BYTES, BlobProperties, format_blob_name, hash_content
 from livehist.storage.fenced import FencedStore
@@ -37,7 +37,7 @@ async def handle_blob_request(local: BlobStore, request: Request) -> Reply:
                 await local.delete(names)
                 return Reply()
             case ListBlobs():
-                return Reply(BlobNames(await local.list_names()))
+                return Reply(payload=[encode(await local.list_names())])
             case CountBlobs():
                 return Reply(BlobCount(len(await local.list_names())))
     except OSError as error:
@@ -94,13 +94,17 @@ class ReplicatedBlobStore:
         finally:
             self._reader_counts -= Counter([name])
 
-    async def maintain(self, fenced: FencedStore, list_referenced: Callable[[], set[str]]) -> None:
+    async def maintain(
+        self, fenced: FencedStore, list_referenced: Callable[[], set[str]], archived_names: Collection[str] = ()
+    ) -> None:
         """Repair referenced blobs and delete the others, until the term ends.
 
-        `list_referenced` must include every blob that the metadata names. It may omit a blob as soon as the
-        `fenced.commit` that removes the last reference has been called, and must never include it again.
+        `list_referenced` must include every blob that the metadata names, except those in `archived_names`. That
+        collection may be large; the caller keeps it current, and calls `release` for each name that it removes.
+        Both may omit a blob as soon as the `fenced.commit` that removes the last reference has been called, and must
+        never include it again.
         """
-        await BlobMaintenance(self, fenced, list_referenced).run()
+        await BlobMaintenance(self, fenced, list_referenced, archived_names).run()
 
     def get_protected_names(self) -> set[str]:
         return self._unreleased_names.union(self._reader_counts)

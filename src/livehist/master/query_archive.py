@@ -1,0 +1,124 @@
+"""The records of older finished queries, in blobs, so that a new leader's start does not grow with their number."""
+
+import asyncio
+import heapq
+import logging
+from collections import Counter
+
+import zstandard
+
+from livehist.catalog.catalog import ADMIN_USER
+from livehist.errors import UnavailableError
+from livehist.master.records import ARCHIVE_PREFIX, RECORD_FORMAT_VERSION, ArchiveSegment, EncodedQuery
+from livehist.master.stored_query import StoredQuery
+from livehist.model.codec import check_format_version, decode, encode
+from livehist.model.queries import QueryInfo
+from livehist.storage.fenced import FencedStore
+from livehist.storage.replication import ReplicatedBlobStore
+
+logger = logging.getLogger(__name__)
+
+_LOAD_RETRY_SECONDS = 2.0
+
+
+class QueryArchive:
+    """A query is either in the metadata store or in one segment. Callers serialize the methods that commit."""
+
+    def __init__(self, store: FencedStore, blobs: ReplicatedBlobStore) -> None:
+        self.reference_counts: Counter[str] = Counter()  # The number of segments whose queries refer to each blob.
+        self._store = store
+        self._blobs = blobs
+        self._segments: dict[str, ArchiveSegment] = {}  # By key.
+        self._blob_names_by_key: dict[str, list[str]] = {}
+
+    @property
+    def query_count(self) -> int:
+        return sum(segment.query_count for segment in self._segments.values())
+
+    def add_segment(self, key: str, value: bytes) -> None:
+        self._segments[key] = decode(value, ArchiveSegment)
+        check_format_version(key, self._segments[key].format_version, RECORD_FORMAT_VERSION)
+
+    def find_segment_key(self, query_id: str) -> str | None:
+        return next((key for key, segment in self._segments.items() if segment.has_query(query_id)), None)
+
+    async def load_blob_names(self) -> None:
+        """Return once `reference_counts` is complete."""
+        for key, segment in list(self._segments.items()):
+            while key in self._segments and key not in self._blob_names_by_key:
+                try:
+                    self._add_references(key, decode(await self._read_blob(segment.names_blob), list[str]))
+                except UnavailableError as error:
+                    logger.warning("blob maintenance waits for %s: %s", key, error)
+                    await asyncio.sleep(_LOAD_RETRY_SECONDS)
+
+    def list_segment_blobs(self) -> list[str]:
+        return [name for segment in self._segments.values() for name in (segment.records_blob, segment.names_blob)]
+
+    async def add_queries(self, queries: list[StoredQuery]) -> None:
+        """Move `queries`, which are finished and locked, from the metadata store to a new segment."""
+        names = sorted({name for query in queries for name in (*query.list_definition_blobs(), *query.state.blobs)})
+        segment_blobs = []
+        try:
+            for value in ({query.id: query.encode_records() for query in queries}, names):
+                content = await asyncio.to_thread(zstandard.compress, encode(value))
+                segment_blobs.append(await self._blobs.put("archive", [content]))
+            records_blob, names_blob = segment_blobs
+            segment = ArchiveSegment.from_infos([query.state.info for query in queries], records_blob, names_blob)
+            key = ARCHIVE_PREFIX + records_blob
+            deletions = dict.fromkeys(record_key for query in queries for record_key in query.record_keys)
+            await self._store.commit({key: encode(segment)} | deletions)
+            self._segments[key] = segment
+            self._add_references(key, names)
+        finally:
+            for name in segment_blobs:
+                self._blobs.release(name)
+
+    async def restore_query(self, query_id: str, key: str) -> StoredQuery:
+        """Move a query back to the metadata store from the segment at `key`."""
+        query = self._decode_query((await self._read_records(self._segments[key]))[query_id])
+        segment = self._segments[key].exclude_query(query_id)
+        await self._store.commit(query.encode_entries() | {key: encode(segment)})
+        self._segments[key] = segment
+        return query
+
+    async def list_queries(self, user: str, limit: int, other_infos: list[QueryInfo]) -> list[QueryInfo]:
+        """Return the newest among `other_infos` and the archived queries that `user` may see."""
+        infos = _select_newest(other_infos, limit)
+        for segment in sorted(self._segments.values(), key=lambda segment: -segment.last_submitted_at):
+            if len(infos) >= limit and all(info.submitted_at >= segment.last_submitted_at for info in infos):
+                break
+            if user in (ADMIN_USER, *segment.users):
+                records = await self._read_records(segment)
+                query_ids = [key for key, record in records.items() if user in (record.user, ADMIN_USER)]
+                infos += [self._decode_query(records[key]).info for key in query_ids if segment.has_query(key)]
+                infos = _select_newest(infos, limit)
+        return infos
+
+    async def expire_segments(self, cutoff: float) -> None:
+        for key in [key for key, segment in self._segments.items() if segment.last_committed_at < cutoff]:
+            await self._store.commit({key: None})
+            del self._segments[key]
+            for name in self._blob_names_by_key.pop(key, ()):
+                self.reference_counts[name] -= 1
+                if not self.reference_counts[name]:
+                    del self.reference_counts[name]
+                    self._blobs.release(name)
+
+    def _add_references(self, key: str, names: list[str]) -> None:
+        if key in self._segments:  # It may have expired during the read of `names`.
+            self._blob_names_by_key[key] = names
+            self.reference_counts.update(names)
+
+    def _decode_query(self, record: EncodedQuery) -> StoredQuery:
+        return StoredQuery.decode_records(record.definition, record.state, self._store, self._blobs)
+
+    async def _read_records(self, segment: ArchiveSegment) -> dict[str, EncodedQuery]:
+        return decode(await self._read_blob(segment.records_blob), dict[str, EncodedQuery])
+
+    async def _read_blob(self, name: str) -> bytes:
+        return await asyncio.to_thread(zstandard.decompress, await self._blobs.get(name))
+
+
+def _select_newest(infos: list[QueryInfo], limit: int) -> list[QueryInfo]:
+    return heapq.nlargest(limit, infos, key=lambda info: info.submitted_at)

@@ -1,0 +1,77 @@
+"""Finished queries behave the same after their records have moved to archive segments."""
+
+import time
+
+import pytest
+
+import livehist
+from livehist.errors import AuthenticationError, NotFoundError
+from livehist.events.generator import generate_dataset
+from livehist.master.query_table import SEGMENT_BYTES
+
+EVENT_COUNT = 40
+DATASETS = {"dy": {"padding": "x" * (SEGMENT_BYTES // 3)}}  # Three queries with this metadata fill a segment.
+
+
+def build_analysis(factor, gate_path):
+    def count_events(events):
+        while not gate_path.exists():
+            time.sleep(0.01)
+        return {"count": factor * len(events)}
+
+    return count_events
+
+
+def wait_for_blob_count(master, pattern, expected_count):
+    deadline = time.monotonic() + 60
+    while len(list(master.state_directory.glob(f"blobs/{pattern}"))) != expected_count:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def test_archived_queries_are_listed_read_resumed_and_expired(tmp_path):
+    sites, gate_path = {"cern": tmp_path / "data"}, tmp_path / "data" / "gate"
+    generate_dataset(sites, "dy", file_count=1, event_count=EVENT_COUNT)
+    with livehist.LocalCluster(sites, 1, state_directory=tmp_path / "state") as cluster:
+        master = next(node for node in cluster.nodes if node.role == "master")
+        admin, alice, bob = cluster.connect(), cluster.connect("alice"), cluster.connect("bob")
+        admin.register_dataset("dy", "dy/*.root")
+        stopped = alice.submit(build_analysis(-1, gate_path), DATASETS)
+        stopped.stop()
+        query_ids = [stopped.id]
+        for factor in range(1, 9):
+            query = (alice, bob)[factor % 2].submit(build_analysis(factor, sites["cern"]), DATASETS)
+            query.result(timeout=120)
+            query_ids.append(query.id)
+        expected_infos = admin.list_queries()
+        assert [info.id for info in expected_infos] == query_ids[::-1]
+
+        cluster.restart_node(master.name)  # A new leader archives at once.
+        wait_for_blob_count(master, "archive.*", 4)
+        admin.create_token("carol")  # Its commit follows that of the last segment.
+        cluster.restart_node(master.name)
+        admin.get_cluster_status()
+        time.sleep(3)  # Garbage collection runs once a second.
+
+        assert admin.list_queries() == expected_infos
+        assert admin.list_queries(limit=5) == expected_infos[:5]
+        assert bob.list_queries() == [info for info in expected_infos if info.user == "bob"]
+        with pytest.raises(AuthenticationError):
+            bob.get_query(query_ids[2])
+        with pytest.raises(NotFoundError):
+            admin.get_query(query_ids[1][1:])
+        for factor in range(1, 5):
+            assert admin.get_query(query_ids[factor]).result().outputs == {"count": factor * EVENT_COUNT}
+        gate_path.touch()
+        stopped.resume()
+        assert stopped.result(timeout=120).outputs == {"count": -EVENT_COUNT}
+        cluster.restart_node(master.name)
+        assert [(info.id, info.status) for info in admin.list_queries()] == [
+            (key, "complete") for key in query_ids[::-1]
+        ]
+
+    settings = {"master": {"retention_seconds": 1}}
+    with livehist.LocalCluster(sites, 1, state_directory=tmp_path / "state", node_settings=settings) as cluster:
+        for owner in ("archive", *query_ids):
+            wait_for_blob_count(master, f"{owner}.*", 0)
+        assert cluster.connect().list_queries() == []
