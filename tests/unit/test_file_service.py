@@ -116,12 +116,12 @@ def test_read_waits_until_earlier_content_is_dropped(monkeypatch):
 
 
 def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, monkeypatch):
-    monkeypatch.setattr(scanner_pool, "IDLE_TIMEOUT", 0.01)
+    monkeypatch.setattr(scanner_pool, "SCANNER_IDLE_TIMEOUT", 0.01)
     task = scanner_pool.ListTask(StorageRoot("disk", str(tmp_path / "disk")), ["*.root"])
-    other_children = set(psutil.Process().children())
+    other_children = set(psutil.Process().children(recursive=True))
 
     async def wait_for_scanners(count):
-        while len(scanners := set(psutil.Process().children()) - other_children) != count:
+        while len(scanners := set(psutil.Process().children(recursive=True)) - other_children) != count:
             await asyncio.sleep(0)
         return scanners
 
@@ -131,6 +131,8 @@ def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, mo
         (await wait_for_scanners(1)).pop().kill()
         assert "ended with status" in (await first_result).error
         assert (await pool.run_task(task)).matches == [(0, "a.root")]
+        await wait_for_scanners(1)  # The fork server.
+        pool.close()
         await wait_for_scanners(0)
 
     asyncio.run(asyncio.wait_for(run_tasks(), 120))

@@ -66,6 +66,10 @@ class FileService:
         )
         self._read_queues = {name: ReadQueue() for name in self._roots}
 
+    async def start(self) -> None:
+        if self._roots:
+            await self._scanners.start()
+
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:
             raise AuthenticationError("only nodes of the cluster may call the file service")

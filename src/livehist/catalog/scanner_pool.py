@@ -1,4 +1,4 @@
-"""Scanner subprocesses, which are forked on demand and end when idle."""
+"""Scanner subprocesses, which are forked on demand from a server that keeps their imports, and end when idle."""
 
 import asyncio
 import contextlib
@@ -14,7 +14,6 @@ from msgspec import Struct
 
 from livehist.model.files import FileRecord, StorageRoot
 
-IDLE_TIMEOUT = 15.0  # Of the fork server.
 SCANNER_IDLE_TIMEOUT = 0.5
 LIST_TIMEOUT = 1800.0
 DESCRIBE_TIMEOUT = 900.0
@@ -80,7 +79,11 @@ class ScannerPool:
         self._idle_timers: dict[_Scanner, asyncio.TimerHandle] = {}
         self._start_lock = asyncio.Lock()
         self._fork_server: tuple[Process, socket.socket] | None = None
-        self._fork_server_timer: asyncio.TimerHandle | None = None
+
+    async def start(self) -> None:
+        """Let the fork server import its libraries in the background. Otherwise the first task waits for that."""
+        async with self._start_lock:
+            await self._get_fork_server()
 
     async def run_task(self, task: ListTask | DescribeTask) -> TaskResult:
         timeout = LIST_TIMEOUT if isinstance(task, ListTask) else DESCRIBE_TIMEOUT
@@ -140,13 +143,8 @@ class ScannerPool:
     def _stop_scanner(self, scanner: _Scanner) -> None:
         self._scanners.discard(scanner)
         scanner.writer.transport.abort()
-        for timer in filter(None, (self._idle_timers.pop(scanner, None), self._fork_server_timer)):
+        if timer := self._idle_timers.pop(scanner, None):
             timer.cancel()
-        self._fork_server_timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT, self._stop_idle_fork_server)
-
-    def _stop_idle_fork_server(self) -> None:
-        if not self._scanners and not self._start_lock.locked():
-            self._stop_fork_server()
 
     def _stop_fork_server(self) -> None:
         if self._fork_server is not None:

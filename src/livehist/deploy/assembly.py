@@ -120,6 +120,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         pools.append(pool)
         return pool
 
+    file_service = _create_file_service(config, resources)
+    await file_service.start()
     server = WorkerServer(
         name=config.name,
         site=config.site,
@@ -128,7 +130,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         slot_count=slot_count,
         profile=get_profile(),
         network=network,
-        file_service=_create_file_service(config, resources),
+        file_service=file_service,
         create_executors=create_executors,
     )
     (pool,) = pools
