@@ -10,8 +10,9 @@ from typing import Any, NamedTuple
 
 _WORD = struct.Struct(">I")
 _HEADER = struct.Struct(">IH")  # byte count, class version
-_TOBJECT = struct.Struct(">H4xI")  # class version, fBits
-_ARRAY_FIELDS = struct.Struct(">i4x")  # item count
+_POINTER = struct.Struct(">II")  # byte count, class tag
+_NAMED_START = struct.Struct(">IHH4xI")  # A header, then TObject's class version and fBits.
+_ARRAY_START = struct.Struct(">IHH4xIBi4x")  # The same, the length of fName and the item count.
 _TREE_FIELDS = struct.Struct(">q56xI48x")  # fEntries, fNClusterRange
 _BRANCH_START = struct.Struct(">12xi8x")  # fWriteBasket
 _BRANCH_END = struct.Struct(">4xI4xq24x")  # fMaxBaskets, fEntries
@@ -50,13 +51,20 @@ class FlatTree(NamedTuple):
     branches: list[FlatBranch]
 
 
+class _LayoutError(ValueError):
+    """The tree record has an unexpected layout."""
+
+
 def _require(condition: object) -> None:
     if not condition:
-        raise ValueError("the tree record has an unexpected layout")
+        raise _LayoutError
 
 
 class _RecordReader:
-    """Reads ROOT's serialization. A pointer refers to an earlier class or object by a tag, which is its position."""
+    """Reads ROOT's serialization. A pointer refers to an earlier class or object by a tag, which is its position.
+
+    Function calls dominate the time per branch, so the methods avoid calling each other.
+    """
 
     def __init__(self, record: bytes, key_size: int) -> None:
         self.position = 0
@@ -82,37 +90,50 @@ class _RecordReader:
         self.position = start + capacity * struct.calcsize(type_code)
         return struct.unpack_from(f">{used_count}{type_code}", self._record, start)
 
-    def enter_object(self, expected_version: int | None = None) -> int:
+    def enter_object(self, expected_version: int) -> int:
         """Read an object's header, and return the position of its end."""
         start = self.position
-        byte_count, version = self.read_fields(_HEADER)
-        _require(byte_count & _BYTE_COUNT_FLAG and expected_version in (None, version))
+        byte_count, version = _HEADER.unpack_from(self._record, start)
+        if not byte_count & _BYTE_COUNT_FLAG or version != expected_version:
+            raise _LayoutError
+        self.position = start + _HEADER.size
         return int(start + _WORD.size + (byte_count ^ _BYTE_COUNT_FLAG))
 
-    def skip_objects(self, object_count: int) -> None:
-        for _ in range(object_count):
-            self.position = self.enter_object()
+    def skip_object(self) -> None:
+        (byte_count,) = _WORD.unpack_from(self._record, self.position)
+        if not byte_count & _BYTE_COUNT_FLAG:
+            raise _LayoutError
+        self.position += _WORD.size + (byte_count ^ _BYTE_COUNT_FLAG)
 
-    def _skip_tobject(self) -> None:
-        version, bits = self.read_fields(_TOBJECT)
-        _require(version == 1 and not bits & _IS_REFERENCED_BIT)
+    def _enter_tobject(self, layout: struct.Struct, expected_version: int) -> tuple[Any, ...]:
+        """Read the start of an object whose first base class is TObject, and return the fields after that."""
+        fields = layout.unpack_from(self._record, self.position)
+        byte_count, version, tobject_version, bits = fields[:4]
+        if (
+            not byte_count & _BYTE_COUNT_FLAG
+            or version != expected_version
+            or tobject_version != 1
+            or bits & _IS_REFERENCED_BIT
+        ):
+            raise _LayoutError
+        self.position += layout.size
+        return fields[4:]
 
     def read_name_and_title(self) -> tuple[str, str]:
-        self.enter_object(1)
-        self._skip_tobject()
+        self._enter_tobject(_NAMED_START, 1)
         return self.read_string(), self.read_string()
 
     def enter_array(self) -> int:
-        """Read a TObjArray up to its first pointer, and return its length."""
-        self.enter_object(3)
-        self._skip_tobject()
-        self.read_string()
-        return int(self.read_fields(_ARRAY_FIELDS)[0])
+        """Read an unnamed TObjArray up to its first pointer, and return its length."""
+        name_length, item_count = self._enter_tobject(_ARRAY_START, 3)
+        if name_length:
+            raise _LayoutError
+        return int(item_count)
 
     def enter_pointer(self) -> tuple[int, bytes]:
         """Read a pointer that is followed by its object. Return that object's tag and class name."""
         object_tag = self.position + self._tag_offset
-        (byte_count,), (class_tag,) = self.read_fields(_WORD), self.read_fields(_WORD)
+        byte_count, class_tag = self.read_fields(_POINTER)
         _require(byte_count & _BYTE_COUNT_FLAG)
         if class_tag == _NEW_CLASS_TAG:
             class_tag, end = (object_tag + _WORD.size) | _CLASS_FLAG, self._record.index(0, self.position)
@@ -138,14 +159,14 @@ def _read_branch(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch
     _require(reader.enter_pointer()[1] == b"TBranch")
     end = reader.enter_object(13)
     name, _ = reader.read_name_and_title()
-    reader.skip_objects(1)  # TAttFill
+    reader.skip_object()  # TAttFill
     (basket_count,) = reader.read_fields(_BRANCH_START)
-    reader.skip_objects(1)  # fIOFeatures
+    reader.skip_object()  # fIOFeatures
     capacity, entry_count = reader.read_fields(_BRANCH_END)
     _require(0 <= basket_count < capacity)
     _require(reader.enter_array() == 0 and reader.enter_array() == 1)  # fBranches, fLeaves
     leaf_tag, dtype, counter = _read_leaf(reader, branch_by_leaf_tag)
-    reader.skip_objects(1)  # fBaskets
+    reader.skip_object()  # fBaskets
     sizes = reader.read_numbers("i", basket_count, capacity)
     boundaries = reader.read_numbers("q", basket_count + 1, capacity)
     offsets = reader.read_numbers("q", basket_count, capacity)
@@ -161,11 +182,12 @@ def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
     branch_by_leaf_tag: dict[int, FlatBranch] = {}
     try:
         reader.enter_object(20)
-        reader.skip_objects(4)  # TNamed, TAttLine, TAttFill, TAttMarker
+        for _ in ("TNamed", "TAttLine", "TAttFill", "TAttMarker"):
+            reader.skip_object()
         entry_count, cluster_range_count = reader.read_fields(_TREE_FIELDS)
         for _ in ("fClusterRangeEnd", "fClusterSize"):
             reader.read_numbers("q", 0, cluster_range_count)
-        reader.skip_objects(1)  # fIOFeatures
+        reader.skip_object()  # fIOFeatures
         for _branch_index in range(reader.enter_array()):
             _read_branch(reader, branch_by_leaf_tag)
     except (ValueError, LookupError, struct.error):
