@@ -1,3 +1,4 @@
+import contextlib
 import os
 import shutil
 import subprocess
@@ -7,9 +8,12 @@ import awkward as ak
 import numpy as np
 import pytest
 import uproot
+import xxhash
 
 from livehist.errors import ReadError
-from livehist.events.identity import END_BYTES, SAMPLE_BYTES, have_conflict
+from livehist.events.backends.local import LocalFile
+from livehist.events.identity import END_BYTES, SAMPLE_BYTES, SAMPLE_COUNT, ContentHasher, have_conflict
+from livehist.events.index import FileIndex
 from tests.event_files import build_columns, invert_byte, open_chunk, read_column, register_file, write_ttree
 
 VALUES = np.arange(400_000)
@@ -57,6 +61,43 @@ def test_edit_in_place_is_detected_and_a_restored_file_is_accepted(path, index_d
             read_column(path, record, "x", index_directory=index_directory)
     edit_in_place(path)
     assert ak.array_equal(read_column(path, record, "x", index_directory=index_directory), VALUES)
+
+
+@pytest.mark.parametrize(
+    "batches", [[[]], [[(10, 5), (12, 1), (20, 0)], [(2_500_000, 100)]], [[(100, 50)], [(120, 50)], [(0, 4)]]]
+)
+def test_revision_is_the_hash_of_the_content_whatever_was_read(path, batches):
+    content = path.read_bytes()
+    with contextlib.closing(LocalFile(str(path))) as handle:
+        hasher = ContentHasher(handle)
+        for ranges in batches:
+            assert hasher.read_ranges(ranges) == [content[offset : offset + size] for offset, size in ranges]
+        assert hasher.finish_revision() == bytes(8) + xxhash.xxh3_128_digest(content)
+
+
+def test_registration_reads_the_content_once(path, monkeypatch):
+    sizes, pread = [], os.pread
+
+    def record_read(descriptor, size, offset):
+        sizes.append(size)
+        return pread(descriptor, size, offset)
+
+    monkeypatch.setattr(os, "pread", record_read)
+    record = register_file(path)
+    assert record.revisions == (bytes(8) + xxhash.xxh3_128_digest(path.read_bytes()),)
+    assert sum(sizes) - 2 * END_BYTES - SAMPLE_COUNT * SAMPLE_BYTES == pytest.approx(record.size, rel=0.05)
+
+
+def test_edit_between_parsing_and_hashing_is_detected(path, monkeypatch):
+    add_checksums = FileIndex.add_checksums
+
+    def edit_and_add_checksums(index, read_ranges):
+        edit_in_place(path)
+        return add_checksums(index, read_ranges)
+
+    monkeypatch.setattr(FileIndex, "add_checksums", edit_and_add_checksums)
+    with pytest.raises(ReadError, match="changed while it was being read"):
+        register_file(path)
 
 
 def test_edit_of_an_open_file_is_detected(path):

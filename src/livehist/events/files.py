@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import DirectoryEntry, get_backend
-from livehist.events.formats.interface import SourceFile
+from livehist.events.formats.interface import ReadRanges, SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
@@ -66,11 +66,16 @@ def describe_file(
     location: str, name: str, tree: str, index_directory: str | None, *, refresh: bool = False
 ) -> FileRecord:
     """Identify the file at `location` and store its basket index. With `refresh`, ignore the index already stored."""
-    with contextlib.closing(FileSource(location, tree, index_directory, refresh=refresh)) as source:
+
+    def index_file(read_ranges: ReadRanges, size: int, fingerprint: bytes) -> FileIndex:
+        return build_index(SourceFile(read_ranges, size, location), tree, fingerprint)
+
+    source = FileSource(location, tree, index_directory, refresh=refresh, build_index=index_file)
+    with contextlib.closing(source):
         identity, size = source.identity, source.handle.size
         index = decode_record(identity.index, FileIndex)
         if index is None:
-            index = build_index(SourceFile(source.read_ranges, size, location), tree, identity.fingerprint)
+            index = index_file(source.read_ranges, size, identity.fingerprint)
             source.write_index(index)
     return FileRecord(
         name=name,

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Sequence
 import xxhash
 
 from livehist.events.backends.interface import ByteRange, FileHandle
+from livehist.model.codec import Buffer
 from livehist.model.files import is_url
 
 END_BYTES = 512 << 10
@@ -34,18 +35,40 @@ def compute_fingerprint(handle: FileHandle) -> bytes:
     return xxhash.xxh3_128_digest(b"".join(handle.read_ranges(_list_sampled_ranges(handle.size))), seed=handle.size)
 
 
-def _compute_scope(location: str) -> bytes:
-    return xxhash.xxh3_64_digest(location.encode()) if is_url(location) else bytes(_SCOPE_BYTES)
+class ContentHasher:
+    """Computes the revision of a local file from the bytes that are read through it, and those in between."""
+
+    def __init__(self, handle: FileHandle) -> None:
+        self._handle = handle
+        self._digest = xxhash.xxh3_128()
+        self._hashed_size = 0
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        """Read the span of `ranges`. If the spans of successive calls ascend, no byte is read twice."""
+        start = min((offset for offset, _ in ranges), default=0)
+        stop = max((offset + size for offset, size in ranges), default=0)
+        self._hash_until(start)
+        content = memoryview(self._handle.read_ranges([(start, stop - start)])[0])
+        self._add_content(content[self._hashed_size - start :])
+        return [content[offset - start : offset - start + size] for offset, size in ranges]
+
+    def finish_revision(self) -> bytes:
+        self._hash_until(self._handle.size)
+        return bytes(_SCOPE_BYTES) + self._digest.digest()
+
+    def _hash_until(self, stop: int) -> None:
+        for offset in range(self._hashed_size, stop, _HASH_BLOCK_BYTES):
+            self._add_content(self._handle.read_ranges([(offset, min(_HASH_BLOCK_BYTES, stop - offset))])[0])
+
+    def _add_content(self, content: Buffer) -> None:
+        self._digest.update(content)
+        self._hashed_size += len(content)
 
 
 def compute_revision(location: str, handle: FileHandle) -> bytes:
-    digest = xxhash.xxh3_128()
     if is_url(location):
-        digest.update(handle.stamp)
-    else:
-        for offset in range(0, handle.size, _HASH_BLOCK_BYTES):
-            digest.update(handle.read_ranges([(offset, min(_HASH_BLOCK_BYTES, handle.size - offset))])[0])
-    return _compute_scope(location) + digest.digest()
+        return xxhash.xxh3_64_digest(location.encode()) + xxhash.xxh3_128_digest(handle.stamp)
+    return ContentHasher(handle).finish_revision()
 
 
 def have_conflict(revisions: Iterable[bytes], other_revisions: Sequence[bytes]) -> bool:

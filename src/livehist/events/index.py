@@ -88,10 +88,10 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
         return Blocks(ranges, boundaries, self.checksums.cast("Q")[first:end], self.embedded_baskets)
 
     def add_checksums(self, read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]]) -> "FileIndex":
-        """Return a copy with `checksums`. This reads every block, in file order."""
+        """Return a copy with `checksums`. This reads every block, in file order, with one call for neighbours."""
         rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
         order = np.argsort(rows[:, 0])[: np.count_nonzero(rows[:, 0] < EMBEDDED_OFFSET)]
-        batch_numbers = np.cumsum(rows[order, 1]) // _CHECKSUM_BATCH_BYTES
+        batch_numbers = rows[order, 0] // _CHECKSUM_BATCH_BYTES
         checksums = np.zeros(len(rows), "<u8")
         for batch in np.split(order, np.flatnonzero(np.diff(batch_numbers)) + 1):
             checksums[batch] = list(map(xxhash.xxh3_64_intdigest, read_ranges(rows[batch, :2].tolist())))

@@ -6,7 +6,7 @@ import os
 import struct
 import time
 import urllib.parse
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeGuard
 
 import msgspec
@@ -14,7 +14,7 @@ import msgspec
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
 from livehist.events.backends.local import LocalFile
-from livehist.events.identity import compute_fingerprint, compute_revision, have_conflict
+from livehist.events.identity import ContentHasher, compute_fingerprint, compute_revision, have_conflict
 from livehist.events.index import FileIndex
 from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.events.planning import plan_prefetch
@@ -22,6 +22,8 @@ from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import ColumnPrediction, FileRecord, is_url
 
 Payloads = dict[ByteRange, Buffer]
+# Takes a function that reads the file, the file's size and its fingerprint.
+BuildIndex = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int, bytes], FileIndex]
 
 MAX_BLOCK_BYTES_WITH_INDEX = 8 << 20
 _HEADER_SIZE = struct.Struct("<I")
@@ -52,7 +54,10 @@ def _wait_until_stamp_is_valid(handle: FileHandle) -> None:
 
 
 class FileSource:
-    """A `Source` for a path or URL. Every read returns bytes of the revision that was opened, or raises."""
+    """A `Source` for a path or URL. Every read returns bytes of the revision that was opened, or raises.
+
+    With `build_index`, a new local file is hashed and indexed in one pass.
+    """
 
     def __init__(
         self,
@@ -62,6 +67,7 @@ class FileSource:
         *,
         expected: FileRecord | None = None,
         refresh: bool = False,
+        build_index: BuildIndex | None = None,
     ) -> None:
         self.location = location if is_url(location) else os.path.abspath(location)
         self._store = IndexStore(self.location, tree, index_directory)
@@ -69,7 +75,7 @@ class FileSource:
         try:
             if expected is not None and expected.size != self.handle.size:
                 raise self._build_change_error(f"its size is {self.handle.size} bytes, expected {expected.size}")
-            self.identity = self._identify_file(None if refresh else self._store.load())
+            self.identity = self._identify_file(None if refresh else self._store.load(), build_index)
             if expected is not None and (
                 expected.fingerprint != self.identity.fingerprint
                 or have_conflict([self.identity.revision], expected.revisions)
@@ -83,18 +89,30 @@ class FileSource:
     def _build_change_error(self, reason: str) -> ReadError:
         return ReadError(f"{self.location} changed after registration ({reason}); restore it or refresh the data set")
 
-    def _identify_file(self, stored: StoredIndex | None) -> StoredIndex:
+    def _identify_file(self, stored: StoredIndex | None, build_index: BuildIndex | None) -> StoredIndex:
         """Return `stored` if its stamp is current. Otherwise hash the file, and keep the index if it still applies."""
         if stored is not None and stored.stamp == self.handle.stamp and self.handle.stamp_valid_from < math.inf:
             return stored
         _wait_until_stamp_is_valid(self.handle)
-        hashes = compute_fingerprint(self.handle), compute_revision(self.location, self.handle)
-        index = memoryview(b"")
-        if stored is not None and (stored.fingerprint, stored.revision) == hashes:
-            index = stored.index
-        identity = StoredIndex(self.handle.stamp, *hashes, index)
+        fingerprint, index = compute_fingerprint(self.handle), memoryview(b"")
+        if stored is not None and (stored.fingerprint != fingerprint or not stored.index):
+            stored = None
+        if stored is None and build_index is not None and not is_url(self.location):
+            revision, index = self._hash_and_index_file(build_index, fingerprint)
+        else:
+            revision = compute_revision(self.location, self.handle)
+            if stored is not None and stored.revision == revision:
+                index = stored.index
+        identity = StoredIndex(self.handle.stamp, fingerprint, revision, index)
         self._store.save(identity)
         return identity
+
+    def _hash_and_index_file(self, build_index: BuildIndex, fingerprint: bytes) -> tuple[bytes, memoryview]:
+        """Return the revision and the encoded index. Every read checks the stamp, so both describe one content."""
+        handle, hasher = self.handle, ContentHasher(self.handle)
+        index = build_index(lambda ranges: handle.read_ranges(self._check_ranges(ranges)), handle.size, fingerprint)
+        index = index.add_checksums(lambda ranges: hasher.read_ranges(self._check_ranges(ranges)))
+        return hasher.finish_revision(), memoryview(encode_record(index))
 
     def _reopen_file(self) -> None:
         """Replace a stale handle, unless the content has changed. `touch` and `chmod` change only the stamp."""
@@ -107,13 +125,16 @@ class FileSource:
         finally:
             handle.close()
 
-    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+    def _check_ranges(self, ranges: Sequence[ByteRange]) -> Sequence[ByteRange]:
         file_size = self.handle.size
         for offset, size in ranges:
             if not 0 <= offset <= offset + size <= file_size:
                 raise ReadError(f"{self.location}: {size} bytes at offset {offset} exceed its size of {file_size}")
+        return ranges
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         try:
-            return self.handle.read_ranges(ranges)
+            return self.handle.read_ranges(self._check_ranges(ranges))
         except StaleHandleError:
             self._reopen_file()
         return self.handle.read_ranges(ranges)
