@@ -1,13 +1,18 @@
 """asyncio plumbing for threads and groups of tasks."""
 
 import asyncio
+import functools
 from collections.abc import Callable, Coroutine, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 MAX_INLINE_BYTES = 64 * 1024
+# Outputs with many small histograms hold the GIL most of the time, so more threads would stall the event loop.
+_OUTPUT_EXECUTOR = ThreadPoolExecutor(8, "outputs")
+_SERIAL_EXECUTOR = ThreadPoolExecutor(1, "gil-bound")
 
 
 def get_time() -> float:
@@ -18,7 +23,16 @@ async def run_sized(byte_count: int, function: Callable[P, T], *args: P.args, **
     """Call `function` in a thread, unless it handles so few bytes that the hand-over would cost more."""
     if byte_count <= MAX_INLINE_BYTES:
         return function(*args, **kwargs)
-    return await asyncio.to_thread(function, *args, **kwargs)
+    return await _run_in_executor(_OUTPUT_EXECUTOR, functools.partial(function, *args, **kwargs))
+
+
+async def run_gil_bound(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    """Call `function`, which holds the GIL, in one shared thread. Several such threads would starve the event loop."""
+    return await _run_in_executor(_SERIAL_EXECUTOR, functools.partial(function, *args, **kwargs))
+
+
+async def _run_in_executor(executor: ThreadPoolExecutor, function: Callable[[], T]) -> T:
+    return await asyncio.get_running_loop().run_in_executor(executor, function)
 
 
 async def run_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:

@@ -11,7 +11,9 @@ from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
 def start_job(replicas_by_file, slot_count=1):
     machine = MasterMachine("master", 1, {}, ["a", "b"])
     sites = [FakeChild(machine, name, slot_count) for name in "ab"]
-    job = ClusterJob(*build_job(replicas_by_file), BitMap(), Usage())
+    spec, plan = build_job(replicas_by_file)
+    job = ClusterJob(spec, BitMap(), Usage())
+    job.set_plan(plan)
     machine.start_job(job, now=0.0)
     deliver_directives(machine, sites, now=0.0)
     return machine, job, sites
@@ -56,3 +58,16 @@ def test_contested_chunk_is_confirmed_after_its_site_has_yielded_its_claims():
     site.send_report(holding, now=0.1)
     job.ledger.yield_claims("a")
     assert site.send_report(holding, now=0.2).claimed == BitMap([0])
+
+
+def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
+    machine = MasterMachine("master", 1, {}, ["a"])
+    site = FakeChild(machine, "a", slot_count=10)
+    spec, plan = build_job(["a"] * 4)
+    job = ClusterJob(spec, BitMap([0]), Usage())
+    machine.start_job(job, now=0.0)
+    orders = site.send_report(Holding(BitMap([0, 1]), BitMap([2]), ready_bytes=100, is_final=True), now=0.1)
+    assert (orders.revoked, orders.assignments, orders.has_credit) == (BitMap([0]), [], False)
+    job.set_plan(plan)
+    site.send_report(Holding(BitMap([1]), BitMap([2])), now=0.2)
+    assert (site.assigned, job.spec.chunk_count) == (BitMap([3]), 3)

@@ -34,6 +34,7 @@ from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.files import MANIFEST_FORMAT_VERSION, DatasetInfo, FilePattern, FileRecord, Manifest
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
+from livehist.tasks import run_gil_bound
 from livehist.transport.interface import Network, Reply, Request
 
 __all__ = ["REQUEST_TYPES", "Catalog", "SiteLocation"]
@@ -155,7 +156,7 @@ class Catalog:
         allow_duplicates: bool = False,
     ) -> DatasetInfo:
         """Store a data set durably, replacing any other called `name`."""
-        content = await asyncio.to_thread(lambda: encode(Manifest(sorted(files, key=lambda file: file.name))))
+        content = await run_gil_bound(lambda: encode(Manifest(sorted(files, key=lambda file: file.name))))
         event_count, byte_count = sum(file.entry_count for file in files), sum(file.size for file in files)
         blobs: list[str] = []
         try:
@@ -216,7 +217,7 @@ class Catalog:
         async with self._get_lock(f"manifests/{blob}"):
             if (loaded := self._manifests.get(blob)) is None:
                 content = await self._blobs.get(blob)
-                loaded = _LoadedManifest(await asyncio.to_thread(decode, content, Manifest), content)
+                loaded = _LoadedManifest(await run_gil_bound(decode, content, Manifest), content)
                 check_format_version(f"manifest {blob}", loaded.manifest.format_version, MANIFEST_FORMAT_VERSION)
                 if len(content) <= self._manifests.maxsize:
                     self._manifests[blob] = loaded
@@ -256,7 +257,7 @@ class Catalog:
     ) -> Datasets:
         """With `expected`, fail if another registration has replaced that entry during the scan."""
         name, allow_duplicates = message.name, message.allow_duplicates
-        patterns = await asyncio.to_thread(_decode_patterns, payload)
+        patterns = await run_gil_bound(_decode_patterns, payload)
         files = await scan.find_files(patterns, self._known_roots, allow_duplicates)
         async with self._get_lock(DATASET_PREFIX + name):
             if expected is not None and self._entries.get(name) is not expected:
@@ -269,7 +270,7 @@ class Catalog:
         return await self._register_dataset(message, await self._blobs.get(entry.patterns_blob), user, entry, scan)
 
     async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:
-        return await scan.check_files(await asyncio.to_thread(_decode_patterns, payload), self._known_roots)
+        return await scan.check_files(await run_gil_bound(_decode_patterns, payload), self._known_roots)
 
     async def _verify_dataset(self, info: DatasetInfo, scan: ClusterScan) -> Verification:
         manifest = await self.get_manifest(info.manifest_blob)

@@ -24,7 +24,7 @@ from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing
 from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FilePattern, FileRecord, is_url
-from livehist.tasks import run_all
+from livehist.tasks import run_all, run_gil_bound
 from livehist.transport.interface import Network
 
 # Long enough for a node to restart, or for the sites to find a new leader.
@@ -74,19 +74,19 @@ class ClusterScan:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
         listings = await self._match_patterns(patterns)
-        raise_problems(await asyncio.to_thread(list_unmatched_patterns, patterns, _list_matches(listings)))
-        files_by_root = await asyncio.to_thread(_group_files, patterns, listings)
+        raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, _list_matches(listings)))
+        files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, refresh=False)
-        return await asyncio.to_thread(combine_replicas, descriptions, allow_duplicates)
+        return await run_gil_bound(combine_replicas, descriptions, allow_duplicates)
 
     async def check_files(self, patterns: Sequence[FilePattern], known_roots: Collection[str]) -> CheckedFiles:
         """Separate the readable matches of `patterns` from the others. An unreachable root is a `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
         listings = await self._match_patterns(patterns)
-        problems = await asyncio.to_thread(list_unmatched_patterns, patterns, _list_matches(listings))
-        files_by_root = await asyncio.to_thread(_group_files, patterns, listings)
+        problems = await run_gil_bound(list_unmatched_patterns, patterns, _list_matches(listings))
+        files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, refresh=False)
-        readable_patterns = await asyncio.to_thread(select_readable_files, files_by_root, descriptions)
+        readable_patterns = await run_gil_bound(select_readable_files, files_by_root, descriptions)
         return CheckedFiles(readable_patterns, problems + sorted(list_read_problems(descriptions)))
 
     async def verify_files(self, files: Sequence[FileRecord]) -> list[str]:
@@ -98,7 +98,7 @@ class ClusterScan:
         problems = await self._locate_roots(files_by_root.keys() - {EXTERNAL_ROOT}, require_all_sites=False)
         listings = await self._list_files([], [root for root in files_by_root if root in self._site_by_root])
         descriptions = await self._describe_files(files_by_root, listings, refresh=True)
-        return problems + await asyncio.to_thread(find_changes, files, descriptions)
+        return problems + await run_gil_bound(find_changes, files, descriptions)
 
     async def _locate_roots(self, required_roots: Collection[str], require_all_sites: bool) -> list[str]:
         """Assign each storage root to a site. Return a message for each site and root that stays unreachable."""

@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
 _GC_ALLOCATION_THRESHOLD = 20_000  # At the default, a busy leader ran a full collection every second.
-_THREAD_COUNT = 64
+_THREAD_COUNT = 64  # For blocking calls. Computations use the pools of `livehist.tasks`.
 # The event loop waits this long for the GIL after each system call while another thread runs Python code.
 _GIL_SWITCH_INTERVAL_SECONDS = 0.002
 
@@ -61,7 +61,7 @@ def load_credentials(config: NodeConfig) -> Credentials:
 
 
 async def _serve_node(config: NodeConfig) -> None:
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT, "livehist-compute"))
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT, "livehist-blocking"))
     _cancel_on_signals()
     network = TcpNetwork(load_credentials(config), config.routes)
     async with contextlib.AsyncExitStack() as resources:

@@ -4,14 +4,16 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.master.availability import Availability
-from livehist.model.chunks import ChunkPlan
+from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
 from livehist.model.queries import Job, Usage
 from livehist.scheduling.ledger import Ledger
 
 UNSTARTABLE_CHUNK_SECONDS = 1e9  # For a site that cannot start the code, so that other sites recall its queue.
+_EMPTY_PLAN = ChunkPlan({})
 
 
 @dataclass(slots=True)
@@ -44,13 +46,15 @@ class Reservation:
 
 
 class ClusterJob:
-    def __init__(self, spec: Job, plan: ChunkPlan, saved: BitMap, usage: Usage) -> None:
+    """Until `set_plan`, sites keep their unsaved chunks, but get no grants and deliver no batches."""
+
+    def __init__(self, spec: Job, saved: BitMap, usage: Usage) -> None:
         self.spec = spec
-        self.plan = plan
+        self.plan = _EMPTY_PLAN
         self.usage = usage
         self.ledger = Ledger()
-        self.ledger.add_chunks(plan.all_chunks - saved)
-        self.availability = Availability(plan)
+        self.ledger.add_chunks(BitMap(range(MAX_CHUNK_COUNT)) - saved)
+        self.availability = Availability(self.plan)
         self.sites: defaultdict[str, SiteProgress] = defaultdict(SiteProgress)
         self.reservations: dict[str, Reservation] = {}  # By site.
         self.fastest_chunk_seconds: float | None = None
@@ -58,6 +62,15 @@ class ClusterJob:
         self.started_at = 0.0
         self.is_ending = False
         self.is_processed = False
+
+    @property
+    def has_plan(self) -> bool:
+        return self.plan is not _EMPTY_PLAN
+
+    def set_plan(self, plan: ChunkPlan) -> None:
+        self.plan, self.availability = plan, Availability(plan)
+        self.ledger.remove_chunks(BitMap(range(len(plan.chunks), MAX_CHUNK_COUNT)))
+        self.spec = replace(self.spec, chunk_count=len(self.ledger.owned))
 
     def set_chunk_seconds(self, site: str, chunk_seconds: float) -> None:
         self.sites[site].chunk_seconds = chunk_seconds

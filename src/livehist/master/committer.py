@@ -10,6 +10,7 @@ from livehist.errors import OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.stored_query import StoredQuery
+from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.tasks import get_time, run_sized
@@ -32,6 +33,10 @@ class Committer:
         self._end_command: EndQuery | None = None
         self._wakeup = asyncio.Event()
         self._next_commit_at = -math.inf
+
+    def set_plan(self, plan: ChunkPlan) -> None:
+        self.job.set_plan(plan)
+        self._wakeup.set()  # A plan without chunks completes the query.
 
     def add_batch(self, site: str, batch: Partial) -> None:
         """Queue a batch that the state machine has accepted."""

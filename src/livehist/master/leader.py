@@ -71,7 +71,8 @@ class Leader:
     async def start(self) -> None:
         """Load every committed record, and only then serve: a job that this leader does not know counts as ended."""
         await asyncio.gather(self.tokens.load(), self.catalog.load(), self._table.load())
-        await asyncio.gather(*map(self._runner.add_query, self._table.queries.values()))
+        queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
+        await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
         self.is_loaded = True
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         self.tasks.spawn(self._runner.admit_queries())
@@ -148,8 +149,10 @@ class Leader:
 
     async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:
         batch = await run_sized(len(payload), Partial.decode, payload)
-        if (job := self._machine.jobs.get(job_id)) and self._runner.committers[job.spec.query_id].is_suspended:
-            raise UnavailableError(f"the saved outputs of job {job_id} are unavailable")
+        if (job := self._machine.jobs.get(job_id)) and (
+            not job.has_plan or self._runner.committers[job.spec.query_id].is_suspended
+        ):
+            raise UnavailableError(f"the plan or the saved outputs of job {job_id} are not loaded")
         is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
         metrics.record_delivery(len(payload), is_accepted)
         if is_accepted:

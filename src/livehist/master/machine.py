@@ -96,7 +96,8 @@ class MasterMachine(Parent[ClusterJob]):
             self._grant_chunks(job, child, now)
 
     def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
-        if not is_final and slow_links.should_keep_link_idle(self.jobs[key[0]], key[1], now):
+        job = self.jobs[key[0]]
+        if not job.has_plan or (not is_final and slow_links.should_keep_link_idle(job, key[1], now)):
             self.credits.release(key)
         else:
             super()._request_credit(key, byte_count, is_final, now)
@@ -152,7 +153,7 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _prepare_job(self, job: ClusterJob, now: float) -> bool:
         """Bring the job's availability up to date, and return whether it may be scheduled."""
-        if job.is_ending or self._unheard_sites:
+        if job.is_ending or not job.has_plan or self._unheard_sites:
             return False
         job.availability.refresh(self.children, self.topology_version, job.ledger.owned, now)
         job.expire_reservations(now)

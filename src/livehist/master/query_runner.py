@@ -11,7 +11,7 @@ from livehist.execution.profile import check_profile
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.machine import EndQuery, MasterMachine
-from livehist.master.query_table import PLAN_BYTES_PER_CHUNK, QueryTable
+from livehist.master.query_table import QueryTable
 from livehist.master.stored_query import StoredQuery
 from livehist.model.client_messages import Submit
 from livehist.model.queries import Job, Status
@@ -20,6 +20,7 @@ from livehist.tasks import TaskSet, get_time
 MAX_RUNNING_QUERIES = 100
 MAX_QUEUED_QUERIES_PER_USER = 1000
 RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, in multiples of the encoded result.
+PLAN_BYTES_PER_CHUNK = 300
 MIN_RESULT_BYTES = 1024**2
 FINISHED_MEMORY_FRACTION = 0.1
 
@@ -60,6 +61,7 @@ class QueryRunner:
         self._starting_count = 0
         self._finished = _LoadedResults(int(memory_limit_bytes * FINISHED_MEMORY_FRACTION))
         self._wakeup = asyncio.Event()
+        self._plan_lock = asyncio.Lock()
 
     async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str) -> None:
         if sum(query.state.info.user == user for query in self._queued.values()) >= MAX_QUEUED_QUERIES_PER_USER:
@@ -142,13 +144,8 @@ class QueryRunner:
         definition, state = query.definition, query.state
         try:
             check_profile(self._profile, definition.profile, f"query {query.id}")
-            plan = await self._table.get_plan(definition.datasets, state.info.options)
-        except (VersionMismatchError, ProtocolError) as error:  # The cluster was upgraded while the query ran.
+        except VersionMismatchError as error:  # The cluster was upgraded while the query ran.
             await query.commit_status(Status.FAILED, str(error))
-            return
-        except UnavailableError as error:
-            query.record_event(f"waiting for a manifest: {error}")
-            asyncio.get_running_loop().call_later(LOAD_RETRY_SECONDS, lambda: self._tasks.spawn(self.add_query(query)))
             return
         job_id = f"{query.id}.{state.attempt}"
         spec = Job(
@@ -158,13 +155,31 @@ class QueryRunner:
             definition.code,
             state.info.options,
             definition.metadata_by_dataset,
-            chunk_count=len(plan.chunks) - len(state.coverage),
         )
-        job = ClusterJob(spec, plan, state.coverage, query.usage)
-        self.committers[query.id] = Committer(query, job, self._machine)
-        self._tasks.spawn(self._run_job(self.committers[query.id]))
+        job = ClusterJob(spec, state.coverage, query.usage)
+        committer = self.committers[query.id] = Committer(query, job, self._machine)
+        if plan := self._table.find_cached_plan(definition.datasets, spec.options):
+            committer.set_plan(plan)
+        else:
+            self._tasks.spawn(self._load_plan(committer))
+        self._tasks.spawn(self._run_job(committer))
         self._machine.start_job(job, get_time())
         self._on_change()
+
+    async def _load_plan(self, committer: Committer) -> None:
+        """The leader serves views meanwhile. Plans load one at a time, so that the first jobs continue early."""
+        query, job = committer.query, committer.job
+        while self.committers.get(query.id) is committer:
+            try:
+                async with self._plan_lock:
+                    committer.set_plan(await self._table.get_plan(query.definition.datasets, job.spec.options))
+                return
+            except ProtocolError as error:
+                committer.request_end(EndQuery(job, Status.FAILED, str(error)))
+                return
+            except UnavailableError as error:
+                query.record_event(f"waiting for a manifest: {error}")
+            await asyncio.sleep(LOAD_RETRY_SECONDS)
 
     async def _run_job(self, committer: Committer) -> None:
         await committer.run()

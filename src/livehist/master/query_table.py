@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import itertools
 import re
@@ -31,10 +32,10 @@ from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
-from livehist.tasks import run_sized
+from livehist.tasks import run_gil_bound, run_sized
 
 PLAN_CACHE_CHUNKS = 500_000
-PLAN_BYTES_PER_CHUNK = 300
+MAX_INLINE_PLAN_CHUNKS = 500
 MAX_SUBMISSION_BYTES = 1024**2
 SEGMENT_BYTES = 2 * 1024**2  # Of records, before compression.
 MAX_RETAINED_QUERIES = 1_000_000  # The leader holds the names of their blobs in memory.
@@ -103,13 +104,16 @@ class QueryTable:
             raise NotFoundError(f"no recent query has artifact {digest}")
         return await self._blobs.get(blob)
 
+    def find_cached_plan(self, datasets: list[DatasetInfo], options: QueryOptions) -> ChunkPlan | None:
+        return self._plans.get(_build_plan_key(datasets, options))
+
     async def get_plan(self, datasets: list[DatasetInfo], options: QueryOptions) -> ChunkPlan:
-        limits = (options.chunk_size, options.max_events, options.fraction)
-        key = (*limits, *((dataset.name, dataset.manifest_blob) for dataset in datasets))
-        if (plan := self._plans.get(key)) is None:
+        if (plan := self.find_cached_plan(datasets, options)) is None:
             files = {item.name: (await self._catalog.get_manifest(item.manifest_blob)).files for item in datasets}
+            build_plan = functools.partial(ChunkPlan, files, options.chunk_size, options.max_events, options.fraction)
             chunk_count = sum(item.file_count + item.event_count // options.chunk_size for item in datasets)
-            plan = self._plans[key] = await run_sized(chunk_count * PLAN_BYTES_PER_CHUNK, ChunkPlan, files, *limits)
+            plan = build_plan() if chunk_count <= MAX_INLINE_PLAN_CHUNKS else await run_gil_bound(build_plan)
+            self._plans[_build_plan_key(datasets, options)] = plan
         return plan
 
     async def create_query(
@@ -213,6 +217,11 @@ class QueryTable:
                 pinned[digest] = blob
 
         await asyncio.gather(*(store_artifact(digest) for digest in request.code.digests if digest not in pinned))
+
+
+def _build_plan_key(datasets: list[DatasetInfo], options: QueryOptions) -> tuple[object, ...]:
+    manifests = ((dataset.name, dataset.manifest_blob) for dataset in datasets)
+    return options.chunk_size, options.max_events, options.fraction, *manifests
 
 
 def _check_submission(request: Submit) -> None:
