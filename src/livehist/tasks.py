@@ -12,7 +12,7 @@ T = TypeVar("T")
 MAX_INLINE_BYTES = 64 * 1024
 # Outputs with many small histograms hold the GIL most of the time, so more threads would stall the event loop.
 _OUTPUT_EXECUTOR = ThreadPoolExecutor(8, "outputs")
-_SERIAL_EXECUTOR = ThreadPoolExecutor(1, "gil-bound")
+_GIL_BOUND_EXECUTOR = ThreadPoolExecutor(2, "gil-bound")  # With one, a long call would delay the short ones.
 
 
 def get_time() -> float:
@@ -27,8 +27,8 @@ async def run_sized(byte_count: int, function: Callable[P, T], *args: P.args, **
 
 
 async def run_gil_bound(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
-    """Call `function`, which holds the GIL, in one shared thread. Several such threads would starve the event loop."""
-    return await _run_in_executor(_SERIAL_EXECUTOR, functools.partial(function, *args, **kwargs))
+    """Call `function`, which holds the GIL, in a small pool. A thread per call would starve the event loop."""
+    return await _run_in_executor(_GIL_BOUND_EXECUTOR, functools.partial(function, *args, **kwargs))
 
 
 async def _run_in_executor(executor: ThreadPoolExecutor, function: Callable[[], T]) -> T:

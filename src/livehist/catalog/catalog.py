@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
 from livehist.catalog.manifests import MAX_FILE_COUNT, truncate_problems
@@ -77,6 +77,18 @@ class _Entry(Struct, frozen=True):
 class _LoadedManifest(NamedTuple):
     manifest: Manifest
     content: Buffer
+
+
+class _EncodedManifest(Struct):
+    files: list[Raw]
+    format_version: int
+
+
+def _decode_manifest(blob: str, content: Buffer) -> Manifest:
+    """Decode record by record: one call for a million files would hold the GIL for nearly the leader's lease."""
+    manifest = decode(content, _EncodedManifest)
+    check_format_version(f"manifest {blob}", manifest.format_version, MANIFEST_FORMAT_VERSION)
+    return Manifest([decode(record, FileRecord) for record in manifest.files])
 
 
 def _check_registration(message: RegisterDataset) -> None:
@@ -217,8 +229,7 @@ class Catalog:
         async with self._get_lock(f"manifests/{blob}"):
             if (loaded := self._manifests.get(blob)) is None:
                 content = await self._blobs.get(blob)
-                loaded = _LoadedManifest(await run_gil_bound(decode, content, Manifest), content)
-                check_format_version(f"manifest {blob}", loaded.manifest.format_version, MANIFEST_FORMAT_VERSION)
+                loaded = _LoadedManifest(await run_gil_bound(_decode_manifest, blob, content), content)
                 if len(content) <= self._manifests.maxsize:
                     self._manifests[blob] = loaded
             return loaded

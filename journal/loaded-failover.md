@@ -1,0 +1,33 @@
+# Failover at the design load
+
+**Problem.** Earlier fault runs had one large query or many small ones. `benchmarks.loaded_failover` kills the leader
+under 60 queries over 60 data sets of 20,000 files. No master answered within the client's 300 s. Each new leader
+decoded 60 manifests and built 60 plans in as many threads, all of which compete with the event loop for the GIL.
+
+**Fix.** A job now starts without its plan. Its ledger owns every possible chunk index except the saved ones, so
+revocation, `stop` and the sites' holdings need no special case; only grants, credits and deliveries wait. Plans load
+one at a time, the smallest first, in a small pool that registration shares. A separate table of "loading" jobs was not
+built, since it would have repeated the revocation of saved chunks. The simulator found one mistake: a query without
+chunks was never completed when its plan arrived late.
+
+| On 4 cores, both changes together | Before | After, 3 failovers |
+| --- | --- | --- |
+| First answer | none in 300 s | 3.6 to 4.8 s |
+| A new commit of every query | | 16.5 to 20.9 s |
+
+A manifest takes 38 ms and a plan 66 to 94 ms on an idle core. Storing plans, or building them on followers, would
+shorten the second row; neither is built.
+
+**The same risk in merges.** Decoding and merging 2,000 small histograms is Python code. With 60 such merges submitted
+together, a socket round trip on the event loop took (one run each):
+
+| Threads | Median | Longest | All merges |
+| --- | --- | --- | --- |
+| 64, as before | 697 ms | 5.3 s | 15.9 s |
+| 8, chosen so that large arrays still merge in parallel | 19 ms | 1.0 s | 14.2 s |
+| 4 | 15 ms | 0.5 s | 15.9 s |
+| 1 | 4 ms | 0.4 s | 15.1 s |
+
+**At the limits,** a data set of 1,000,000 files and a query of 5,000,000 chunks, decoding the manifest in one call held
+the GIL for 1.6 and 2.4 s of the 3 s lease. It is now decoded by record. The first probe missed this, probably because its
+`gc` callback was Python code and so let the interpreter switch threads.
