@@ -231,7 +231,7 @@ class Packetizer(Parent[SiteJob]):
         """A packet that waits at its worker hides the round trip, but would lengthen the tail of the only job."""
         pending_counts = itertools.accumulate(len(job.ledger.pending) for job in self._job_order.waiting_jobs)
         has_backlog = any(count > 2 * self.slot_count for count in pending_counts)
-        return has_backlog and self._slots.has_only_brief_packets(worker)
+        return has_backlog and self._slots.frees_slot_soon(worker)
 
     def _issue_urgent_packets(self, job: SiteJob, now: float) -> None:
         """Put a short job's chunks at the head of the queues of the workers that store them and run other jobs."""
@@ -244,7 +244,7 @@ class Packetizer(Parent[SiteJob]):
                 count = min(
                     worker.slot_count, MAX_WAITING_PER_SLOT * worker.slot_count + self._slots.count_free_slots(worker)
                 )
-                if count > 0 and self._slots.has_only_brief_packets(worker):
+                if count > 0 and self._slots.frees_slot_soon(worker):
                     for index in self.locality.select_local_chunks(job, worker, now)[:count]:
                         if assignment := self.locality.build_assignment(job, worker, [index]):
                             self._add_packet(worker, job, BitMap([index]), assignment, now)

@@ -48,11 +48,11 @@ class SlotTable:
         """The result is negative if packets wait."""
         return worker.slot_count - len(self._packets[worker.name])
 
-    def has_only_brief_packets(self, worker: Child) -> bool:
-        """Return whether a slot of `worker` becomes free at least once per `MAX_PACKET_SECONDS`."""
-        max_seconds = MAX_PACKET_SECONDS * worker.slot_count
-        jobs = (packet.job for packet in self._packets[worker.name])
-        return all((job.times.median or math.inf) < max_seconds or job.is_short for job in jobs)
+    def frees_slot_soon(self, worker: Child) -> bool:
+        """Return whether a chunk ends at `worker` once per `MAX_PACKET_SECONDS`, even while its slowest packets run."""
+        jobs = [packet.job for packet in self._packets[worker.name]]
+        rates = sorted([math.inf if job.is_short else 1 / (job.times.median or math.inf) for job in jobs])
+        return len(rates) < worker.slot_count or sum(rates[: worker.slot_count]) * MAX_PACKET_SECONDS > 1
 
     def list_packets(self) -> list[Packet]:
         return [packet for packets in self._packets.values() for packet in packets]
