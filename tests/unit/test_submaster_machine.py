@@ -17,7 +17,7 @@ def start_site(worker_names):
 
 
 def grant_chunks(machine, workers, spec, chunks, now):
-    machine.packetizer.add_grants(spec, [Assignment(chunks)], now)
+    machine.packetizer.add_grants([(spec, [Assignment(chunks)])], now)
     deliver_directives(machine, workers, now)
     return machine.packetizer.jobs[spec.id]
 

@@ -5,6 +5,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk, ChunkPlan
@@ -98,15 +99,10 @@ class Availability:
         self._start_retry()
         return False
 
-    def list_usable_replicas(self, chunk: Chunk) -> tuple[str, ...]:
-        if chunk.index not in self._messages and not self._avoided_by_replica:
-            return chunk.file.replicas
-        return tuple(
-            item
-            for item in chunk.file.replicas
-            if chunk.index not in self._excluded_by_replica.get(item, ())
-            if chunk.index not in self._avoided_by_replica.get(item, ())
-        )
+    def list_usable_chunks(self, indexes: BitMap) -> list[Chunk]:
+        """Return the chunks without their failed and slow replicas."""
+        chunks = map(self._plan.chunks.__getitem__, indexes)
+        return list(map(self._drop_unusable_replicas, chunks) if self._messages or self._avoided_by_replica else chunks)
 
     def explain_missing(self, chunks: BitMap) -> dict[str, BitMap]:
         chunks_by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
@@ -118,6 +114,15 @@ class Availability:
                 reason = "every attempt failed" if index in self._messages else "no replica is reachable"
             chunks_by_reason[reason].add(index)
         return dict(chunks_by_reason)
+
+    def _drop_unusable_replicas(self, chunk: Chunk) -> Chunk:
+        replicas = tuple(
+            item
+            for item in chunk.file.replicas
+            if chunk.index not in self._excluded_by_replica.get(item, ())
+            if chunk.index not in self._avoided_by_replica.get(item, ())
+        )
+        return replace(chunk, file=replace(chunk.file, replicas=replicas))
 
     def _is_in_final_retry(self, remaining: BitMap) -> bool:
         return self._final_retry == (self.blocked_since, len(remaining))

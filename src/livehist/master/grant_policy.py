@@ -9,7 +9,9 @@ from livehist.master import slow_links
 from livehist.master.cluster_job import ClusterJob, Reservation
 from livehist.scheduling.parent import Child
 
-MAX_QUEUED_CHUNKS = 10_000
+MIN_QUEUE_LIMIT = 10_000
+MAX_QUEUED_CHUNKS = 100_000
+VISIBLE_SECONDS = 8.0  # A site sizes its packets by its queue, so the queue of a long job must last this long.
 MIN_QUEUED_SECONDS = 0.25  # Hides the round trip to the master.
 MIN_RECALL_SECONDS = 0.4  # A queue that drains sooner is left alone.
 MIN_REMOTE_SECONDS = 0.3
@@ -30,14 +32,16 @@ def select_local_grant(job: ClusterJob, site: Child, sites: Mapping[str, Child],
         return available
     available -= job.compute_reserved_for_others(site.name)
     queued_count = len(job.compute_queued(site.name))
-    if 2 * queued_count > MAX_QUEUED_CHUNKS:
+    visible_count = round(VISIBLE_SECONDS * site.slot_count / (job.sites[site.name].chunk_seconds or math.inf))
+    max_queued_count = min(max(MIN_QUEUE_LIMIT, visible_count), MAX_QUEUED_CHUNKS)
+    if 2 * queued_count > max_queued_count:
         return BitMap()
     grant = (available - job.availability.replicated) | (available & job.get_reserved(site.name))
     target_count = _compute_queue_target(job, site, sites, now)
     if 2 * (queued_count + len(grant)) <= target_count:
         available -= slow_links.select_withheld_chunks(job, site.name, now)
         grant |= (available - grant)[: target_count - queued_count - len(grant)]
-    return grant[: min(max_count, MAX_QUEUED_CHUNKS - queued_count)]
+    return grant[: min(max_count, max_queued_count - queued_count)]
 
 
 def select_remote_grant(job: ClusterJob, site: Child, now: float) -> BitMap:

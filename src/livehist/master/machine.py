@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from livehist.master import grant_policy, slow_links
 from livehist.master.cluster_job import ClusterJob
+from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment, Capacity, Notice, Orders
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling.commands import Send
@@ -192,36 +193,32 @@ class MasterMachine(Parent[ClusterJob]):
         job.get_reserved(site.name).difference_update(chunks)
         progress.remote = (progress.remote - chunks) | remote
         for part in filter(None, (chunks - remote, remote)):
-            grant = Assignment([], is_cross_site=part is remote, is_speculative=is_speculative)
-            for index in part:
-                self._add_chunk(grant, job, index)
+            usable = job.availability.list_usable_chunks(part)
+            grant = Assignment(usable, is_cross_site=part is remote, is_speculative=is_speculative)
+            if grant.is_cross_site:
+                grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
             self._assign(site, job, part, grant)
         # A restarted sub-master reports the batches of a job without knowing the job, so every grant carries it.
         self._get_orders(site.name, job.spec.id).job = job.spec
 
-    def _add_chunk(self, grant: Assignment, job: ClusterJob, index: int) -> None:
-        chunk = job.plan.chunks[index]
-        replicas = job.availability.list_usable_replicas(chunk)
-        if grant.is_cross_site:
+    def _select_source(self, grant: Assignment, job: ClusterJob, chunk: Chunk) -> Chunk:
+        """Narrow `chunk` to one replica at another site, and add that replica's file service to `grant`."""
+        sources = [
+            (replica, address)
+            for replica in chunk.file.replicas
+            for site in self.children.values()
+            for address in site.capacity.servers_by_root.get(replica, ())
+        ]
+        if grant.is_speculative:  # The straggler's own replica may be what delays it.
+            holders = [self.children[name] for name, holder in job.ledger.holders.items() if chunk.index in holder.held]
             sources = [
-                (replica, address)
-                for replica in replicas
-                for site in self.children.values()
-                for address in site.capacity.servers_by_root.get(replica, ())
-            ]
-            if grant.is_speculative:  # The straggler's own replica may be what delays it.
-                holders = [self.children[name] for name, holder in job.ledger.holders.items() if index in holder.held]
-                sources = [
-                    item for item in sources if not any(item[0] in site.capacity.servers_by_root for site in holders)
-                ] or sources
-                if len(holders) > 1:  # The first duplicate is overdue too.
-                    sources = sources[1:] + sources[:1]
-            replica, address = sources[index % len(sources)]
-            grant.servers.setdefault(replica, address)
-            replicas = (replica,)
-        if replicas != chunk.file.replicas:
-            chunk = replace(chunk, file=replace(chunk.file, replicas=replicas))
-        grant.chunks.append(chunk)
+                item for item in sources if not any(item[0] in site.capacity.servers_by_root for site in holders)
+            ] or sources
+            if len(holders) > 1:  # The first duplicate is overdue too.
+                sources = sources[1:] + sources[:1]
+        replica, address = sources[chunk.index % len(sources)]
+        grant.servers.setdefault(replica, address)
+        return replace(chunk, file=replace(chunk.file, replicas=(replica,)))
 
     def _end_if_blocked(self, job: ClusterJob, now: float) -> None:
         """End the query as incomplete once every unsaved chunk has been blocked for `unavailable_timeout`."""

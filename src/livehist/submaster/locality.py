@@ -102,10 +102,13 @@ class Locality:
         assignment = Assignment([])
         for index in indexes:
             chunk = job.chunks[index]
+            if len(replicas := chunk.file.replicas) == 1 and replicas[0] in worker.capacity.servers_by_root:
+                assignment.chunks.append(chunk)
+                continue
             replica = self._select_replica(job, worker, chunk, avoided_replicas, assignment)
             if replica is None:
                 return None
-            if len(chunk.file.replicas) > 1:
+            if len(replicas) > 1:
                 chunk = replace(chunk, file=replace(chunk.file, replicas=(replica,)))
             assignment.chunks.append(chunk)
         return assignment

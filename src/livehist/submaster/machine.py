@@ -99,11 +99,11 @@ class SubmasterMachine:
             self._apply_orders(job_id, orders)
         # The lease is renewed only now that the saved chunks are gone.
         self.packetizer.lease_deadline = directive.lease_deadline
-        for orders in directive.orders.values():
-            if orders.job is not None:
-                self._get_outbox(orders.job.id)
-                self.packetizer.add_grants(orders.job, orders.assignments, now)
-                self._is_report_due = True
+        if grants := [(orders.job, orders.assignments) for orders in directive.orders.values() if orders.job]:
+            for spec, _ in grants:
+                self._get_outbox(spec.id)
+            self.packetizer.add_grants(grants, now)
+            self._is_report_due = True
         self._is_report_due |= directive.needs_capacity
 
     def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:

@@ -40,15 +40,17 @@ class Packetizer(Parent[SiteJob]):
         self._merge_tree = MergeTree(self.jobs)
         self._speculated_at = -math.inf
 
-    def add_grants(self, spec: Job, grants: list[Assignment], now: float) -> None:
-        if spec.id not in self.jobs:
-            self.jobs[spec.id] = SiteJob(spec)
-            self.credits.add_job(spec.id, spec.options)
-        for grant in grants:
-            self.jobs[spec.id].add_grant(grant, now)
+    def add_grants(self, grants_of_jobs: list[tuple[Job, list[Assignment]]], now: float) -> None:
+        for spec, grants in grants_of_jobs:
+            if spec.id not in self.jobs:
+                self.jobs[spec.id] = SiteJob(spec)
+                self.credits.add_job(spec.id, spec.options)
+            for grant in grants:
+                self.jobs[spec.id].add_grant(grant, now)
         self._job_order.update_jobs(self.jobs.values(), self.slot_count, now)
         self._fill_idle_slots(now)
-        self._issue_urgent_packets(self.jobs[spec.id], now)
+        for spec, _ in grants_of_jobs:
+            self._issue_urgent_packets(self.jobs[spec.id], now)
 
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.get(job_id):

@@ -83,21 +83,27 @@ class SiteJob:
         return not self.startup_failures.is_in_backoff(worker, self.times.upper_decile or 0.0, now)
 
     def add_grant(self, grant: Assignment, now: float) -> None:
-        indexes = BitMap(chunk.index for chunk in grant.chunks)
+        chunks = {chunk.index: chunk for chunk in grant.chunks}
+        indexes = BitMap(chunks)
         self.forget_chunks(indexes & self.ledger.owned)
+        self.chunks |= chunks
+        indexes_by_replica = defaultdict(list)
         for chunk in grant.chunks:
-            self.chunks[chunk.index] = chunk
             for replica in chunk.file.replicas:
-                is_unplaced = grant.is_cross_site or is_url(replica)
-                (self.unplaced if is_unplaced else self.chunks_by_root[replica]).add(chunk.index)
+                indexes_by_replica[replica].append(chunk.index)
+        for replica, added in indexes_by_replica.items():
+            if grant.is_cross_site or is_url(replica):
+                self.unplaced.update(added)
+                continue
+            # Resetting the time of a root that has pending chunks would let repeated grants starve them.
+            if not self.chunks_by_root[replica].intersect(self.ledger.pending):
+                self.issued_at_by_root[replica] = now
+            self.chunks_by_root[replica].update(added)
         if grant.is_cross_site:
             self.cross_site |= indexes
         if grant.is_speculative:
             self.contested |= indexes
         self.remote_servers.update(grant.servers)
-        for root, chunks in self.chunks_by_root.items():
-            if not chunks.intersect(self.ledger.pending):  # Otherwise repeated grants could starve its older chunks.
-                self.issued_at_by_root[root] = now
         self.ledger.add_chunks(indexes)
         self.checked_capacity_version = None
 
