@@ -1,7 +1,7 @@
 """Which chunks a worker should read, and from which replica."""
 
 import bisect
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 
 from msgspec.structs import replace
@@ -28,21 +28,20 @@ class Locality:
     """
 
     def __init__(self, own_capacity: Capacity) -> None:
-        self.workers_by_root: dict[str, dict[str, Child]] = {}
+        self.workers_by_root: dict[str, dict[str, Child]] = {}  # Each is sorted by name, as is `_workers`.
+        self._workers: dict[str, Child] = {}
         self._own_capacity = own_capacity
         self._reader_counts: Counter[str] = Counter()
         self._sample_position = 0
-        self._sorted_names_by_root: defaultdict[str, list[str]] = defaultdict(list)  # Of the workers that read it.
 
     def add_worker(self, worker: Child) -> None:
-        for root in _list_sources(worker):
-            bisect.insort(self._sorted_names_by_root[root], worker.name)
+        if worker.slot_count:  # A worker that is being removed has an empty capacity.
+            self._workers = _insert_sorted(self._workers, worker)
         for root in worker.capacity.servers_by_root:
-            self.workers_by_root.setdefault(root, {})[worker.name] = worker
+            self.workers_by_root[root] = _insert_sorted(self.workers_by_root.get(root, {}), worker)
 
     def remove_worker(self, worker: Child) -> None:
-        for root in _list_sources(worker):
-            self._sorted_names_by_root[root].remove(worker.name)
+        self._workers.pop(worker.name, None)
         for root in worker.capacity.servers_by_root:
             del self.workers_by_root[root][worker.name]
             if not self.workers_by_root[root]:
@@ -115,7 +114,7 @@ class Locality:
 
     def _select_affine_chunks(self, job: SiteJob, worker: Child, root: str, pending: BitMap) -> BitMap:
         """Each reader of a shared root prefers one range of indexes, so that a rerun finds its files in its caches."""
-        names = self._sorted_names_by_root[root]
+        names = list(self._workers if root == UNPLACED else self.workers_by_root.get(root, ()))
         if len(names) < 2:
             return pending
         rank = bisect.bisect_left(names, worker.name)
@@ -167,5 +166,5 @@ class Locality:
         return [*worker.capacity.servers_by_root, *own_roots]
 
 
-def _list_sources(worker: Child) -> list[str]:
-    return [*worker.capacity.servers_by_root, UNPLACED] if worker.slot_count else []
+def _insert_sorted(workers: dict[str, Child], worker: Child) -> dict[str, Child]:
+    return dict(sorted((workers | {worker.name: worker}).items()))
