@@ -59,6 +59,9 @@ class SimulatedNetwork:
         call = Call(self, self.world.hosts[address], encode(message), b"".join(payload))
         return await call.get_response(timeout)
 
+    async def pin_connection(self, address):
+        """Simulated calls need no connection."""
+
     def _deliver_message(self, target, data, is_delayed):
         """A delayed message reaches whichever incarnation of `target` is running."""
         if is_delayed:

@@ -21,6 +21,7 @@ from livehist.transport.blocking import BlockingCaller
 from livehist.transport.credentials import Credentials, TlsFiles, load_node_credentials, load_user_credentials
 from livehist.transport.frames import Bulk, Envelope, Hello, OneWay, Stripe, encode_frame
 from livehist.transport.interface import Reply
+from livehist.transport.pool import ConnectionPool
 from livehist.transport.tcp import TcpNetwork
 
 SECRET = "0123456789abcdef"
@@ -375,3 +376,19 @@ async def test_server_survives_mutated_sessions(caplog):
             assert not any(isinstance(outcome, ProtocolError) for outcome in outcomes)
         assert (await server.call_as_node("echo", [b"alive"])).payload == b"alive"
     assert "unexpected exception" not in caplog.text
+
+
+@run_on_event_loop
+async def test_one_connection_to_the_pinned_address_outlasts_the_idle_timeout():
+    async with EchoServer() as server:
+        with contextlib.closing(ConnectionPool(server.credentials, idle_timeout=0.01)) as pool:
+            pool.pinned_address = server.address
+            connections = [await pool.acquire(server.address, TIMEOUT) for _ in range(2)]
+            for connection in connections:
+                pool.release(server.address, connection)
+            await asyncio.sleep(0.05)
+            [pinned] = [connection for connection in connections if connection.stream.is_open]
+            assert await pool.acquire(server.address, TIMEOUT) is pinned
+            pool.release(server.address, pinned)
+            pool.pinned_address = None
+            await wait_until(lambda: not pinned.stream.is_open)

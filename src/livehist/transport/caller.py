@@ -1,9 +1,10 @@
 """The calling side of requests. A call has exclusive use of its connections, so calls never wait for each other."""
 
+import contextlib
 import secrets
 from collections.abc import Sequence
 
-from livehist.errors import AuthenticationError, ProtocolError, UnavailableError
+from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
 from livehist.model import codec
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
@@ -15,7 +16,7 @@ from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Envelope, Failure, Stripe
 from livehist.transport.interface import Response
 from livehist.transport.pool import ConnectionPool
-from livehist.transport.socket_options import get_round_trip_seconds
+from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS, get_round_trip_seconds
 
 # One TCP stream is limited to its send buffer per round trip. See journal/bulk-transfer.md.
 MAX_STRIPE_COUNT = 4
@@ -62,6 +63,11 @@ class Caller:
         if isinstance(outcome, Failure):
             raise frames.build_error(outcome)
         return outcome
+
+    async def pin_connection(self, address: str) -> None:
+        self._pool.pinned_address = address
+        with contextlib.suppress(LivehistError):
+            self._pool.release(address, await self._pool.acquire(address, DEAD_PEER_TIMEOUT_SECONDS))
 
     def close(self) -> None:
         self._pool.close()

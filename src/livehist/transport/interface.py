@@ -63,3 +63,6 @@ class Network(Protocol):
         Raises `UnavailableError` if the connection fails or no byte moves for `timeout` seconds.
         Cancellation closes the connection. The caller owns the response's payload, as a handler owns a request's.
         """
+
+    async def pin_connection(self, address: str) -> None:
+        """Connect to `address` if it is reachable, and keep one connection for calls until another is pinned."""

@@ -19,9 +19,13 @@ _CONNECT_ATTEMPT_SECONDS = 2.0
 
 
 class ConnectionPool:
-    """An idle connection is closed after `idle_timeout` seconds, since its keepalive probes cost CPU time."""
+    """An idle connection is closed after `idle_timeout` seconds, since its keepalive probes cost CPU time.
+
+    The last connection to `pinned_address` stays open.
+    """
 
     def __init__(self, credentials: Credentials, idle_timeout: float = 60.0) -> None:
+        self.pinned_address: str | None = None
         self._idle_timeout = idle_timeout
         self._credentials = credentials
         self._threads = create_transfer_threads()
@@ -40,7 +44,7 @@ class ConnectionPool:
     def release(self, address: str, connection: Connection) -> None:
         idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, {})
         loop = asyncio.get_running_loop()
-        idle_connections[connection] = loop.call_later(self._idle_timeout, connection.stream.close)
+        idle_connections[connection] = loop.call_later(self._idle_timeout, self._expire_connection, address, connection)
         if self._is_closed or len(idle_connections) > MAX_IDLE_CONNECTIONS_PER_ADDRESS:
             oldest = next(iter(idle_connections))
             idle_connections.pop(oldest).cancel()
@@ -77,6 +81,13 @@ class ConnectionPool:
             raise AuthenticationError(f"the certificate of {address} is not valid: {error.verify_message}") from error
         except (OSError, UnicodeError) as error:
             raise UnavailableError(f"cannot connect to {address}: {str(error) or 'timed out'}") from error
+
+    def _expire_connection(self, address: str, connection: Connection) -> None:
+        del self._idle_by_address[address][connection]
+        if address == self.pinned_address and not self._idle_by_address[address]:
+            self.release(address, connection)
+        else:
+            connection.stream.close()
 
     async def _authenticate(self, connection: Connection, host: str, timeout: float) -> None:
         if self._credentials.client_context is not None:

@@ -34,6 +34,9 @@ class TcpNetwork:
     async def call(self, address: str, message: Message, payload: Sequence[Buffer] = (), *, timeout: float) -> Response:
         return await self._caller.call(self._routes.get(address, address), message, payload, timeout)
 
+    async def pin_connection(self, address: str) -> None:
+        await self._caller.pin_connection(self._routes.get(address, address))
+
     async def close(self) -> None:
         for listener in self._listeners:
             await listener.close()

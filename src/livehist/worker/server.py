@@ -1,7 +1,6 @@
 """Performs the I/O that the worker's state machine asks for."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 import secrets
@@ -16,7 +15,7 @@ from livehist.errors import AuthenticationError, LivehistError, NotFoundError
 from livehist.execution.interface import Executors, FetchArtifacts, PacketResult
 from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Notice, ProbeReply, Report
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, TakePartial
+from livehist.model.node_messages import DeliverPartial, TakePartial
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import Partial, warm_up
 from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
@@ -29,7 +28,6 @@ from livehist.worker.machine import CancelWork, Deliver, ShortenPacket, Work, Wo
 
 TICK_SECONDS = 0.1
 ARTIFACT_CACHE_BYTES = 32 * 1024**2
-KEEPALIVE_SECONDS = 45.0  # Below the idle timeout of pooled connections.
 DELIVERY_ATTEMPT_COUNT = 2
 MERGE_POLL_SECONDS = 0.005
 
@@ -70,14 +68,17 @@ class WorkerServer:
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
         self._tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
-        self._tasks.spawn(self._keep_connection_open())
         await self._tasks.supervise()
 
     def handle_message(self, message: Message) -> None:
         now = get_time()
         match message:
             case Directive() if accept_profile(message, self._profile, self._tasks):
+                parent_incarnation = self._machine.uplink.parent_incarnation
                 self._machine.receive_directive(message, now)
+                if self._machine.uplink.parent_incarnation != parent_incarnation:
+                    # Otherwise a query on an idle site waits for a TLS handshake with every worker.
+                    self._tasks.spawn(self._network.pin_connection(message.address))
                 report = self._unanswered_report
                 if report is not None and message.acknowledged_sequence >= report.sequence:
                     metrics.PULL_SECONDS.observe(now - report.sent_at)
@@ -102,16 +103,6 @@ class WorkerServer:
         self._ticked_at = now
         self._execute_commands()
         metrics.BUSY_SLOTS.set(self._machine.busy_slot_count)
-
-    async def _keep_connection_open(self) -> None:
-        """Without it, a query on an idle site waits while the sub-master performs a TLS handshake with every worker."""
-        while not self._machine.uplink.parent_address:
-            await asyncio.sleep(TICK_SECONDS)
-        while True:
-            with contextlib.suppress(LivehistError):
-                address = self._machine.uplink.parent_address
-                await self._network.call(address, GetArtifacts([]), timeout=CALL_TIMEOUT_SECONDS)
-            await asyncio.sleep(KEEPALIVE_SECONDS)
 
     def _execute_commands(self) -> None:
         for command in self._machine.take_commands(get_time()):
