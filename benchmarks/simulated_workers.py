@@ -5,6 +5,7 @@ File `index` of a data set is on the disk of worker `index % worker_count`. Its 
 
 import asyncio
 import contextlib
+import functools
 import gc
 import hashlib
 import multiprocessing
@@ -12,6 +13,8 @@ import time
 from collections import deque
 from dataclasses import dataclass, field
 
+import hist
+import numpy as np
 import uvloop
 from pyroaring import BitMap
 
@@ -19,6 +22,8 @@ import livehist
 from benchmarks.datasets import SITES
 from benchmarks.reference import check_outputs
 from benchmarks.timing import wait_until
+from benchmarks.workloads import WEIGHT_VARIATION_COUNT
+from livehist.deploy.allocator import configure_allocator
 from livehist.deploy.config import load_config
 from livehist.deploy.files import raise_file_limit
 from livehist.execution.interface import PacketResult
@@ -38,18 +43,27 @@ from livehist.worker.server import WorkerServer
 EVENTS_PER_FILE = 40_000
 CLUSTER_BOUNDARIES = tuple(range(0, EVENTS_PER_FILE + 1, 4_000))
 BYTES_READ_PER_CHUNK = 900_000
+LARGE_BIN_COUNT = 25_000
 LAG_INTERVAL_SECONDS = 0.01
 
 
 @dataclass(frozen=True)
 class FleetSettings:
-    """A chunk takes between 0.5 and 1.5 times `chunk_seconds`."""
+    """A chunk takes between 0.5 and 1.5 times `chunk_seconds`.
+
+    `file_counts` overrides `files_per_dataset`. The queries of `large_result_datasets` also return 20 MB of histograms.
+    """
 
     worker_count: int
     slots_per_worker: int
     process_count: int
     files_per_dataset: int
     chunk_seconds: float
+    file_counts: dict[str, int] = field(default_factory=dict)
+    large_result_datasets: tuple[str, ...] = ()
+
+    def list_file_indexes(self, dataset):
+        return range(self.file_counts.get(dataset, self.files_per_dataset))
 
 
 @dataclass
@@ -76,17 +90,27 @@ def _compute_checksum(name):
     return int.from_bytes(_hash_name(name)[:5])
 
 
+@functools.cache
+def _build_large_outputs():
+    """Return 50 histograms with the size of the typical query's. Their contents are arbitrary and are not checked."""
+    weights = np.random.default_rng(0).random(LARGE_BIN_COUNT)
+    histogram = hist.Hist.new.Int(0, LARGE_BIN_COUNT).Weight().fill(np.arange(LARGE_BIN_COUNT), weight=weights)
+    return Outputs.from_user({"variations": dict.fromkeys(range(WEIGHT_VARIATION_COUNT), histogram)}, 0)
+
+
 class SyntheticFileService:
     """A pattern is the name of a data set."""
 
     def __init__(self, settings, worker_index):
         self.root_names = [f"disk{worker_index}"]
-        self._file_indexes = range(worker_index, settings.files_per_dataset, settings.worker_count)
+        self._settings = settings
+        self._own_files = slice(worker_index, None, settings.worker_count)
 
     async def handle_request(self, request):
         if isinstance(request.message, ListFiles):
             [dataset] = decode(request.payload, list[str])
-            matches = [(0, format_file_name(dataset, index)) for index in self._file_indexes]
+            indexes = self._settings.list_file_indexes(dataset)[self._own_files]
+            matches = [(0, format_file_name(dataset, index)) for index in indexes]
             return Reply(payload=[encode(Listing(matches, process_count=8))])
         if isinstance(request.message, DescribeFiles):
             files = [
@@ -101,20 +125,29 @@ class SyntheticFileService:
 class SleepingExecutors:
     def __init__(self, settings, samples):
         self._chunk_seconds = settings.chunk_seconds
+        self._large_result_datasets = settings.large_result_datasets
         self._samples = samples
+        self._should_shorten = False
 
     def set_lease_deadline(self, deadline):
         """Every chunk counts as started when its packet starts, which the worker allows only under a lease."""
 
     def shorten_packet(self):
-        """Packets always run to their end in this model."""
+        self._should_shorten = True
 
     async def run_packet(self, job, chunks, servers):
         started_at = time.monotonic()
         self._samples.packet_start_times.append(started_at)
-        await asyncio.sleep(sum(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255) for chunk in chunks))
+        self._should_shorten = False
+        for count, chunk in enumerate(chunks, start=1):
+            await asyncio.sleep(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255))
+            if self._should_shorten:
+                self._should_shorten, chunks = False, chunks[:count]
+                break
         checksum = sum(_compute_checksum(chunk.file.name) for chunk in chunks)
         partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
+        if chunks[0].dataset in self._large_result_datasets:
+            await asyncio.to_thread(partial.outputs.merge, _build_large_outputs())
         seconds, byte_count = time.monotonic() - started_at, len(chunks) * BYTES_READ_PER_CHUNK
         return PacketResult(partial, usage=Usage(len(chunks), slot_seconds=seconds, node_bytes=byte_count))
 
@@ -170,7 +203,7 @@ async def _sample_loop_lag(samples):
 async def _serve_workers(settings, process_index, submasters, connection):
     """Answer each message on `connection` with the samples since the previous one, until it is closed."""
     samples = Samples()
-    Outputs.from_user({"checksum": 0}, 0)  # Imports the libraries before anything is timed.
+    _build_large_outputs()  # Imports the libraries before anything is timed.
     async with asyncio.TaskGroup() as group:
         for index in range(process_index, settings.worker_count, settings.process_count):
             server = await _create_worker(settings, index, submasters[index % len(submasters)], samples)
@@ -186,7 +219,13 @@ async def _serve_workers(settings, process_index, submasters, connection):
 
 def _run_workers(*arguments):
     raise_file_limit()
+    configure_allocator()
     uvloop.run(_serve_workers(*arguments))
+
+
+def check_view(view, file_names):
+    check_outputs(view.event_count, len(file_names) * EVENTS_PER_FILE)
+    check_outputs(view.outputs["checksum"], sum(map(_compute_checksum, file_names)))
 
 
 class Fleet:
@@ -204,10 +243,8 @@ class Fleet:
         return self.client.submit(len, datasets)  # The simulated executors do not call the analysis.
 
     def check_result(self, view):
-        indexes = range(self._settings.files_per_dataset)
-        names = [format_file_name(dataset.name, index) for dataset in view.info.datasets for index in indexes]
-        check_outputs(view.event_count, len(names) * EVENTS_PER_FILE)
-        check_outputs(view.outputs, {"checksum": sum(map(_compute_checksum, names))})
+        datasets, list_indexes = [dataset.name for dataset in view.info.datasets], self._settings.list_file_indexes
+        check_view(view, [format_file_name(name, index) for name in datasets for index in list_indexes(name)])
 
     def take_samples(self):
         """Return the samples of all workers since the previous call."""

@@ -11,6 +11,7 @@ import random
 import threading
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -58,14 +59,22 @@ class Record(NamedTuple):
         return np.diff(np.maximum([0.0, *self.view_times], start_at - self.submitted_at)).max()
 
 
+class Workload(NamedTuple):
+    """`datasets` has names by kind of stream. The live views of a typical query are limited to `live_keys`."""
+
+    datasets: dict[str, list[str]]
+    live_keys: list[str]
+    check_outputs: Callable
+
+
 def draw_zipf(rng, items):
     return rng.choices(items, weights=[1 / rank for rank in range(1, len(items) + 1)])[0]
 
 
-def run_stream(kind, seed, tokens, datasets, checksums, barrier, start_at, stop_at):
+def run_stream(kind, seed, tokens, workload, barrier, start_at, stop_at):
     rng = random.Random(seed)
     user, clients, records, results = draw_zipf(rng, list(tokens)), {}, [], []
-    workload = "light" if kind == "small" else kind
+    analysis_name = "light" if kind == "small" else kind
     time.sleep(max(0.0, start_at - time.time()) + 3 * rng.random())
     while (submitted_at := time.time()) < stop_at:
         if kind == "small":
@@ -75,10 +84,10 @@ def run_stream(kind, seed, tokens, datasets, checksums, barrier, start_at, stop_
         usage = [(submitted_at, 0.0)]
         run = watch_query(
             clients[user],
-            build_analysis(workload, HEAVY_SCALE_COUNT),
-            draw_zipf(rng, datasets[kind]),
+            build_analysis(analysis_name, HEAVY_SCALE_COUNT),
+            draw_zipf(rng, workload.datasets[kind]),
             stop_at=stop_at,
-            outputs=["mass", "cutflow"] if kind == "typical" else None,
+            outputs=workload.live_keys if kind == "typical" else None,
             on_view=lambda view, usage=usage: usage.append((view.info.committed_at, view.info.usage.slot_seconds)),
         )
         results.append(run.views[-1])
@@ -86,7 +95,7 @@ def run_stream(kind, seed, tokens, datasets, checksums, barrier, start_at, stop_
         records.append(Record(kind, user, submitted_at, run.seconds, total_usage, run.timeline, run.view_times, usage))
     barrier.wait()  # Checking earlier would take the GIL from the other analysts of this process.
     for view in results:
-        checksums.check_outputs(workload, view, view.outputs)
+        workload.check_outputs(analysis_name, view, view.outputs)
     return records
 
 
@@ -99,13 +108,10 @@ def poll_status(token, stop_at):
     return []
 
 
-def run_process(streams, polled_tokens, tokens, datasets, checksums_path, start_at, stop_at):
-    checksums, barrier = Checksums(checksums_path), threading.Barrier(len(streams), timeout=END_TIMEOUT_SECONDS)
+def run_process(streams, polled_tokens, tokens, workload, start_at, stop_at):
+    barrier = threading.Barrier(len(streams), timeout=END_TIMEOUT_SECONDS)
     with ThreadPoolExecutor(len(streams) + len(polled_tokens)) as pool:
-        futures = [
-            pool.submit(run_stream, *stream, tokens, datasets, checksums, barrier, start_at, stop_at)
-            for stream in streams
-        ]
+        futures = [pool.submit(run_stream, *stream, tokens, workload, barrier, start_at, stop_at) for stream in streams]
         futures += [pool.submit(poll_status, token, stop_at) for token in polled_tokens]
         return [record for future in futures for record in future.result()]
 
@@ -171,16 +177,14 @@ def print_summary(records, slot_count, start_at, stop_at):
     print(f"users within 10% of fair: {np.mean(abs(shares - 1) <= 0.1):.0%}")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    add_common_arguments(parser)
+def add_load_arguments(parser):
     parser.add_argument("--seconds", type=float, default=60, help="the measured interval")
     parser.add_argument("--warm-up-seconds", type=float, default=10)
     parser.add_argument("--processes", type=int, default=8)
-    arguments = parser.parse_args()
-    client = livehist.connect()
+
+
+def measure_load(client, workload, arguments):
     slot_count = sum(sum(site.slots_by_worker.values()) for site in client.get_cluster_status().sites)
-    datasets = register_datasets(client, arguments)
     users = [f"analyst{index}" for index in range(ANALYST_COUNT)]
     with ThreadPoolExecutor(32) as pool:
         tokens = dict(zip(users, pool.map(client.create_token, users), strict=True))
@@ -189,13 +193,26 @@ def main():
     stop_at = start_at + arguments.warm_up_seconds + arguments.seconds
     print(f"{slot_count} slots; the load starts at Unix time {start_at:.0f}", flush=True)
     count = arguments.processes
-    with report_node_load(arguments.metrics), loky.ProcessPoolExecutor(count) as pool:
-        shared = (tokens, datasets, arguments.checksums, start_at, stop_at)
+    with loky.ProcessPoolExecutor(count) as pool:
+        shared = (tokens, workload, start_at, stop_at)
         parts = [(streams[index::count], list(tokens.values())[index::count]) for index in range(count)]
         futures = [pool.submit(run_process, *part, *shared) for part in parts]
         records = [record for future in futures for record in future.result()]
     print_summary(records, slot_count, start_at + arguments.warm_up_seconds, stop_at)
     print("answers correct")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_common_arguments(parser)
+    add_load_arguments(parser)
+    arguments = parser.parse_args()
+    client = livehist.connect()
+    datasets = register_datasets(client, arguments)
+    with report_node_load(arguments.metrics):
+        measure_load(
+            client, Workload(datasets, ["mass", "cutflow"], Checksums(arguments.checksums).check_outputs), arguments
+        )
 
 
 if __name__ == "__main__":
