@@ -25,8 +25,9 @@ from livehist.transport.tcp import TcpNetwork
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
-_GC_ALLOCATION_THRESHOLD = 20_000  # At the default, a busy leader ran a full collection every second.
 _THREAD_COUNT = 64  # For blocking calls. Computations use the pools of `livehist.tasks`.
+# Small young generations keep each pause to a few milliseconds. Full collections, which take far longer, are rare.
+_GC_THRESHOLDS = (2000, 3, 333)
 # The event loop waits this long for the GIL after each system call while another thread runs Python code.
 _GIL_SWITCH_INTERVAL_SECONDS = 0.002
 
@@ -67,7 +68,7 @@ async def _serve_node(config: NodeConfig) -> None:
     async with contextlib.AsyncExitStack() as resources:
         assembly, _ = await asyncio.gather(assemble_node(config, network, resources), asyncio.to_thread(warm_up))
         gc.freeze()
-        gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+        gc.set_threshold(*_GC_THRESHOLDS)
         resources.push_async_callback(network.close)
         await network.listen(config.get_listen_address(), assembly.handler)
         logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
