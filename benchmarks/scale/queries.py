@@ -83,6 +83,7 @@ def watch_query(client, analysis, dataset, outputs=None, on_view=None, stop_at=m
     run = QueryRun([], [], [], [(time.monotonic() - started_at, "submit returned")])
     for view in query.iter_views(outputs):
         if view.status.is_final and (outputs is not None or view.status != "complete"):
+            run.timeline.append((time.monotonic() - started_at, "last live view at the client"))
             view = query.result()
         if view.event_count and view.outputs:
             run.view_times.append(time.monotonic() - started_at)

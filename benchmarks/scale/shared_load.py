@@ -38,6 +38,7 @@ STAGES = (
     "first view at the client",
     "last batch received",
     "status complete",
+    "last live view at the client",
 )
 START_DELAY_SECONDS = 8.0  # For the client processes to start.
 
