@@ -29,7 +29,10 @@ J = TypeVar("J", bound=ScheduledJob)
 
 @dataclass(slots=True)
 class Child:
-    """`job_ids` are the jobs in which it is a holder; `credit_sequences` has the last directive with a credit."""
+    """`job_ids` are the jobs in which it is a holder; `credit_sequences` has the last directive with a credit.
+
+    `repeated_orders` have been computed since its last report. Later directives reuse them until their job changes.
+    """
 
     name: str
     report: Report
@@ -40,6 +43,7 @@ class Child:
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
     credit_sequences: dict[str, float] = field(default_factory=dict)
+    repeated_orders: dict[str, Orders] = field(default_factory=dict)
 
     def is_responsive(self, now: float) -> bool:
         return now - self.heard_at < MAX_REPORT_AGE_SECONDS
@@ -75,6 +79,7 @@ class Parent(ABC, Generic[J]):
             self._unattached.append(report)
             return []
         child.report, child.heard_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
+        child.repeated_orders = {}
         if report.capacity is not None and report.capacity != child.capacity:
             self._set_capacity(child, report.capacity)
         self._schedule_directive(child.name)
@@ -111,14 +116,9 @@ class Parent(ABC, Generic[J]):
         commands = [Send(report.address, self._build_handshake(report)) for report in self._unattached]
         for name in self._due_children:
             child = self.children[name]
-            for job_id in child.job_ids:
-                self._complete_orders(child, self.jobs[job_id], self._get_orders(name, job_id))
             lease = min(LEASE_SECONDS, now - child.heard_at + lease_seconds)
             directive = self._build_directive(child.report, lease)
-            directive.orders = self._orders.pop(name, {})
-            for job_id, orders in directive.orders.items():
-                if orders.has_credit and job_id in child.job_ids:
-                    child.credit_sequences[job_id] = self._sequence
+            directive.orders = self._take_orders(child)
             directive.ended_job_ids = [job_id for job_id in child.report.holdings if job_id not in self.jobs]
             commands.append(Send(child.report.address, directive))
         if commands:
@@ -194,6 +194,21 @@ class Parent(ABC, Generic[J]):
             orders[job_id] = Orders()
         return orders[job_id]
 
+    def _take_orders(self, child: Child) -> dict[str, Orders]:
+        orders_by_job = self._orders.pop(child.name, {})
+        for job_id in child.job_ids:
+            if orders := orders_by_job.get(job_id):
+                child.repeated_orders.pop(job_id, None)
+                self._complete_orders(child, self.jobs[job_id], orders)
+                if orders.has_credit:
+                    child.credit_sequences[job_id] = self._sequence
+            else:
+                if job_id not in child.repeated_orders:
+                    child.repeated_orders[job_id] = Orders()
+                    self._complete_orders(child, self.jobs[job_id], child.repeated_orders[job_id])
+                orders_by_job[job_id] = child.repeated_orders[job_id]
+        return orders_by_job
+
     def _complete_orders(self, child: Child, job: J, orders: Orders) -> None:
         """Add the orders that follow from the ledger. Every directive repeats them until the child has complied."""
         orders.revoked = job.ledger.compute_revoked(job.ledger.holders[child.name]) or None
@@ -225,7 +240,11 @@ class Parent(ABC, Generic[J]):
 
     def _notify_holders(self, job: J) -> None:
         for name in job.ledger.take_holders_to_notify():
-            self._schedule_directive(name)
+            self._update_orders(name, job.spec.id)
+
+    def _update_orders(self, name: str, job_id: str) -> None:
+        self.children[name].repeated_orders.pop(job_id, None)
+        self._schedule_directive(name)
 
     def _build_directive(self, report: Report, lease_seconds: float) -> Directive:
         deadline = report.sent_at + lease_seconds
