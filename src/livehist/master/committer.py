@@ -8,11 +8,13 @@ from collections import Counter
 from livehist import metrics
 from livehist.errors import OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
+from livehist.master.commit_queue import CommitQueue
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.stored_query import StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials
+from livehist.storage.blob_names import SMALL_BLOB_BYTES
 from livehist.tasks import get_time, run_sized
 
 LOAD_RETRY_SECONDS = 0.5
@@ -22,12 +24,13 @@ MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
 class Committer:
     """While it runs, it is the only writer of its query's state."""
 
-    def __init__(self, query: StoredQuery, job: ClusterJob, machine: MasterMachine) -> None:
+    def __init__(self, query: StoredQuery, job: ClusterJob, machine: MasterMachine, queue: CommitQueue) -> None:
         self.query = query
         self.job = job
         self.backlog_bytes = 0
         self.is_suspended = False
         self._machine = machine
+        self._queue = queue
         self._batches: list[Partial] = []
         self._event_count_by_site: Counter[str] = Counter()
         self._end_command: EndQuery | None = None
@@ -67,6 +70,7 @@ class Committer:
                     await self._commit_end(self._end_command)
                 else:
                     await self.query.commit_status(Status.COMPLETE)
+            self._queue.release(self._wakeup)
 
     async def _load_total(self) -> None:
         """While no master has one of its blobs, this query alone waits. It can still be stopped or cancelled."""
@@ -91,11 +95,15 @@ class Committer:
         while self._end_command is None and not self._has_all_batches():
             delay = self._next_commit_at - get_time() if self._batches else None
             if delay is not None and delay <= 0.001:
-                return
+                is_exempt = self.backlog_bytes <= SMALL_BLOB_BYTES or not self.query.state.coverage
+                if is_exempt or self._queue.try_acquire(self._wakeup, self._next_commit_at):
+                    return
+                delay = None
             self._wakeup.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(delay):
                     await self._wakeup.wait()
+        self._queue.release(self._wakeup)  # The last commit does not wait.
 
     async def _commit_batches(self) -> None:
         batches, self._batches = self._batches, []

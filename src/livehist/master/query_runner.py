@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
 from livehist.execution.profile import check_profile
 from livehist.master.cluster_job import ClusterJob
+from livehist.master.commit_queue import CommitQueue
 from livehist.master.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.query_table import QueryTable
@@ -59,6 +60,7 @@ class QueryRunner:
         self._on_change = on_change
         self._queued: dict[str, StoredQuery] = {}
         self._starting_count = 0
+        self._commit_queue = CommitQueue()
         self._finished = _LoadedResults(int(memory_limit_bytes * FINISHED_MEMORY_FRACTION))
         self._wakeup = asyncio.Event()
         self._plan_lock = asyncio.Lock()
@@ -157,7 +159,7 @@ class QueryRunner:
             definition.metadata_by_dataset,
         )
         job = ClusterJob(spec, state.coverage, query.usage)
-        committer = self.committers[query.id] = Committer(query, job, self._machine)
+        committer = self.committers[query.id] = Committer(query, job, self._machine, self._commit_queue)
         if plan := self._table.find_cached_plan(definition.datasets, spec.options):
             committer.set_plan(plan)
         else:

@@ -1,0 +1,36 @@
+"""Large commits of live views wait here rather than at the blob store, where they would delay first and last commits.
+
+Batches that arrive during the wait join the commit.
+"""
+
+import asyncio
+import heapq
+
+MAX_RUNNING_COMMITS = 5  # One more than the blob store writes at once, so that merging overlaps with writing.
+
+
+class CommitQueue:
+    """Each committer is represented by an event, which is set when it should call `try_acquire` again."""
+
+    def __init__(self) -> None:
+        self._running: set[asyncio.Event] = set()
+        self._due_times: dict[asyncio.Event, float] = {}
+
+    def try_acquire(self, wakeup: asyncio.Event, due_at: float) -> bool:
+        """Join the queue, in which the earliest `due_at` goes first, and return whether the commit may start."""
+        self._due_times[wakeup] = due_at
+        if wakeup not in self._list_admitted():
+            return False
+        del self._due_times[wakeup]
+        self._running.add(wakeup)
+        return True
+
+    def release(self, wakeup: asyncio.Event) -> None:
+        """End the commit of `wakeup`, or its wait."""
+        self._running.discard(wakeup)
+        self._due_times.pop(wakeup, None)
+        for admitted in self._list_admitted():
+            admitted.set()
+
+    def _list_admitted(self) -> list[asyncio.Event]:
+        return heapq.nsmallest(MAX_RUNNING_COMMITS - len(self._running), self._due_times, self._due_times.__getitem__)
