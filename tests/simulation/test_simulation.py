@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from livehist.master.commit_queue import CommitQueue
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.probes import PROBES
 from tests.simulation.runner import run_seed
@@ -17,6 +18,7 @@ from tests.simulation.scenario import MAX_FAULT_RATES, Scenario
 QUICK_SEED_COUNT = 150
 MAX_SEED_COUNT = 1500
 DETERMINISM_SEED_COUNT = 15
+MIN_COMMIT_WAIT_COUNT = 3
 
 
 def summarize_seeds():
@@ -48,6 +50,20 @@ def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):
 )
 def test_regression_seed(seed):
     assert run_seed(seed).error is None
+
+
+def test_seeds_pass_while_large_commits_wait_for_each_other(monkeypatch):
+    monkeypatch.setattr("livehist.master.commit_queue.MAX_RUNNING_COMMITS", 1)
+    try_acquire, results = CommitQueue.try_acquire, []
+
+    def record_result(*arguments):
+        results.append(try_acquire(*arguments))
+        return results[-1]
+
+    monkeypatch.setattr(CommitQueue, "try_acquire", record_result)
+    for seed in itertools.takewhile(lambda _: results.count(False) < MIN_COMMIT_WAIT_COUNT, range(MAX_SEED_COUNT)):
+        assert run_seed(seed).error is None, f"seed {seed}"
+    assert results.count(False) >= MIN_COMMIT_WAIT_COUNT
 
 
 def test_seed_is_deterministic_across_processes_and_hash_seeds():
