@@ -44,3 +44,11 @@ three more.
 - Bulk payloads: each has a new 256-bit key, sent inside TLS with the segment sizes. The nonce is the segment's index, so
   a reordered, repeated or truncated segment fails. Each stripe has its own key, and its offset is inside TLS.
 - The fence, paged reads at one revision, and the gateway's omission of false and empty fields in etcd's responses.
+
+## The systemd units
+
+The manual's steps ran unchanged in an emulated Debian 12 machine (systemd 252, Linux 6.1, the distribution's Python, a
+read-only installation, no network device), with one master, one sub-master and one worker. A query completed after the
+installation, after SIGKILL of all three daemons, and after a reboot, which kept the earlier results. The analysis ran as
+the service account and could read no file under `/etc/livehist`. `systemctl stop` took 1 s and left no process. Three
+masters and `IPAddressDeny` were not exercised.
