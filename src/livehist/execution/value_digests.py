@@ -82,9 +82,15 @@ def list_parts(value: Any) -> Sequence[Any]:
     return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5])]
 
 
+@functools.lru_cache(maxsize=8192)
+def _compute_code_digest(code: CodeType, directories: tuple[str, ...]) -> bytes:
+    """Code is immutable, and is most of what a submission hashes."""
+    return compute_digest(list_parts(code), directories)
+
+
 def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: tuple[type, ...] = ()) -> bytes:
     """Hash the content of `value`, except for `directories` in strings and the state of `ignored_types`."""
-    prefixes = sorted(filter(None, (directory.rstrip("/") for directory in directories)), key=len, reverse=True)
+    prefixes = tuple(sorted(filter(None, (directory.rstrip("/") for directory in directories)), key=len, reverse=True))
     digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
 
     def hash_value(item: Any, depth: int) -> bytes:
@@ -102,7 +108,7 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
                 hasher.update(b"".join(sorted(hash_value(member, depth + 1) for member in item)))
             elif depth < MAX_DEPTH and not isinstance(item, ignored_types):
                 try:
-                    parts = list_parts(item)
+                    parts = [_compute_code_digest(item, prefixes)] if type(item) is CodeType else list_parts(item)
                 except Exception:  # An extension type that cannot be pickled shows only its `repr`.
                     parts = [_ADDRESS.sub("", repr(item))]
                 for part in parts:
