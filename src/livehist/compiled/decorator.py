@@ -75,7 +75,7 @@ def _call_kernel(function: FunctionType, values: tuple[Any, ...], keywords: dict
             result = kernel.entry_point(*[argument.bind_value(kernel.used_nodes, stack) for argument in arguments])
         except StopIteration:  # It would silently end an iteration in the caller.
             raise ValueError(f"{function.__name__} called min, max or next on an empty sequence") from None
-        return _convert_result(result)
+        return None if result is None else _convert_result(result)
 
 
 def _convert_result(value: Any) -> Any:
