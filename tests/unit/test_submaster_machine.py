@@ -1,5 +1,6 @@
 import math
 
+import pytest
 from prometheus_client import REGISTRY
 from pyroaring import BitMap
 
@@ -10,10 +11,10 @@ from livehist.submaster.machine import SubmasterMachine
 from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
 
 
-def start_site(worker_names):
+def start_site(worker_names, slot_count=1):
     machine = SubmasterMachine("site", "first", ["master"], Capacity("site", {}, {}), {})
     machine.packetizer.lease_deadline = math.inf
-    return machine, [FakeChild(machine, name) for name in worker_names]
+    return machine, [FakeChild(machine, name, slot_count) for name in worker_names]
 
 
 def grant_chunks(machine, workers, spec, chunks, now):
@@ -47,6 +48,18 @@ def test_repeated_grants_do_not_starve_the_chunks_of_a_busy_worker():
     for index in (2, 3, 4):
         grant_chunks(machine, workers, spec, [plan.chunks[index]], now=0.1 * index)
     assert workers[1].assigned
+
+
+@pytest.mark.parametrize(
+    ("worker_names", "chunk_seconds", "expected_count"), [("a", 0.1, 8), ("a", 1.0, 4), ("ab", 0.1, 4)]
+)
+def test_short_packets_of_the_tail_wait_at_a_sites_only_worker(worker_names, chunk_seconds, expected_count):
+    machine, workers = start_site(worker_names, slot_count=4)
+    spec, plan = build_job("a" * 10)
+    grant_chunks(machine, workers, spec, plan.chunks, now=0.0).times.add_sample("a", chunk_seconds)
+    assert len(workers[0].assigned) == 4
+    tick_without_progress(machine, workers, [0.01])
+    assert len(workers[0].assigned) == expected_count
 
 
 def test_root_is_slow_if_it_stalls_its_own_worker_and_another():

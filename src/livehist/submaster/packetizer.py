@@ -23,6 +23,7 @@ PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 MAX_IDLE_PARTIAL_BYTES = 100_000_000  # Per worker.
 FIRST_PACKET_SECONDS = 0.5  # Charged for a chunk of an unmeasured job until its packet ends.
 MAX_WAITING_PER_SLOT = 3  # Packets, urgent ones included.
+SHORT_PACKET_SECONDS = 0.25  # For longer packets, the round trip of a pull is negligible.
 SLOW_ROOT_RETRY_SECONDS = 60.0
 # Intervals of the scan for overdue packets, which delays pulls. With idle slots it takes 1% of the sub-master's time.
 IDLE_SCAN_SECONDS_PER_SLOT = 3e-4
@@ -198,9 +199,9 @@ class Packetizer(Parent[SiteJob]):
 
     def _issue_packet(self, worker: Child, now: float) -> bool:
         free_slot_count = self._slots.count_free_slots(worker)
-        if not self._is_eligible(worker, now) or free_slot_count <= -math.ceil(worker.slot_count / 2):
+        if not self._is_eligible(worker, now):
             return False
-        if free_slot_count <= 0 and not self._should_prefetch(worker):
+        if free_slot_count <= 0 and not self._should_prefetch(worker, -free_slot_count):
             return False
         is_contended = self._job_order.is_contended
         for job, may_read_remotely in self._job_order.iter_offers(worker):
@@ -229,11 +230,20 @@ class Packetizer(Parent[SiteJob]):
     def _is_eligible(self, worker: Child, now: float) -> bool:
         return now < self.lease_deadline and worker.is_responsive(now)
 
-    def _should_prefetch(self, worker: Child) -> bool:
+    def _should_prefetch(self, worker: Child, waiting_count: int) -> bool:
         """A packet that waits at its worker hides the round trip, but would lengthen the tail of the only job."""
+        jobs = self._job_order.waiting_jobs
+        is_only_worker = worker.slot_count == self.slot_count  # All slots of the site then share its queue.
+        if is_only_worker and len(jobs) == 1 and jobs[0].ledger.pending and self._has_short_packets(jobs[0], worker):
+            return waiting_count < worker.slot_count and self._slots.has_only_brief_packets(worker)
+        if 2 * waiting_count >= worker.slot_count:
+            return False
         pending_counts = itertools.accumulate(len(job.ledger.pending) for job in self._job_order.waiting_jobs)
         has_backlog = any(count > 2 * self.slot_count for count in pending_counts)
         return has_backlog and self._slots.frees_slot_soon(worker)
+
+    def _has_short_packets(self, job: SiteJob, worker: Child) -> bool:
+        return self._compute_size(job, worker) * (job.times.median or math.inf) < SHORT_PACKET_SECONDS
 
     def _issue_urgent_packets(self, job: SiteJob, now: float) -> None:
         """Put a short job's chunks at the head of the queues of the workers that store them and run other jobs."""
