@@ -235,7 +235,7 @@ class Packetizer(Parent[SiteJob]):
         jobs = self._job_order.waiting_jobs
         is_only_worker = worker.slot_count == self.slot_count  # All slots of the site then share its queue.
         if is_only_worker and len(jobs) == 1 and jobs[0].ledger.pending and self._has_short_packets(jobs[0], worker):
-            return waiting_count < worker.slot_count and self._slots.has_only_brief_packets(worker)
+            return waiting_count < worker.slot_count and self._slots.frees_slot_soon(worker)
         if 2 * waiting_count >= worker.slot_count:
             return False
         pending_counts = itertools.accumulate(len(job.ledger.pending) for job in self._job_order.waiting_jobs)
