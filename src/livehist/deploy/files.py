@@ -2,13 +2,17 @@
 
 import contextlib
 import fcntl
+import os
 import resource
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import get_args
 
 from livehist.deploy.config import Role
 from livehist.errors import LivehistError
+
+_RESERVED_DESCRIPTOR_COUNT = 16384
 
 
 def get_node_state_directory(state_directory: Path, role: Role, name: str) -> str:
@@ -52,3 +56,5 @@ def lock_state_directory(directory: Path) -> Iterator[None]:
 def raise_file_limit() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    # Once threads exist, each doubling of the kernel's descriptor table blocks the caller for about 25 ms.
+    os.close(fcntl.fcntl(sys.stderr, fcntl.F_DUPFD, min(hard_limit, _RESERVED_DESCRIPTOR_COUNT) // 2))
