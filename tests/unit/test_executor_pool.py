@@ -30,6 +30,7 @@ from livehist.execution.processes import MAX_PRINTED_BYTES
 from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Code, FailureKind, Job, QueryOptions
+from livehist.tasks import run_all
 from livehist.transport.interface import Request, Response
 
 MEMORY_LIMIT_BYTES = 512 << 20
@@ -161,6 +162,26 @@ def test_executor_is_reused_across_jobs_but_not_users_or_code_versions(node):
     assert node.compute_outputs(collect_pids, user="bob") != pids
     assert node.compute_outputs(lambda events: {os.getpid()}) != pids
     assert psutil.Process(pids.pop()).nice() == min(19, psutil.Process().nice() + 10)
+
+
+def test_packet_that_waits_for_a_fork_takes_a_released_executor(node, monkeypatch):
+    monkeypatch.setattr(node.pool, "_is_idle", lambda: False)  # The spare is not replaced.
+    for user in ("alex", "carol"):
+        (pid,) = node.compute_outputs(collect_pids, user=user)
+    job, template = node.build_job(collect_pids, user="carol"), psutil.Process(pid).parent()
+    executors = set(template.children())
+
+    async def run_packets(count):
+        return [(await node.pool.run_packet(job, node.build_chunks(), {})).partial for _ in range(count)]
+
+    template.suspend()
+    try:
+        first, second = node.runner.run(asyncio.wait_for(run_all([run_packets(3), run_packets(3)]), 60))
+    finally:
+        template.resume()
+    assert [partial.outputs.to_user() for partial in first + second] == [{pid}] * 6
+    node.compute_outputs(collect_pids, user="dave")  # Its fork follows all those that were requested before.
+    assert len(set(template.children()) - executors) == 2
 
 
 def test_template_forks_with_a_single_thread(node):

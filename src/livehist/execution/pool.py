@@ -92,6 +92,8 @@ class ExecutorPool:
         self._spares = SpareExecutors(slot_count, self._discard_executor)
         self._transfer_limit = TransferLimit(slot_count)
         self._last_used_at = -math.inf
+        self._unawaited_starts: dict[asyncio.Task[ExecutorProcess], CodeKey] = {}
+        self._release_waiters: dict[asyncio.Future[None], CodeKey] = {}
         self._busy: set[ExecutorProcess] = set()
         self._running_keys: Counter[CodeKey] = Counter()
         self._lease_deadline = math.inf
@@ -192,6 +194,8 @@ class ExecutorPool:
             if is_reusable:
                 self._idle[executor] = key
                 self._evict_idle_executors()
+                if release := _pop_last(self._release_waiters, key):
+                    release.set_result(None)
             else:
                 self._discard_executor(executor)
 
@@ -222,10 +226,23 @@ class ExecutorPool:
                 if executor.is_alive:
                     return executor
                 self._discard_executor(executor)
-            # A new executor is idle at first, so that it is not lost if this packet is cancelled.
-            executor = await asyncio.shield(self._start_task(self._add_idle_executor(key)))
-            if self._idle.pop(executor, None) is not None:
-                return executor
+            if (started := await self._wait_for_executor(key)) and self._idle.pop(started, None) is not None:
+                return started
+
+    async def _wait_for_executor(self, key: CodeKey) -> ExecutorProcess | None:
+        """Return a new idle executor; or None if a packet releases one sooner, as the template forks one at a time."""
+        if (start := _pop_last(self._unawaited_starts, key)) is None:
+            start = self._start_task(self._add_idle_executor(key))
+            start.add_done_callback(lambda task: self._unawaited_starts.pop(task, None))
+        release = asyncio.get_running_loop().create_future()
+        self._release_waiters[release] = key
+        try:
+            await asyncio.wait([start, release], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            self._release_waiters.pop(release, None)
+            if not start.done():
+                self._unawaited_starts[start] = key
+        return start.result() if start.done() else None
 
     async def _add_idle_executor(self, key: CodeKey) -> ExecutorProcess:
         if self.isolation is None and self._trusted_users is not None and key[0] not in self._trusted_users:
@@ -294,6 +311,13 @@ class ExecutorPool:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+def _pop_last(key_by_item: dict[T, CodeKey], key: CodeKey) -> T | None:
+    item = next((item for item, item_key in reversed(key_by_item.items()) if item_key == key), None)
+    if item is not None:
+        del key_by_item[item]
+    return item
 
 
 def _make_absolute(root: StorageRoot) -> StorageRoot:
