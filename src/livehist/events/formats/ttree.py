@@ -63,7 +63,7 @@ def _find_counter(branch: Any, name_by_id: dict[int, str]) -> str | None:
 
 def _find_cluster_boundaries(entry_count: int, starts_by_branch: Iterable[list[int]]) -> list[int]:
     """Return the entries at which every branch that has baskets starts one."""
-    start_sets = [set(starts) for starts in starts_by_branch if starts]
+    start_sets = [set(starts) for starts in set(map(tuple, starts_by_branch)) if starts]
     common_starts = set.intersection(*start_sets) if start_sets else set()
     return sorted({0, entry_count, *(entry for entry in common_starts if 0 < entry < entry_count)})
 
