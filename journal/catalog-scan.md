@@ -44,3 +44,35 @@ measured on 600 machines.
 The first version bounded only threads times request size. That misses the main case: replies that are already read and
 wait for a slow link. The transport does not report the end of a send, so the reservation is tied to the lifetime of the
 reply's buffer. It costs one copy of the compressed bytes.
+
+## One query over new files
+
+Registration and a first Q1 over 128 wide files took 1.55 s, against RDataFrame's 0.74 s. Seconds to register on 16 cores,
+with each change added to those above it. The versions alternated, with other work on the machine's other cores.
+
+| Change | Wide | Narrow |
+| --- | --- | --- |
+| Before | 1.12, 1.12, 1.19 | 0.72, 0.81, 0.88 |
+| The fork server starts with the worker, and stays | 0.55, 0.63, 0.82 | 0.24, 0.19, 0.23 |
+| One pass for the revision and the basket checksums, and one write of the index | 0.47, 0.52, 0.51 | 0.18, 0.17, 0.22 |
+| Fewer calls in the flat parser: 24 to 17 ms per wide file | 0.43, 0.43, 0.47 | 0.19, 0.18, 0.17 |
+
+Matching a branch's fixed parts with one regular expression each then took the parser from 17 to 14 ms. The stored indexes
+have the same bytes as before. The first change moves 0.55 s of CPU time to the worker's start, and keeps 50 MB for good.
+The roofline, reading and hashing 9.3 GB twice in 16 processes, is 0.11 s; most of the rest is Python per branch.
+
+Two stalls of the first query were found on the way. Its seconds, in four alternating runs of prototypes:
+
+| Change | First Q1 |
+| --- | --- |
+| Before | 0.38, 0.36, 0.36, 0.31 |
+| A packet that waits for one of twelve serial forks takes an executor that has become idle | 0.31, 0.28, 0.36, 0.32 |
+| Also: the daemon grows its descriptor table before it has threads | 0.33, 0.26, 0.23, 0.26 |
+
+The event loop had paused twice for 20 to 30 ms while it created executors' sockets. In a process with threads, Linux waits
+for an RCU grace period whenever it doubles that table. By itself the fix gained nothing (0.36 to 0.39 s against 0.37 to
+0.43), because the query still waited for the last fork.
+
+No gain: `mmap` instead of `pread` (0.12 s against 0.11), and reads of 128 KiB instead of 512 KiB. Not built: a scanner
+without uproot and awkward, which would need its own parser of ROOT directories, and would make each scanner of RNTuple
+files import them.

@@ -47,6 +47,8 @@ What failed:
 
 ## Memory of the typical query
 
+[peak-memory.md](peak-memory.md) continues this section, and replaces its limit and its floor.
+
 The target is a third of coffea's. The worker daemon held up to 1.9 GB. **Wrong guess:** that this was because merging
 pauses while a credit waits. Packets end in bursts, and the daemon received all their 40 MB partials at once.
 
