@@ -10,7 +10,7 @@ import livehist
 from tests.history import workloads
 from tests.history.checker import check_history
 from tests.history.local_run import run_fault_test
-from tests.history.recorder import DRAIN_TIMEOUT_SECONDS, Recorder, record_audit
+from tests.history.recorder import DRAIN_TIMEOUT_SECONDS, METADATA_BYTES, Recorder, record_audit
 from tests.history.records import HistoryWriter, iter_records
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
@@ -43,6 +43,7 @@ def record_load(
     heavy_scale_count: int | None = None,
     drain_timeout: float = DRAIN_TIMEOUT_SECONDS,
     seed: int = 1,
+    metadata_bytes: int = METADATA_BYTES,
 ):
     """Load the cluster of livehist.connect(), as administrator. --heavy-scale-count selects the scale files."""
     if heavy_scale_count is None:
@@ -51,7 +52,7 @@ def record_load(
         workload = workloads.build_scale_workload(file_count, heavy_scale_count)
     name = f"history-{seed}-{int(time.time())}"
     with closing(HistoryWriter(history_directory / f"{name}.jsonl")) as writer:
-        recorder = Recorder(livehist.connect, workload, writer, name, seed)
+        recorder = Recorder(livehist.connect, workload, writer, name, seed, metadata_bytes)
         recorder.start_load()
         print(f"The load started at {time.time():.0f}; faults may begin.", flush=True)
         time.sleep(seconds)

@@ -69,7 +69,7 @@ class FaultDriver:
             list(pool.map(self._run_sequence, schedules))
 
     def run_reboots(self):
-        """A rebooted master waits for both peers, and the one with the earliest log then rejoins as a learner."""
+        """A rebooted master waits for both peers, and the one with the earliest log also for a commit of theirs."""
         for count in REBOOT_COUNTS:
             leader = self._client.get_cluster_status().leader
             time.sleep(REBOOT_INTERVAL_SECONDS)

@@ -7,18 +7,20 @@ import livehist
 from tests.history import faults
 from tests.history.checker import check_history
 from tests.history.driver import LINK, FaultDriver
-from tests.history.recorder import Recorder, record_audit
+from tests.history.recorder import METADATA_BYTES, Recorder, record_audit
 from tests.history.records import HistoryWriter, iter_records
 from tests.history.workloads import SMALL_FILES_PER_WORKER, build_small_workload, write_small_shard
 
 WORKERS_PER_SITE = 2
+SINGLE_ROUND_METADATA_BYTES = 400_000  # Of each query, so that a short run also fills archive segments.
 
 
 def _record_history(cluster, root_by_worker, history_directory, seed, round_count):
     connect = functools.partial(livehist.connect, cluster.url, token=cluster.token)
     workload = build_small_workload(SMALL_FILES_PER_WORKER * len(root_by_worker))
+    metadata_bytes = max(METADATA_BYTES, SINGLE_ROUND_METADATA_BYTES // max(1, round_count))
     with closing(HistoryWriter(history_directory / "local.jsonl")) as writer:
-        recorder = Recorder(connect, workload, writer, "local", seed)
+        recorder = Recorder(connect, workload, writer, "local", seed, metadata_bytes)
         recorder.start_load()
         try:
             driver = FaultDriver(cluster, writer, root_by_worker)

@@ -18,6 +18,8 @@ ATTACHMENTS_PER_CONNECTION = 10
 MAX_CONTROL_DELAY_SECONDS = 4.0
 MAX_RESUME_COUNT = 3
 REGISTRATION_INTERVAL_SECONDS = 2.0
+REREAD_INTERVAL_SECONDS = 5.0
+METADATA_BYTES = 50_000  # Of each query, so that about 40 queries fill an archive segment.
 DRAIN_TIMEOUT_SECONDS = 180.0
 MAX_LISTED_QUERIES = 100_000
 
@@ -37,12 +39,14 @@ class Recorder:
     `name` prefixes the names of users and queries, so that several recorders can share a cluster.
     """
 
-    def __init__(self, connect, workload, writer, name, seed):
+    def __init__(self, connect, workload, writer, name, seed, metadata_bytes=METADATA_BYTES):
         self._connect = connect
         self._workload = workload
         self._writer = writer
         self._name = name
         self._seed = seed
+        self._metadata_bytes = metadata_bytes
+        self._finished_queries = []  # (query ID, token)
         self._stop_requested = threading.Event()
         self._threads = []
 
@@ -57,6 +61,7 @@ class Recorder:
         for user, token in zip(self._workload.users, tokens, strict=True):
             self._threads.append(self._start_thread(self._run_user, user, token))
         self._threads.append(self._start_thread(self._run_registrations, tokens[0]))
+        self._threads.append(self._start_thread(self._reread_finished_queries))
 
     def finish_load(self, timeout=DRAIN_TIMEOUT_SECONDS):
         """Submit no more queries, and wait up to `timeout` seconds for the running ones."""
@@ -103,12 +108,22 @@ class Recorder:
                 if self._stop_requested.wait(REGISTRATION_INTERVAL_SECONDS):
                     return
 
+    def _reread_finished_queries(self):
+        """Reading an archived query moves it back to the metadata store."""
+        rng = random.Random(f"{self._seed} rereads")
+        while not self._stop_requested.wait(REREAD_INTERVAL_SECONDS):
+            if self._finished_queries:
+                query_id, token = rng.choice(self._finished_queries)
+                with self._open_client(token) as client:
+                    self._attach_query(client, query_id)
+
     def _run_user(self, user, token):
         rng = random.Random(f"{self._seed} {user.name}")
         with self._connect(token=token) as client:
             for index, actions in enumerate(itertools.cycle(CONTROL_CYCLE)):
                 query = self._submit_query(client, user, f"{self._name}-{user.name}-{index}")
                 self._follow_query(query, token, actions, rng.uniform(0, MAX_CONTROL_DELAY_SECONDS))
+                self._finished_queries.append((query.id, token))
                 if not user.is_repeating or self._stop_requested.wait(rng.uniform(0, 2 * user.idle_seconds)):
                     return
 
@@ -116,8 +131,10 @@ class Recorder:
         analysis = user.build_analysis()
         options = {"chunk_size": self._workload.chunk_size, "unavailable_timeout": user.unavailable_timeout}
         fields = {"name": name, "datasets": user.datasets, "keys": list(analysis.functions_by_key), **options}
+        padding = random.Random(name).randbytes(self._metadata_bytes // (2 * len(user.datasets))).hex()
+        metadata_by_dataset = {dataset.name: {"padding": padding} for dataset in user.datasets}
         with self._writer.record_interval("submit", **fields) as record:
-            query = client.submit(analysis, [dataset.name for dataset in user.datasets], name=name, **options)
+            query = client.submit(analysis, metadata_by_dataset, name=name, **options)
             record["query_id"] = query.id
         return query
 
