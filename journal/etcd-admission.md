@@ -85,3 +85,6 @@ peer was considered; it proves that entries are applied, not that they are flush
 
 The remaining long stalls are real losses of the quorum: a learner needs about 1.7 s until its promotion, and commits
 resume 1.3 to 2 s after the second master listens again (three traces; the run of 10.5 s was not traced).
+
+B had a flaw, which an independent check found. After a forced recovery, only the forced member's announcement showed that
+its peers' disks were old, and a peer no longer waited for it. The forced member now commits those counters too.

@@ -33,3 +33,7 @@ are handled in slices. Longest pause of the event loop, with three in-memory sto
 | 2,000,000 | 2.6 s | 0.34 s |
 
 A listing of over 1.3 million names would also have exceeded the 64 MiB limit of a message, so it is now a payload.
+
+**A mistake.** The first version started maintenance only after reading every segment's names, and failed a listing at an
+unreadable segment. An independent check showed that one lost blob then stopped collection, repair and listings for up
+to 30 days. An unread segment now protects the blobs of its term and earlier ones instead.

@@ -330,6 +330,22 @@ async def test_two_empty_disks_wait_for_the_operator(tmp_path):
         assert not (tmp_path / "a" / FORCE_FILE_NAME).exists()
 
 
+@run_in_event_loop
+async def test_forced_member_outdates_the_disks_of_its_peers_in_etcd(tmp_path):
+    """A peer that asks etcd before it has heard the forced member must not start with its old data."""
+
+    async def are_peers_outdated():
+        counters = await cluster.store.get_prefix("etcd/counters/")
+        return all(int(counters.get(f"etcd/counters/{name}", 0)) > read_counter(tmp_path / name, name) for name in "bc")
+
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await cluster.stop_members("abc")
+        (tmp_path / "a" / FORCE_FILE_NAME).touch()
+        cluster.start_members("a")
+        assert await wait_until(are_peers_outdated)
+
+
 @pytest.mark.parametrize("is_leader", [True, False])
 @run_in_event_loop
 async def test_remaining_member_serves_nothing_until_forced_and_keeps_what_it_applied_under_load(tmp_path, is_leader):

@@ -75,3 +75,27 @@ def test_archived_queries_are_listed_read_resumed_and_expired(tmp_path):
         for owner in ("archive", *query_ids):
             wait_for_blob_count(master, f"{owner}.*", 0)
         assert cluster.connect().list_queries() == []
+
+
+def test_lost_segment_blobs_stop_neither_listings_nor_garbage_collection(tmp_path):
+    sites = {"cern": tmp_path}
+    generate_dataset(sites, "dy", file_count=1, event_count=EVENT_COUNT)
+    with livehist.LocalCluster(sites, 1) as cluster:
+        client, master = cluster.connect(), next(node for node in cluster.nodes if node.role == "master")
+        client.register_dataset("dy", "dy/*.root")
+        query_ids = [client.submit(len, DATASETS).result(timeout=120).info.id for _ in range(6)]
+        cluster.restart_node(master.name)
+        wait_for_blob_count(master, "archive.*", 2)
+        client.create_token("alice")  # Its commit follows that of the segment.
+        cluster.kill_node(master.name)
+        content_by_path = {path: path.read_bytes() for path in master.state_directory.glob("blobs/archive.*")}
+        for path in content_by_path:
+            path.unlink()
+        cluster.restart_node(master.name)
+        assert [info.id for info in client.list_queries()] == query_ids[:2:-1]
+        query = client.submit(lambda events: time.sleep(0.2), "dy", chunk_size=4, view_interval=0.1)
+        assert query.result(timeout=120).sequence > 1
+        wait_for_blob_count(master, f"{query.id}.*", 2)  # Its code and its last checkpoint.
+        for path, content in content_by_path.items():
+            path.write_bytes(content)
+        assert client.get_query(query_ids[0]).result().outputs == EVENT_COUNT

@@ -171,6 +171,21 @@ def test_numba_function_checks_indexes_unless_it_opts_out(project, load, caller_
         project.compute_outputs(analysis, metadata={"is_checked": True})
 
 
+def test_parallel_numba_loop_reports_an_index_out_of_range(project):
+    analysis = project.load_cell("""
+        import numba, numpy
+        @numba.njit(parallel=True)
+        def gather_values(values, indexes):
+            result = numpy.empty(len(indexes))
+            for position in numba.prange(len(indexes)): result[position] = values[indexes[position]]
+            return result
+        def process(events): return gather_values(numpy.ones(3), numpy.array(events.metadata["indexes"]))
+    """)
+    assert project.compute_outputs(analysis, metadata={"indexes": [0, 2]}).tolist() == [3, 3]
+    with pytest.raises(QueryFailedError, match="IndexError"):
+        project.compute_outputs(analysis, metadata={"indexes": [0, 5, 1]})
+
+
 def test_cached_numba_closures_keep_their_own_constants(project):
     analysis = project.load_cell("""
         import numba, os

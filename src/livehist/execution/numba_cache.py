@@ -87,9 +87,10 @@ class SharingDispatcher(registry.CPUDispatcher):
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
         super().__init__(*arguments, **keywords)
         is_user_code = is_local_path(self.py_func.__module__ or "", self.py_func.__code__.co_filename)
-        if is_user_code and self.targetoptions.get("boundscheck") is None:
-            # An unchecked index would read what earlier chunks left in memory.
-            self.targetoptions["boundscheck"] = True
+        if is_user_code and self.targetoptions.get("boundscheck") is not False:
+            # An unchecked index would read what earlier chunks left in memory. A parallel loop would swallow the
+            # IndexError, and gains nothing with one thread.
+            self.targetoptions.update(boundscheck=True, parallel=False)
 
     def enable_caching(self) -> None:
         with suppress(RuntimeError):  # Neither the installation nor the home directory is writable.

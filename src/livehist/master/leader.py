@@ -30,6 +30,7 @@ from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
 MAX_EXPIRY_INTERVAL_SECONDS = 60.0
+ARCHIVE_LOAD_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -186,11 +187,12 @@ class Leader:
                     self._table.queries[query_id].record_event(text)
 
     async def _maintain_blobs(self) -> None:
-        await self._table.archive.load_blob_names()
+        # Listings are cheaper once the names are loaded, but a lost segment must not stop repair and collection.
+        await asyncio.wait([self.tasks.spawn(self._table.archive.load_blob_names())], timeout=ARCHIVE_LOAD_SECONDS)
         await self._blobs.maintain(
             self._store,
             lambda: self.catalog.list_blobs() | self._table.list_blobs(),
-            self._table.archive.reference_counts,
+            self._table.archive.blob_names,
         )
 
     async def _archive_and_expire_queries(self) -> None:

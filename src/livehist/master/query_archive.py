@@ -3,12 +3,12 @@
 import asyncio
 import heapq
 import logging
-from collections import Counter
 
 import zstandard
 
 from livehist.catalog.catalog import ADMIN_USER
 from livehist.errors import UnavailableError
+from livehist.master.archived_blobs import ArchivedBlobNames
 from livehist.master.records import ARCHIVE_PREFIX, RECORD_FORMAT_VERSION, ArchiveSegment, EncodedQuery
 from livehist.master.stored_query import StoredQuery
 from livehist.model.codec import check_format_version, decode, encode
@@ -18,18 +18,17 @@ from livehist.storage.replication import ReplicatedBlobStore
 
 logger = logging.getLogger(__name__)
 
-_LOAD_RETRY_SECONDS = 2.0
+_LOAD_RETRY_SECONDS = 10.0
 
 
 class QueryArchive:
     """A query is either in the metadata store or in one segment. Callers serialize the methods that commit."""
 
     def __init__(self, store: FencedStore, blobs: ReplicatedBlobStore) -> None:
-        self.reference_counts: Counter[str] = Counter()  # The number of segments whose queries refer to each blob.
+        self.blob_names = ArchivedBlobNames()
         self._store = store
         self._blobs = blobs
         self._segments: dict[str, ArchiveSegment] = {}  # By key.
-        self._blob_names_by_key: dict[str, list[str]] = {}
 
     @property
     def query_count(self) -> int:
@@ -38,19 +37,22 @@ class QueryArchive:
     def add_segment(self, key: str, value: bytes) -> None:
         self._segments[key] = decode(value, ArchiveSegment)
         check_format_version(key, self._segments[key].format_version, RECORD_FORMAT_VERSION)
+        self.blob_names.add_unloaded_segment(key, self._segments[key].names_blob)
 
     def find_segment_key(self, query_id: str) -> str | None:
         return next((key for key, segment in self._segments.items() if segment.has_query(query_id)), None)
 
     async def load_blob_names(self) -> None:
-        """Return once `reference_counts` is complete."""
-        for key, segment in list(self._segments.items()):
-            while key in self._segments and key not in self._blob_names_by_key:
+        """Return once `blob_names` is exact."""
+        while self.blob_names.unloaded_terms_by_key:
+            for key in list(self.blob_names.unloaded_terms_by_key):
                 try:
-                    self._add_references(key, decode(await self._read_blob(segment.names_blob), list[str]))
+                    if segment := self._segments.get(key):
+                        self._add_references(key, decode(await self._read_blob(segment.names_blob), list[str]))
                 except UnavailableError as error:
-                    logger.warning("blob maintenance waits for %s: %s", key, error)
-                    await asyncio.sleep(_LOAD_RETRY_SECONDS)
+                    logger.warning("older blobs are not collected until %s is readable or expires: %s", key, error)
+            if self.blob_names.unloaded_terms_by_key:
+                await asyncio.sleep(_LOAD_RETRY_SECONDS)
 
     def list_segment_blobs(self) -> list[str]:
         return [name for segment in self._segments.values() for name in (segment.records_blob, segment.names_blob)]
@@ -89,7 +91,11 @@ class QueryArchive:
             if len(infos) >= limit and all(info.submitted_at >= segment.last_submitted_at for info in infos):
                 break
             if user in (ADMIN_USER, *segment.users):
-                records = await self._read_records(segment)
+                try:
+                    records = await self._read_records(segment)
+                except UnavailableError as error:  # It would otherwise hide all other queries until it expires.
+                    logger.warning("a listing omits %d archived queries: %s", segment.query_count, error)
+                    continue
                 query_ids = [key for key, record in records.items() if user in (record.user, ADMIN_USER)]
                 infos += [self._decode_query(records[key]).info for key in query_ids if segment.has_query(key)]
                 infos = _select_newest(infos, limit)
@@ -99,16 +105,12 @@ class QueryArchive:
         for key in [key for key, segment in self._segments.items() if segment.last_committed_at < cutoff]:
             await self._store.commit({key: None})
             del self._segments[key]
-            for name in self._blob_names_by_key.pop(key, ()):
-                self.reference_counts[name] -= 1
-                if not self.reference_counts[name]:
-                    del self.reference_counts[name]
-                    self._blobs.release(name)
+            for name in self.blob_names.remove_segment(key):
+                self._blobs.release(name)
 
     def _add_references(self, key: str, names: list[str]) -> None:
         if key in self._segments:  # It may have expired during the read of `names`.
-            self._blob_names_by_key[key] = names
-            self.reference_counts.update(names)
+            self.blob_names.add_segment(key, names)
 
     def _decode_query(self, record: EncodedQuery) -> StoredQuery:
         return StoredQuery.decode_records(record.definition, record.state, self._store, self._blobs)

@@ -317,10 +317,12 @@ class EtcdMember:
     async def _increment_counter(self) -> None:
         """A higher counter in etcd is adopted: a member that answers has caught up, and a quorum may now need it."""
         name = self._member.name
-        counters = self._merge_counters([await self._read_counters()])
+        counters = self._merge_counters([committed := await self._read_counters()])
         counters[name] = counters.get(name, 0) + 1
         await self._state_file.update_state(counters=counters)
-        await self._store.transact({}, {_COUNTER_PREFIX + name: b"%d" % counters[name]})
+        # These include the peers' counters after a forced recovery.
+        raised_names = Counter(counters) - Counter(committed)
+        await self._store.transact({}, {_COUNTER_PREFIX + key: b"%d" % counters[key] for key in raised_names})
 
     async def _read_counters(self) -> dict[str, int]:
         entries = await self._store.get_prefix(_COUNTER_PREFIX)
