@@ -71,3 +71,11 @@ def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
     job.set_plan(plan)
     site.send_report(Holding(BitMap([1]), BitMap([2])), now=0.2)
     assert (site.assigned, job.spec.chunk_count) == (BitMap([3]), 3)
+
+
+@pytest.mark.parametrize(("chunk_seconds", "expects_recall"), [(1.0, True), (5.0, False)])
+def test_idle_site_recalls_only_chunks_that_it_would_finish_sooner(chunk_seconds, expects_recall):
+    _, _, (helper, victim) = start_job(["b"] * 20, slot_count=10)
+    report_queue(victim, now=0.1)
+    helper.send_report(Holding(backlog=Backlog(chunk_seconds=chunk_seconds)), now=0.1)
+    assert bool(report_queue(victim, now=0.1).recalled) == expects_recall

@@ -19,7 +19,7 @@ REMOTE_QUEUED_SECONDS = 1.0  # Several times a refill, which takes a heartbeat, 
 MAX_REMOTE_BYTES = 60e6  # Of one site's unfinished remote chunks.
 REMOTE_WINDOW_UTILIZATION = 0.5  # Allows for the refills, and for errors in the estimated rates.
 MIN_CHUNKS_PER_SLOT = 2  # Until then, the measured times are those of the cheapest chunks.
-MIN_SPARE_SECONDS = 1.5
+MIN_SPARE_SECONDS = 1.5  # With less, a site reads remotely only once its queue is empty.
 RESERVATION_SECONDS = 0.5
 LINK_BYTES_PER_SECOND = 30e6  # What one batch may expect of a link between sites.
 MIN_STALL_SECONDS = 2.5
@@ -68,7 +68,7 @@ def reserve_chunks(job: ClusterJob, site: Child, sites: Mapping[str, Child], now
     remote_seconds = MIN_REMOTE_SECONDS + max(0.0, (progress.remote_chunk_seconds or 0.0) - chunk_seconds[site.name])
     drain_seconds = {  # At a slower site, the last chunk also ends later after its start.
         name: len(queue) / rates[name]
-        + max(0.0, chunk_seconds[name] - chunk_seconds[site.name])
+        + (chunk_seconds[name] - chunk_seconds[site.name])
         + slow_links.estimate_delay(job, name)
         for name, queue in queues.items()
         if queue
