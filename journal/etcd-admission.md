@@ -88,3 +88,6 @@ resume 1.3 to 2 s after the second master listens again (three traces; the run o
 
 B had a flaw, which an independent check found. After a forced recovery, only the forced member's announcement showed that
 its peers' disks were old, and a peer no longer waited for it. The forced member now commits those counters too.
+
+A test then failed on an overloaded machine, in 5 of 16 repetitions: the comparison with etcd's counter timed out after
+0.7 s, and the member started without it. While both peers announce a running etcd, it is now repeated for up to 5 s.

@@ -1,5 +1,6 @@
 """An HTTPS server and an XRootD server that export a directory to loopback clients only."""
 
+import atexit
 import contextlib
 import http.server
 import os
@@ -75,9 +76,13 @@ class HttpsServer(http.server.ThreadingHTTPServer):
         self.server_close()
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+def reserve_port():
+    """Linux assigns a bound port to no other socket, yet lets a server with SO_REUSEADDR listen on it."""
+    reservation = socket.socket()
+    atexit.register(reservation.close)
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("", 0))  # xrootd binds every interface.
+    return reservation.getsockname()[1]
 
 
 class XrootdServer:
@@ -87,7 +92,7 @@ class XrootdServer:
         self.directory = base_directory / "data"
         self.directory.mkdir()
         base_directory.chmod(0o777)
-        self._port = find_free_port()
+        self._port = reserve_port()
         self.url = f"root://127.0.0.1:{self._port}//"
         config_path = base_directory / "xrootd.cfg"
         config_path.write_text(
@@ -141,11 +146,11 @@ def start_xrootd_server(require_program, cluster_config=""):
 @contextlib.contextmanager
 def start_xrootd_cluster(require_program):
     """Yield a redirector and its two data servers."""
-    manager_port = find_free_port()
+    manager_port = reserve_port()
     config = f"all.manager 127.0.0.1:{manager_port}\ncms.delay startup 1 lookup 1 qdl 2 servers 2\ncms.space 1m 2m\n"
     with contextlib.ExitStack() as stack:
         servers = []
-        for role, port in [("manager", manager_port), ("server", find_free_port()), ("server", find_free_port())]:
+        for role, port in [("manager", manager_port), ("server", reserve_port()), ("server", reserve_port())]:
             servers.append(stack.enter_context(start_xrootd_server(require_program, f"all.role {role}\n{config}")))
             daemon = stack.enter_context(servers[-1].start_daemon(require_program("cmsd"), port, "cmsd.log"))
             stack.callback(daemon.kill)

@@ -40,6 +40,7 @@ class Announcement(Struct, frozen=True):
     is_copy: bool = False  # the state directory may have been restored since the last write
     is_failing: bool = False  # etcd keeps exiting
     log_position: tuple[int, int] = (0, 0)  # the term and index of the last entry of a copy
+    is_running: bool = False  # etcd has been started and has not exited
 
     def supersedes(self, copy: "Announcement") -> bool:
         """Return whether this member can vote, and either is no copy or has a later log than `copy`."""

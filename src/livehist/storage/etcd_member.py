@@ -34,6 +34,7 @@ _RESTART_DELAY_SECONDS = 0.5
 _ADMISSION_POLL_SECONDS = 0.05
 _ALL_PEERS_TIMEOUT_SECONDS = 1.5
 _FIRST_VALIDATION_TIMEOUT_SECONDS = 0.7
+_RUNNING_PEERS_TIMEOUT_SECONDS = 5.0  # Two running peers that have not answered by then need this member for a quorum.
 _WARNING_INTERVAL_SECONDS = 10.0
 _MAX_CONSECUTIVE_CRASHES = 3
 _MIN_HEALTHY_UPTIME_SECONDS = 30.0
@@ -77,6 +78,7 @@ class EtcdMember:
         self._crash_count = 0
         self._next_warning_time = 0.0
         self._log_position = (0, 0)
+        self._is_running = False
 
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
@@ -101,7 +103,9 @@ class EtcdMember:
 
     def _build_announcement(self) -> Announcement:
         is_failing = self._crash_count >= _MAX_CONSECUTIVE_CRASHES
-        return Announcement(self._state_file.state, self._state_file.is_copy, is_failing, self._log_position)
+        return Announcement(
+            self._state_file.state, self._state_file.is_copy, is_failing, self._log_position, self._is_running
+        )
 
     def _log_problem(self, problem: object) -> None:
         now = asyncio.get_running_loop().time()
@@ -114,9 +118,11 @@ class EtcdMember:
             try:
                 await self._reconcile_phase()
                 arguments = await self._prepare_start()
+                self._is_running = True
                 try:
                     await self._run_process(arguments)
                 finally:
+                    self._is_running = False
                     await self._outdate_snapshots()
             except OSError as error:  # includes UnavailableError and a full disk
                 self._log_problem(error)
@@ -184,13 +190,19 @@ class EtcdMember:
         loop = asyncio.get_running_loop()
         peer_names = {peer.name for peer in self._peers}
         async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
-            deadline = loop.time() + _ALL_PEERS_TIMEOUT_SECONDS
+            start_time = loop.time()
             is_validated = await self._validate_disk(_FIRST_VALIDATION_TIMEOUT_SECONDS)
             while True:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
                 peers = get_announcements()
-                if not is_validated and len(peers) < len(self._peers) and loop.time() < deadline:
-                    continue
+                if not is_validated:
+                    elapsed_seconds = loop.time() - start_time
+                    if len(peers) < len(self._peers) and elapsed_seconds < _ALL_PEERS_TIMEOUT_SECONDS:
+                        continue
+                    running_count = sum(peer.is_running and peer.state.phase is Phase.VOTER for peer in peers)
+                    if running_count == len(self._peers) and elapsed_seconds < _RUNNING_PEERS_TIMEOUT_SECONDS:
+                        is_validated = await self._validate_disk(_RUNNING_PEERS_TIMEOUT_SECONDS - elapsed_seconds)
+                        continue
                 if (self._directory / CURRENT_DISK_FILE_NAME).exists():
                     (self._directory / CURRENT_DISK_FILE_NAME).unlink()
                     await self._state_file.update_state()
