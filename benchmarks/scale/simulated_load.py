@@ -4,10 +4,12 @@ Masters, sub-masters and clients are real processes, without TLS. Every result's
 """
 
 import argparse
+import itertools
 import os
 
 import psutil
 
+from benchmarks.datasets import SITES
 from benchmarks.pull_latency import measure_cpu_seconds
 from benchmarks.scale.shared_load import DATASETS_PER_KIND, SMALL_FILE_COUNT, Workload, add_load_arguments, measure_load
 from benchmarks.simulated_workers import FleetSettings, check_view, start_fleet
@@ -23,7 +25,8 @@ def check_outputs(analysis_name, view, outputs):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--workers", type=int, default=60)
+    parser.add_argument("--workers", type=int, default=120)
+    parser.add_argument("--link-mbit-s", type=float, default=1000, help="between each pair of sites")
     parser.add_argument("--repeats", type=int, default=2, help="runs on the same cluster")
     add_load_arguments(parser)
     arguments = parser.parse_args()
@@ -37,6 +40,8 @@ def main():
     )
     with start_fleet(settings, master_count=3) as fleet:
         os.environ["LIVEHIST_CONFIG"] = str(fleet.cluster.client_settings_path)
+        for sites in itertools.combinations(SITES, 2):
+            fleet.cluster.set_link(*sites, mbit_s=arguments.link_mbit_s)
         for name in file_counts:
             fleet.client.register_dataset(name, name)
         for _ in range(arguments.repeats):
