@@ -68,6 +68,44 @@ site, a 20 MB result and a 14.3 s query. These changes were added in order; time
 The last change shortens the race to one round trip. Removing it requires holding a contested chunk's outputs apart
 until the master has confirmed the claim. The race costs time, never correctness.
 
+## The heavy query after a failover
+
+On 600 machines it took 1.75 times CPU time per slot, and 1.31 times slot time per slot. No trace of that run was kept.
+`benchmarks.virtual_faults` replays its sequence, and reached 1.24. Printing each site's queue and busy slots showed three causes.
+Figures are time / ideal for `heavy-one-site-restart`, median of four seeds, with each change added to those above it.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| A worker that was returning to its own sub-master ignored packets, but each recreated an empty job, so it idled for the whole 10 s drain timeout. Its site fell that far behind. | Return once no chunk is held | 1.235 to 1.186 |
+| The recall counted a chunk's time twice, so 500 idle slots left the last 3 s of a queue alone | Count only the difference between the sites | 1.171 |
+| Sites helped only once their queues were empty, when the 60 MB window fed a third of their slots | Begin when the spare time needs half of the window; issue remote chunks first | 1.127; `heavy-uneven-sites` 1.22 to 1.10 with the previous change |
+
+- Early recalls without a minimum of 1.5 s to spare gave 1.118, but `mixed-light` went from 2.21 to 2.49.
+- The second change at first let a slow site recall chunks that it would finish later. No workload showed it; a unit test does.
+- Early recalls cost traffic: 3.0% of bytes instead of 1.9%, and 1.2% instead of 0.4% without faults. `mixed-heavy` gained nothing
+  (1.12 to 1.14 over eight seeds).
+- Without faults the ratio stays at 1.09. Most of that is the last 1.5 to 4 s chunks, whose cost is unknown until they have run.
+
+The same traces explained a `slow-disk` seed at 1.82. The disk's own worker never finished a packet, and remote readers did not count
+as evidence, so the root was never marked slow. They now count if a local reader is overdue too: worst of 40 seeds, 1.82 to 1.21.
+
+## The slow link
+
+It seemed to have regressed from 1.23 to 1.28 (04acd23, two runs) to 1.23 to 1.49. **It had not.** Over 32 simulated queries of 900
+to 1,675 files, it added 2.2 to 6.1 s at 04acd23 and 2.1 to 6.1 s at 360e978. The last batch takes 3.2 s, and waits for up to another
+3.2 s if a live batch has just started. The two early runs had missed that phase.
+
+Now such a site gets no live credit in the last two transfer times, and no replicated chunks in the last one. The two rules were not
+measured apart.
+
+| Added seconds | Before | After |
+| --- | --- | --- |
+| Simulated, 32 queries: median (range) | 2.9 (2.1 to 6.1) | 1.0 (0.1 to 2.7) |
+| Real processes, 16 s query, six rounds in alternating pairs | 3.3 (1.5 to 5.1) | 0.7 (-1.0 to 2.0) |
+| The same, 9 s query | 3.9 (1.2 to 4.6) | 2.4 (0.8 to 3.8) |
+
+A short query ends before its slow site has delivered once. Remembering a link's rate between jobs would help, and is not built.
+
 ## Pull latency
 
 `python -m benchmarks.pull_latency --files 10000` makes 10,000 slots pull once a second. A pull costs a sub-master about

@@ -111,3 +111,49 @@ Executors get about 80% of a worker's only core. On ten workers, `top` gave 11 t
 The first run met every target but the wait for views of 20 MB results. A later run on the same cluster was slower: small queries
 took 3.7 s at p95 instead of 2.8 s. We did not profile it. One suspect was that the leader listed every module of all 1,100
 retained queries each second to collect garbage. It now keeps reference counts, with no measurement of the gain.
+
+## Third attempt, on one machine
+
+### Pull latency
+
+We blamed grant intake and garbage collection. Counting reports per second showed the main cause: one packet of an unmeasured job
+stopped a ten-slot worker's prefetching, so for the first seconds every packet needed its own report, three times the usual rate.
+Rows are cumulative, on two sites of 1,670 slots, with two or three runs each.
+
+| Change | p99 with ten queries (ms) |
+| --- | --- |
+| None | 13.5 to 18.0 |
+| Prefetch if the worker's packets together end often enough | 7.1, 7.3, 13.1 |
+| One `update_jobs` per directive; less work per granted chunk | 5.5, 6.9 |
+| Collection thresholds of (2000, 3, 333) instead of 20,000 | 6.7, 10.5, 12.0 on a busier machine; the longest pause fell from 27 to 8 ms |
+
+On 10,000 slots, alternating with 360e978, all three took p99 from 18.7 to 33.8 ms to 6.3 to 8.9 ms in six runs each. With one query
+it was 4.8, 5.5 and 11.0 ms before, and 6.3 to 6.9 ms after. The 8 ms scan for overdue packets remains.
+
+### Views of 20 MB results
+
+`benchmarks.scale.simulated_load` reproduced waits over 5 s once links were limited to 300 Mbit/s. Most were a query's last wait.
+The four write permits were always taken, so each commit queued for 1 s and wrote for 1 s, and the last commit first waited for
+the previous one.
+
+| Option | Longest wait (s) | Median last wait (s) |
+| --- | --- | --- |
+| None | 5.2, 5.5, 5.8, 6.3 | 4.1 to 5.5 |
+| Live commits queue in arrival order, and first and last ones bypass them | 4.8, 6.0 | 2.4, 3.3 |
+| The same, most overdue first (kept) | 3.8, 4.2, 4.5, 4.6, 4.7 | 2.0 to 2.5 |
+| At 350 Mbit/s, a flush every 3.2 s instead of 2.5 s (dropped) | 4.7 to 5.5 | 2.6 to 2.3 |
+
+Small queries' p95 is either about 3 s or about 9 s in this benchmark. In the one run that we broke down, the slow ones belonged to
+the busiest user, at 1.24 times a fair share, and were about 5% of all. The high value came in two of four runs without the queue and
+in all five with it. Small commits bypass the queue, but we have not excluded an indirect effect.
+
+The largest single cost under the leader's GIL was recomputing every job's orders for six sites at each submission. Reusing them
+until the next report cut `_complete_orders` from 13% to 5% of samples, in profiles of 60 and 120 workers. The leader's total CPU
+time did not change measurably. No other function of ours takes over 3% by itself, apart from socket writes.
+
+### Growth with finished queries
+
+We ran 8,000 small queries on one cluster of real processes at 360e978. Sub-masters stayed at 50 MB and 6.2 to 6.9 ms per query.
+The leader grew by 10 kB per query, and went from 11.6 to 13.5 ms. That is too little to explain the slower second run after 1,100
+queries, **which did not recur here**: two runs of the shared load used 43 and 41 s of the leader's CPU. Its memory does grow
+between runs, by 0.4 to 0.7 GB, about the size of the finished results, which it caches up to a tenth of `memory_limit_bytes`.

@@ -61,7 +61,9 @@ passed at a31e846.
 
 ## 100,000 seeds
 
-Three bugs appeared only beyond 30,000 seeds. Their seeds are now regression tests.
+Three bugs appeared only beyond 30,000 seeds. Their seeds are now regression tests. Later scheduler changes altered those
+runs: at 360e978 all three passed with the bugs put back. `test_master_machine.py` and `test_submaster_machine.py` now have a direct
+test for each, which fails with its bug.
 
 | Seed | Symptom | Cause |
 | --- | --- | --- |
