@@ -145,7 +145,8 @@ the previous one.
 
 Small queries' p95 is either about 3 s or about 9 s in this benchmark. In the one run that we broke down, the slow ones belonged to
 the busiest user, at 1.24 times a fair share, and were about 5% of all. The high value came in two of four runs without the queue and
-in all five with it. Small commits bypass the queue, but we have not excluded an indirect effect.
+in all five with it. The queue is not the cause: on an idle 32-core machine, four alternating runs each gave 9.3 to 9.7 s without
+it and 9.0 to 9.5 s with it. There it cut the longest wait only from 4.5 to 4.9 s to 4.2 to 4.5 s, and typical queries by 11%.
 
 The largest single cost under the leader's GIL was recomputing every job's orders for six sites at each submission. Reusing them
 until the next report cut `_complete_orders` from 13% to 5% of samples, in profiles of 60 and 120 workers. The leader's total CPU
