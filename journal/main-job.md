@@ -13,6 +13,8 @@ that ran nothing else. Seconds, as the median and range.
 | 82b0d66, on those data | 1.25 (1.15 to 1.26) | 0.35 (0.35 to 0.36) | 1.83 (1.83 to 1.87) | 1.52 (1.49 to 1.52) | 3.70 (3.70 to 3.71) |
 | `baseline`, new data (`--seed 11`) | 3.89 (3.53 to 4.12) | 0.53 (0.51 to 0.55) | 2.14 (2.06 to 2.23) | 2.62 (2.49 to 2.97) | 5.22 (5.14 to 5.76) |
 | 899032c, with the same seed | 1.40 (1.22 to 1.74) | 0.33 (0.32 to 0.40) | 1.88 (1.64 to 2.04) | 1.65 (1.52 to 1.94) | 3.86 (3.47 to 4.38) |
+| `baseline`, new data (`--seed 23`) | 3.61 (3.40 to 4.76) | 0.45 (0.43 to 0.55) | 1.97 (1.85 to 2.06) | 2.35 (2.12 to 2.57) | 4.87 (4.52 to 4.95) |
+| 3b90b6d, with the same seed | 0.32 (0.32 to 0.41) | 0.33 (0.32 to 0.35) | 1.69 (1.62 to 1.75) | 1.27 (1.15 to 1.42) | 3.29 (3.09 to 3.52) |
 
 Alternating with release 0.1.0 (04acd23), 899032c took 3.75 s (3.59 to 3.99) against 4.18 s (3.71 to 4.24), which is within the
 noise: the work between them was on concurrent queries and on large clusters.
