@@ -186,3 +186,11 @@ The test's boot script called a helper with an outdated signature, and was corre
 therefore lasted 47 s instead of 2 s, and one had already been down for 35 s. Every client waited, and views resumed within 5 s of
 the restart. The later power losses began late, and the last two, which the table does not count, came after the load. No daemon
 exited by itself.
+
+## A stalled response from etcd
+
+A 22-machine run at abd2c82 (216 faults, 485 queries, 7,664 views) **violated P3 with a lag of 34.5 s**. The leader lost
+power and led again 2.8 s later, and another master lost power 0.5 s after that. The first answer came 31.2 s later, in the
+same term. That matches the 30 s that the etcd client allowed for the body of a response: the leader was probably loading
+its queries from the second master, while its renewals went through another member. Mock servers reproduce the stall. The
+run was the first with megabytes of query records. The timeout now applies to each silence, and is 1 to 4 s.

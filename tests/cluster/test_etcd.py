@@ -1,4 +1,5 @@
 import asyncio
+import base64
 import contextlib
 import errno
 import functools
@@ -15,7 +16,7 @@ import uvloop
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.storage import etcd_admin, etcd_log, etcd_member, etcd_state_file
 from livehist.storage.election import Election
-from livehist.storage.etcd import EtcdGateway
+from livehist.storage.etcd import EtcdGateway, EtcdStore
 from livehist.storage.etcd_announcements import receive_announcements
 from livehist.storage.etcd_log import commit_logged_entries, read_log_position
 from livehist.storage.etcd_member import FORCE_FILE_NAME
@@ -87,6 +88,26 @@ async def test_store_implements_the_interface(tmp_path, has_tls):
     async with EtcdCluster(tmp_path, has_tls=has_tls) as cluster:
         await cluster.bootstrap_members()
         await check_metadata_store(cluster.store)
+
+
+@run_in_event_loop
+async def test_read_leaves_a_member_that_stalls_within_a_response_but_not_a_slow_one():
+    async def start_member(value, pause_seconds):
+        async def send_response(reader, writer):
+            await reader.readuntil(b"}")
+            parts = [b'{"kvs": [', b'{"key": "YQ==", ', b'"value": "%b"' % base64.b64encode(value), *[b" "] * 9, b"}]}"]
+            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % sum(map(len, parts)))
+            with contextlib.closing(writer):
+                for part in parts:
+                    writer.write(part)
+                    await asyncio.sleep(pause_seconds.pop() if pause_seconds else 0)
+
+        return await asyncio.start_server(send_response, HOST)
+
+    async with await start_member(b"stalled", [8]) as stalled, await start_member(b"slow", [0.15] * 12) as slow:
+        store = EtcdStore([f"{HOST}:{server.sockets[0].getsockname()[1]}" for server in (stalled, slow)], None)
+        assert await store.get("a") == b"slow"
+        await store.close()
 
 
 @run_in_event_loop

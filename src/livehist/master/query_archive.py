@@ -15,10 +15,12 @@ from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.queries import QueryInfo
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
+from livehist.tasks import get_time
 
 logger = logging.getLogger(__name__)
 
 _LOAD_RETRY_SECONDS = 10.0
+_LOSS_TIMEOUT_SECONDS = 15.0
 
 
 class QueryArchive:
@@ -29,6 +31,7 @@ class QueryArchive:
         self._store = store
         self._blobs = blobs
         self._segments: dict[str, ArchiveSegment] = {}  # By key.
+        self._unreadable_since: dict[str, float] = {}  # By blob name.
 
     @property
     def query_count(self) -> int:
@@ -91,11 +94,7 @@ class QueryArchive:
             if len(infos) >= limit and all(info.submitted_at >= segment.last_submitted_at for info in infos):
                 break
             if user in (ADMIN_USER, *segment.users):
-                try:
-                    records = await self._read_records(segment)
-                except UnavailableError as error:  # It would otherwise hide all other queries until it expires.
-                    logger.warning("a listing omits %d archived queries: %s", segment.query_count, error)
-                    continue
+                records = await self._read_records_unless_lost(segment)
                 query_ids = [key for key, record in records.items() if user in (record.user, ADMIN_USER)]
                 infos += [self._decode_query(records[key]).info for key in query_ids if segment.has_query(key)]
                 infos = _select_newest(infos, limit)
@@ -117,6 +116,18 @@ class QueryArchive:
 
     async def _read_records(self, segment: ArchiveSegment) -> dict[str, EncodedQuery]:
         return decode(await self._read_blob(segment.records_blob), dict[str, EncodedQuery])
+
+    async def _read_records_unless_lost(self, segment: ArchiveSegment) -> dict[str, EncodedQuery]:
+        """The client repeats a listing after a brief outage. A lost segment must not hide all other queries."""
+        try:
+            records = await self._read_records(segment)
+        except UnavailableError as error:
+            if get_time() - self._unreadable_since.setdefault(segment.records_blob, get_time()) < _LOSS_TIMEOUT_SECONDS:
+                raise
+            logger.warning("a listing omits %d archived queries: %s", segment.query_count, error)
+            return {}
+        self._unreadable_since.pop(segment.records_blob, None)
+        return records
 
     async def _read_blob(self, name: str) -> bytes:
         return await asyncio.to_thread(zstandard.decompress, await self._blobs.get(name))

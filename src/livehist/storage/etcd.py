@@ -17,7 +17,6 @@ from livehist.errors import UnavailableError
 _MIN_TIMEOUT_SECONDS = 1.0
 _MAX_TIMEOUT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 1e6
-_RESPONSE_BODY_TIMEOUT_SECONDS = 30.0
 _FAILBACK_INTERVAL_SECONDS = 1.0
 _PAGE_KEY_COUNT = 5_000
 
@@ -67,12 +66,16 @@ class EtcdGateway:
             await session.close()
 
     async def _post_request(self, method: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+        """`timeout` limits each silence, since a member can lose power in the middle of a large response."""
         if self._session is None:
             self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._ssl_context or True))
         request = self._session.post(f"{self._url}/v3/{method}", data=io.BytesIO(body), allow_redirects=False)
         async with asyncio.timeout(timeout) as deadline, request as response:
-            deadline.reschedule(asyncio.get_running_loop().time() + _RESPONSE_BODY_TIMEOUT_SECONDS)
-            return response.status, await response.read()
+            parts = []
+            async for part in response.content.iter_any():
+                parts.append(part)
+                deadline.reschedule(asyncio.get_running_loop().time() + timeout)
+            return response.status, b"".join(parts)
 
 
 class EtcdStore:
