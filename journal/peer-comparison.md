@@ -39,3 +39,14 @@ every query. The comparison has not been repeated since that change, so its effe
 | Cold read of narrow files | 193 MB/s | 395 MB/s | The first figure came from a busy machine. On an idle one, 04acd23 reads 339 to 370 MB/s. |
 
 One invocation once printed nothing within its time limit of 240 s. No hang occurred in a run of every section at 2edc53b.
+
+## The run at 3b90b6d
+
+This is the first run in which every engine warms up on every query.
+
+- Compiled analyses on narrow files fell from 2.01x to 1.85x, although livehist was as fast or faster on each query but Q5
+  (279 against 276 ms). The peers gained more: uproot's Q5 took 622 ms instead of 763. The host and the warm-up both differ.
+- The cold read of narrow files gave 220 MB/s instead of 395. From the page cache, twelve files in a row ran at 283 to 312
+  MB/s and the next four at 437 to 458, which points to the host. It was not repeated.
+- The bare-loop section first ran beside a simulation on the other 16 cores, and gave 85% (awkward) and 81% (compiled) on
+  long runs, 73% and 67% on short ones. It was repeated once on the quiet machine: 99% and 88%, 87% and 79%.
