@@ -194,3 +194,28 @@ power and led again 2.8 s later, and another master lost power 0.5 s after that.
 same term. That matches the 30 s that the etcd client allowed for the body of a response: the leader was probably loading
 its queries from the second master, while its renewals went through another member. Mock servers reproduce the stall. The
 run was the first with megabytes of query records. The timeout now applies to each silence, and is 1 to 4 s.
+
+## Repetition at 19d93b4
+
+A model that wrote none of the system repeated that run once after the fix, with the same seed, limits and workload.
+
+| Run | Faults | Queries | Views | Chunks saved / started | Lag (s) | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 22 machines, seed 1 | 225 | 511 | 8,316 | 77,136 / 89,216 | 6.0 (10.2) | 0 |
+
+The largest lag, 6.02 s, preceded every fault: it was in the first query with a 20 MB result, and the logs show no cause. No chunk
+started after its save, no node logged a traceback, and no daemon exited by itself. Unlike at abd2c82, the partitions had an
+`isolation_interval`, so the `execution` rule checked them: the last chunk started 4.0 s after its site was cut off.
+
+The sequence that had failed ran twice. The leader loses power and leads again, and then another master loses power:
+
+| Second power loss, after the leader listens (s) | After it leads (s) | Largest lag (s) | Longest wait for a view (s) |
+| --- | --- | --- | --- |
+| 0.8 | 0.4 | 0.75 | 7.5 |
+| 1.1 | 0.6 | 5.99 | 6.3 |
+
+The logs do not show whether either loss interrupted a response from etcd, so this run alone does not prove that the new timeout works.
+
+The first of these sequences began 104 s late. The last 8 of the 35 random power losses therefore came after the load, and the first
+table does not count them. To save machine time, the audit used four concurrent clients; it read all 511 queries, with 13 archive
+segments on each master.
