@@ -102,6 +102,22 @@ the unchanged loop's own times varied by up to 1.7x. Geometric means, in percent
 | 360e978 | 107, 85, 99 | 104, 82, 80 | 96, 78, 90 | 91, 71, 72 |
 | 9b1a6e6 | 98, 91, 75 | 87, 83, 88 | 94, 84, 68 | 76, 72, 78 |
 
+A later series added `--engines livehist-compiled loop-compiled`, so awkward code was not remeasured. It used 16 cores of
+an otherwise idle AMD EPYC VM with 32, and a warm page cache. The loop's own times varied by up to 1.3x. In the order of
+the runs, in percent of the loop:
+
+| Commit | Long: Q1 | Q4 | Q5 | Q6 | Q7 | Geometric mean | Short: Q1 | Q4 | Q5 | Q6 | Q7 | Geometric mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 360e978 | 64 | 83 | 70 | 86 | 88 | 78 | 50 | 74 | 68 | 83 | 83 | 70 |
+| 814a9f4 | 85 | 90 | 90 | 113 | 106 | 96 | 59 | 76 | 80 | 91 | 102 | 80 |
+| 360e978 | 72 | 81 | 89 | 100 | 91 | 86 | 51 | 74 | 84 | 104 | 91 | 79 |
+| 814a9f4 | 97 | 84 | 88 | 84 | 93 | 89 | 71 | 69 | 83 | 98 | 83 | 80 |
+| 360e978 | 74 | 81 | 83 | 84 | 80 | 80 | 59 | 73 | 72 | 83 | 79 | 73 |
+| 814a9f4 | 83 | 83 | 87 | 96 | 88 | 87 | 62 | 80 | 79 | 93 | 82 | 78 |
+
+The median rose from 80% to 89% in long runs, and from 73% to 80% in short ones, whose ranges overlap. **Two of the three
+long runs miss 90%.** In the one that reached 96%, the loop's Q6 and Q7 were the slowest of the six runs.
+
 ## Each change
 
 The long Q1 without one change, over nine runs in random order. With all changes it took 1,745 ms (1,491 to 1,944).
