@@ -68,6 +68,18 @@ def fail_write(path, content):
     raise OSError(errno.ENOSPC, "No space left on device")
 
 
+async def roll_back_last_entry(cluster, monkeypatch, stopped_names):
+    """Restore c from a snapshot that has a current counter, but lacks the last saved entry."""
+    directory = cluster.directory
+    with monkeypatch.context() as patch:
+        patch.setattr(etcd_state_file, "write_file", fail_write)  # Holds the counters.
+        await cluster.save_entry()
+        backup_directory = shutil.copytree(directory / "c", directory / "backup", ignore=shutil.ignore_patterns(".*"))
+        await cluster.save_entry()
+        await cluster.stop_members(stopped_names)
+    restore_backup(backup_directory, directory / "c", is_block_level=True)
+
+
 def corrupt_log(directory):
     with min(directory.glob("data/member/wal/*.wal")).open("r+b") as file:
         file.seek(200)
@@ -232,13 +244,7 @@ async def test_snapshot_with_a_current_counter_does_not_outvote_the_latest_log(t
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
         await cluster.stop_members("b")
-        with monkeypatch.context() as patch:
-            patch.setattr(etcd_state_file, "write_file", fail_write)  # Holds the counters.
-            await cluster.save_entry()
-            backup_directory = shutil.copytree(tmp_path / "c", tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
-            await cluster.save_entry()
-            await cluster.stop_members("ac")
-        restore_backup(backup_directory, tmp_path / "c", is_block_level=True)
+        await roll_back_last_entry(cluster, monkeypatch, stopped_names="ac")
         for name in "abc":
             emulate_reboot(tmp_path / name)
         monkeypatch.setattr(etcd_member, "run_etcd", run_etcd_late)
@@ -267,13 +273,7 @@ async def test_snapshot_with_a_current_counter_does_not_vote_while_a_running_pee
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
         (paused_process := cluster.find_process("b")).suspend()
-        with monkeypatch.context() as patch:
-            patch.setattr(etcd_state_file, "write_file", fail_write)  # Holds the counters.
-            await cluster.save_entry()
-            backup_directory = shutil.copytree(tmp_path / "c", tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
-            await cluster.save_entry()
-            await cluster.stop_members("c")
-        restore_backup(backup_directory, tmp_path / "c", is_block_level=True)
+        await roll_back_last_entry(cluster, monkeypatch, stopped_names="c")
         emulate_reboot(tmp_path / "c")
         cluster.start_members("c")
         await asyncio.sleep(ADMISSION_WAIT_SECONDS)

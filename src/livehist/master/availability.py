@@ -5,7 +5,6 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk, ChunkPlan
@@ -122,7 +121,7 @@ class Availability:
             if chunk.index not in self._excluded_by_replica.get(item, ())
             if chunk.index not in self._avoided_by_replica.get(item, ())
         )
-        return replace(chunk, file=replace(chunk.file, replicas=replicas))
+        return chunk.restrict_replicas(replicas)
 
     def _is_in_final_retry(self, remaining: BitMap) -> bool:
         return self._final_retry == (self.blocked_since, len(remaining))

@@ -3,7 +3,6 @@
 import math
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.master import grant_policy, slow_links
@@ -218,7 +217,7 @@ class MasterMachine(Parent[ClusterJob]):
                 sources = sources[1:] + sources[:1]
         replica, address = sources[chunk.index % len(sources)]
         grant.servers.setdefault(replica, address)
-        return replace(chunk, file=replace(chunk.file, replicas=(replica,)))
+        return chunk.restrict_replicas((replica,))
 
     def _end_if_blocked(self, job: ClusterJob, now: float) -> None:
         """End the query as incomplete once every unsaved chunk has been blocked for `unavailable_timeout`."""

@@ -62,7 +62,7 @@ class QueryArchive:
 
     async def add_queries(self, queries: list[StoredQuery]) -> None:
         """Move `queries`, which are finished and locked, from the metadata store to a new segment."""
-        names = sorted({name for query in queries for name in (*query.list_definition_blobs(), *query.state.blobs)})
+        names = sorted({name for query in queries for name in query.list_blobs()})
         segment_blobs = []
         try:
             for value in ({query.id: query.encode_records() for query in queries}, names):

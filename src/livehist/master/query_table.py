@@ -88,9 +88,8 @@ class QueryTable:
 
     def list_blobs(self) -> set[str]:
         pinned = (blobs_by_digest.values() for blobs_by_digest in self._pinned_artifacts.values())
-        outputs = (query.state.blobs for query in self.queries.values())
-        definitions = (query.list_definition_blobs() for query in self.queries.values())
-        return set[str]().union(*pinned, *outputs, *definitions, self.archive.list_segment_blobs())
+        stored = (query.list_blobs() for query in self.queries.values())
+        return set[str]().union(*pinned, *stored, self.archive.list_segment_blobs())
 
     def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
         return [

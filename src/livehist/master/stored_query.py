@@ -79,9 +79,9 @@ class StoredQuery:
     def status(self) -> Status:
         return self.state.info.status
 
-    def list_definition_blobs(self) -> list[str]:
+    def list_blobs(self) -> list[str]:
         manifests = (dataset.manifest_blob for dataset in self.definition.datasets)
-        return [*self.definition.blobs_by_digest.values(), *manifests]
+        return [*self.state.blobs, *self.definition.blobs_by_digest.values(), *manifests]
 
     def record_event(self, text: str) -> None:
         del self.timeline[MAX_TIMELINE_EVENTS - 1 :]

@@ -6,10 +6,11 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter, itemgetter
-from typing import cast
+from typing import Self, cast
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
@@ -32,6 +33,9 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     file: FileRecord
     start: int
     stop: int
+
+    def restrict_replicas(self, replicas: tuple[str, ...]) -> Self:
+        return replace(self, file=replace(self.file, replicas=replicas))
 
 
 def split_file(file: FileRecord, chunk_size: int) -> Iterator[tuple[int, int]]:

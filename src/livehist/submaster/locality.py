@@ -4,7 +4,6 @@ import bisect
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
@@ -108,7 +107,7 @@ class Locality:
             if replica is None:
                 return None
             if len(replicas) > 1:
-                chunk = replace(chunk, file=replace(chunk.file, replicas=(replica,)))
+                chunk = chunk.restrict_replicas((replica,))
             assignment.chunks.append(chunk)
         return assignment
 
