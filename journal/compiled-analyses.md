@@ -132,3 +132,16 @@ converted body may have only one fill.
 - Compile time did not change: Q5 takes 0.39 to 0.55 s and Q6 0.65 to 0.89 s, before and after. Under a profiler, LLVM's
   passes and code generation are a quarter of it and numba's Python the rest, so skipping helpers' machine code was not built.
 - Q5 and Q7 still mispredict the lengths of their short lists. That and libzstd are 86 to 90% of their time.
+
+## Bounds checks in users' own numba functions
+
+**Problem.** An index out of range in a plain `numba.njit` function returned whatever was in memory.
+
+| Option | Verdict |
+| --- | --- |
+| `NUMBA_BOUNDSCHECK=1` in executors | Not built: it also applies to libraries' and livehist's kernels, and overrides `boundscheck=False`. |
+| `boundscheck=True` by default for the user's own code | Failed under `parallel=True`: an independent check showed that `prange` swallows the error and skips later iterations. |
+| The same, with `parallel=False` | Chosen. An executor has one thread anyway. |
+
+With checks, a loop over pairs took 0.86 to 0.89 of its unchecked time, and an element-wise product 0.87 to 1.07, in three
+alternating runs each. No whole analysis was timed.
