@@ -168,7 +168,8 @@ class Catalog:
         allow_duplicates: bool = False,
     ) -> DatasetInfo:
         """Store a data set durably, replacing any other called `name`."""
-        content = await run_gil_bound(lambda: encode(Manifest(sorted(files, key=lambda file: file.name))))
+        manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
+        content = await run_gil_bound(encode, manifest)
         event_count, byte_count = sum(file.entry_count for file in files), sum(file.size for file in files)
         blobs: list[str] = []
         try:
@@ -181,6 +182,7 @@ class Catalog:
             await self._store.commit({DATASET_PREFIX + name: encode(entry)})
             self._remove_entry(name)
             self._entries[name] = entry
+            self._cache_manifest(info.manifest_blob, _LoadedManifest(manifest, content))
         finally:
             for blob in blobs:
                 self._blobs.release(blob)
@@ -230,9 +232,12 @@ class Catalog:
             if (loaded := self._manifests.get(blob)) is None:
                 content = await self._blobs.get(blob)
                 loaded = _LoadedManifest(await run_gil_bound(_decode_manifest, blob, content), content)
-                if len(content) <= self._manifests.maxsize:
-                    self._manifests[blob] = loaded
+                self._cache_manifest(blob, loaded)
             return loaded
+
+    def _cache_manifest(self, blob: str, loaded: _LoadedManifest) -> None:
+        if len(loaded.content) <= self._manifests.maxsize:
+            self._manifests[blob] = loaded
 
     async def _forget_root(self, root: str, user: str | None) -> None:
         if user != ADMIN_USER:

@@ -100,13 +100,13 @@ class Availability:
 
     def list_usable_chunks(self, indexes: BitMap) -> list[Chunk]:
         """Return the chunks without their failed and slow replicas."""
-        chunks = map(self._plan.chunks.__getitem__, indexes)
-        return list(map(self._drop_unusable_replicas, chunks) if self._messages or self._avoided_by_replica else chunks)
+        chunks = self._plan.build_chunks(indexes)
+        return list(map(self._drop_unusable_replicas, chunks)) if self._messages or self._avoided_by_replica else chunks
 
     def explain_missing(self, chunks: BitMap) -> dict[str, BitMap]:
         chunks_by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
-        for index in chunks:
-            replicas = ", ".join(self._plan.chunks[index].file.replicas)
+        for chunk in self._plan.build_chunks(chunks):
+            index, replicas = chunk.index, ", ".join(chunk.file.replicas)
             default = f"no replica is reachable ({replicas})" if self.local_by_site else "no worker is reachable"
             reason = self._messages.get(index, default)
             if reason not in chunks_by_reason and len(chunks_by_reason) >= MAX_REASON_COUNT:

@@ -69,7 +69,7 @@ class ClusterJob:
 
     def set_plan(self, plan: ChunkPlan) -> None:
         self.plan, self.availability = plan, Availability(plan)
-        self.ledger.remove_chunks(BitMap(range(len(plan.chunks), MAX_CHUNK_COUNT)))
+        self.ledger.remove_chunks(BitMap(range(len(plan.all_chunks), MAX_CHUNK_COUNT)))
         self.spec = replace(self.spec, chunk_count=len(self.ledger.owned))
 
     def set_chunk_seconds(self, site: str, chunk_seconds: float) -> None:

@@ -126,7 +126,8 @@ class QueryRunner:
 
     def _has_capacity(self) -> bool:
         used_bytes = sum(
-            RESULT_COPY_COUNT * _estimate_result_bytes(item.query) + PLAN_BYTES_PER_CHUNK * len(item.job.plan.chunks)
+            RESULT_COPY_COUNT * _estimate_result_bytes(item.query)
+            + PLAN_BYTES_PER_CHUNK * len(item.job.plan.all_chunks)
             for item in self.committers.values()
         )
         used_bytes += self._starting_count * RESULT_COPY_COUNT * MIN_RESULT_BYTES

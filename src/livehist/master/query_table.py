@@ -56,7 +56,7 @@ class QueryTable:
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._artifact_write_permits = asyncio.Semaphore(MAX_CONCURRENT_ARTIFACT_WRITES)
         self._plans: LRUCache[tuple[object, ...], ChunkPlan] = LRUCache(
-            PLAN_CACHE_CHUNKS, getsizeof=lambda plan: min(PLAN_CACHE_CHUNKS, 100 + len(plan.chunks))
+            PLAN_CACHE_CHUNKS, getsizeof=lambda plan: min(PLAN_CACHE_CHUNKS, 100 + len(plan.all_chunks))
         )
 
     async def load(self) -> None:

@@ -5,12 +5,14 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from operator import attrgetter, itemgetter
-from typing import Self, cast
+from functools import cached_property
+from operator import attrgetter
+from typing import Self
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
@@ -56,32 +58,55 @@ def split_file(file: FileRecord, chunk_size: int) -> Iterator[tuple[int, int]]:
         yield start, file.entry_count
 
 
-def _shuffle_ranks(files: Iterable[FileRecord]) -> list[int]:
-    """Return the positions in `files`, ordered by a hash of the name."""
-    keys = b"".join([hashlib.blake2s(file.name.encode(), digest_size=8).digest() for file in files])
-    return cast(list[int], np.argsort(np.frombuffer(keys, ">u8"), kind="stable").tolist())
-
-
-def _split_dataset(
-    name: str, files: Sequence[FileRecord], chunk_size: int, max_events: int | None, fraction: float | None
-) -> Iterator[tuple[str, FileRecord, int, int]]:
-    """Yield the data set's ranges in sequential order, up to the lower of the two limits."""
-    remaining = sum(file.entry_count for file in files)
+def _select_files(
+    files: Sequence[FileRecord], max_events: int | None, fraction: float | None
+) -> tuple[list[FileRecord], list[int]]:
+    """Return the files with a data set's first events, up to the lower of the two limits, and their event counts."""
+    files = sorted(files, key=attrgetter("name"))
+    entry_counts = np.array([file.entry_count for file in files], np.int64)
+    limit = int(entry_counts.sum())
     if fraction is not None:
-        remaining = max(1, round(remaining * fraction))
+        limit = max(1, round(limit * fraction))
     if max_events is not None:
-        remaining = min(remaining, max_events)
-    for file in sorted(files, key=attrgetter("name")):
-        is_one_chunk = 0 < file.entry_count <= chunk_size
-        for start, stop in [(0, file.entry_count)] if is_one_chunk else split_file(file, chunk_size):
-            if remaining <= 0:
+        limit = min(limit, max_events)
+    event_counts = np.diff(np.minimum(entry_counts.cumsum(), limit), prepend=0).tolist()
+    return list(itertools.compress(files, event_counts)), list(filter(None, event_counts))
+
+
+def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int) -> NDArray[np.int64]:
+    """Return a row (position in `files`, start, stop) for each chunk, in sequential order."""
+
+    def iter_rows(position: int) -> Iterator[tuple[int, int, int]]:
+        for start, stop in split_file(files[position], chunk_size):
+            if stop >= event_counts[position]:
+                yield position, start, event_counts[position]
                 return
-            remaining -= stop - start
-            yield name, file, start, stop if remaining >= 0 else stop + remaining
+            yield position, start, stop
+
+    rows = np.zeros((len(files), 3), np.int64)
+    rows[:, 0], rows[:, 2] = np.arange(len(files)), event_counts
+    is_split = np.array([file.entry_count > chunk_size for file in files], bool)
+    parts = itertools.chain.from_iterable(map(iter_rows, np.flatnonzero(is_split).tolist()))
+    values = np.fromiter(itertools.chain.from_iterable(itertools.islice(parts, MAX_CHUNK_COUNT + 1)), np.int64)
+    rows = np.concatenate([rows[~is_split], values.reshape(-1, 3)])
+    if len(rows) > MAX_CHUNK_COUNT:
+        raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
+    return rows[np.argsort(rows[:, 0], kind="stable")]
+
+
+def _hash_names(files: Iterable[FileRecord]) -> NDArray[np.uint64]:
+    create_hasher, digests = hashlib.blake2s(digest_size=8).copy, bytearray()  # `copy` is faster than the constructor.
+    for file in files:
+        (hasher := create_hasher()).update(file.name.encode())
+        digests += hasher.digest()
+    return np.frombuffer(digests, ">u8").astype(np.uint64)
 
 
 class ChunkPlan:
-    """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set."""
+    """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set.
+
+    A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand.
+    """
 
     def __init__(
         self,
@@ -90,37 +115,53 @@ class ChunkPlan:
         max_events: int | None = None,
         fraction: float | None = None,
     ) -> None:
-        all_ranges = itertools.chain.from_iterable(
-            _split_dataset(name, files_by_dataset[name], chunk_size, max_events, fraction)
-            for name in sorted(files_by_dataset)
-        )
-        ranges = list(itertools.islice(all_ranges, MAX_CHUNK_COUNT + 1))
-        if len(ranges) > MAX_CHUNK_COUNT:
-            raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
-        ranks = _shuffle_ranks(map(itemgetter(1), ranges))
-        self.chunks = [Chunk(index, rank, *ranges[rank]) for index, rank in enumerate(ranks)]
-        self.all_chunks = BitMap(range(len(self.chunks)))
-        indexes_by_origin: defaultdict[tuple[str, tuple[str, ...]], list[int]] = defaultdict(list)
-        for chunk in self.chunks:
-            indexes_by_origin[chunk.dataset, chunk.file.replicas].append(chunk.index)
-        self.chunks_by_dataset = {dataset: BitMap() for dataset in sorted(files_by_dataset)}
-        self.chunks_by_replica: dict[str, BitMap] = {}
-        for (dataset, replicas), indexes in indexes_by_origin.items():
-            self.chunks_by_dataset[dataset].update(indexes)
-            for replica in replicas:
-                self.chunks_by_replica.setdefault(replica, BitMap()).update(indexes)
-        self._event_counts = np.array([chunk.stop - chunk.start for chunk in self.chunks], dtype=np.int64)
-        self.total_event_count = int(self._event_counts.sum())
+        self._dataset_names = sorted(files_by_dataset)
+        self._files: list[FileRecord] = []
+        self._datasets: list[str] = []  # One per file.
+        event_counts = []
+        for name in self._dataset_names:
+            files, counts = _select_files(files_by_dataset[name], max_events, fraction)
+            self._files += files
+            self._datasets += [name] * len(files)
+            event_counts += counts
+        rows = _split_files(self._files, event_counts, chunk_size)
+        self._ranks = np.argsort(_hash_names(self._files)[rows[:, 0]], kind="stable")
+        self._rows = rows[self._ranks]
+        self.all_chunks = BitMap(range(len(rows)))
+        self.chunks_by_replica = self._group_chunks([file.replicas for file in self._files])
+        self.total_event_count = sum(event_counts)
+
+    @cached_property
+    def chunks(self) -> list[Chunk]:
+        return self.build_chunks(self.all_chunks)
+
+    @cached_property
+    def chunks_by_dataset(self) -> dict[str, BitMap]:
+        return {name: BitMap() for name in self._dataset_names} | self._group_chunks(list(zip(self._datasets)))
+
+    def build_chunks(self, indexes: BitMap) -> list[Chunk]:
+        selection = np.asarray(indexes.to_array())
+        positions, starts, stops = self._rows[selection].T.tolist()
+        datasets, files = map(self._datasets.__getitem__, positions), map(self._files.__getitem__, positions)
+        return list(map(Chunk, indexes, self._ranks[selection].tolist(), datasets, files, starts, stops))
 
     def count_events(self, coverage: BitMap) -> int:
-        return int(self._event_counts[np.asarray(coverage.to_array())].sum())
+        selection = np.asarray(coverage.to_array())
+        return int(self._rows[selection, 2].sum() - self._rows[selection, 1].sum())
 
     def list_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
         """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
         ranges: list[tuple[str, str, int, int]] = []
-        for chunk in sorted((self.chunks[index] for index in coverage), key=lambda chunk: chunk.rank):
+        for chunk in sorted(self.build_chunks(coverage), key=attrgetter("rank")):
             start = chunk.start
             if ranges and ranges[-1][:2] == (chunk.dataset, chunk.file.name) and ranges[-1][3] == start:
                 start = ranges.pop()[2]
             ranges.append((chunk.dataset, chunk.file.name, start, chunk.stop))
         return ranges
+
+    def _group_chunks(self, keys_of_files: Sequence[tuple[str, ...]]) -> dict[str, BitMap]:
+        indexes_by_key = defaultdict(list)
+        for index, position in enumerate(self._rows[:, 0].tolist()):
+            for key in keys_of_files[position]:
+                indexes_by_key[key].append(index)
+        return {key: BitMap(indexes) for key, indexes in indexes_by_key.items()}
