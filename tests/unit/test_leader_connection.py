@@ -47,6 +47,9 @@ class ScriptedMasters:
         self.requests.append((address, type(message)))
         return Response(self.answer(message), b"")
 
+    def start_call(self, *arguments, timeout):
+        return connection.run_in_thread(self.call, *arguments, timeout=timeout)
+
     def close(self):
         self.closed.set()
 

@@ -90,7 +90,7 @@ class LeaderConnection:
         while True:
             self._check_active(deadline)
             address, started_at = self._leader, time.monotonic()
-            call = run_in_thread(self._caller.call, address, message, payload, timeout=timeout)
+            call = self._caller.start_call(address, message, payload, timeout=timeout)
             try:
                 return self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
             except UnavailableError as error:
@@ -114,7 +114,7 @@ class LeaderConnection:
 
     def _await_response(self, call: Future[Response], address: str, overdue_at: float, deadline: float) -> Response:
         """Wait for `call` while `address` leads, so that a busy leader is not mistaken for a lost one."""
-        while not wait([call], PROBE_INTERVAL).done:
+        while not wait([call], PROBE_INTERVAL).done or call.cancelled():
             self._check_active(deadline)
             if self._leader != address:
                 raise UnavailableError(f"{self._leader} replaced {address} as the leader")

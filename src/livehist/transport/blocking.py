@@ -30,18 +30,24 @@ class BlockingCaller:
 
     def call(self, address: str, message: Message, payload: Sequence[Buffer] = (), *, timeout: float) -> Response:
         """Behave as `Network.call`. `KeyboardInterrupt` cancels the call."""
-        if self._process_id != os.getpid():  # A forked child inherits no thread.
-            self._start_thread()
-        with self._lock:
-            if not self._stop_loop.alive:
-                raise LivehistError("the client is closed")
-            future = asyncio.run_coroutine_threadsafe(self._caller.call(address, message, payload, timeout), self._loop)
+        future = self.start_call(address, message, payload, timeout=timeout)
         try:
             return future.result()
         except concurrent.futures.CancelledError:
             raise LivehistError("the client is closed") from None
         finally:
             future.cancel()
+
+    def start_call(
+        self, address: str, message: Message, payload: Sequence[Buffer] = (), *, timeout: float
+    ) -> concurrent.futures.Future[Response]:
+        """Like `call`, without waiting. `close` cancels the future."""
+        if self._process_id != os.getpid():  # A forked child inherits no thread.
+            self._start_thread()
+        with self._lock:
+            if not self._stop_loop.alive:
+                raise LivehistError("the client is closed")
+            return asyncio.run_coroutine_threadsafe(self._caller.call(address, message, payload, timeout), self._loop)
 
     def close(self) -> None:
         """Close every connection. Calls in progress, and later ones, raise `LivehistError`."""
