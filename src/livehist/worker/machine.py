@@ -87,6 +87,12 @@ class _WorkerJob:
         return b"".join(partial.encode())
 
 
+def _can_defer_report(work: Work, partial: Partial) -> bool:
+    """Return whether the packet may share a report with later ones."""
+    is_ordinary = isinstance(work.source, Assignment) and not (work.source.is_urgent or work.source.is_speculative)
+    return is_ordinary and partial.coverage == work.chunks and partial.byte_count < SMALL_PARTIAL_BYTES
+
+
 class WorkerMachine:
     """`submaster_addresses` begins with the sub-master of the worker's own site."""
 
@@ -105,6 +111,8 @@ class WorkerMachine:
         self._running: list[Work] = []
         self._commands: list[Command] = []
         self._is_report_due = False
+        self._has_open_pull = False  # The last report showed an idle slot, and no packet has arrived since.
+        self._has_deferred_report = False
         self._probed_at = -math.inf
 
     @property
@@ -143,7 +151,8 @@ class WorkerMachine:
             # A claim names chunks, not packets, so a second copy of a chunk must not wait beside the first.
             if partial is not None and not partial.coverage.intersect(job.build_holding().finished):
                 job.unclaimed.append(partial)
-                if job.work and self._can_defer_report(work, partial):
+                if job.work and _can_defer_report(work, partial):
+                    self._has_deferred_report = True
                     return
         self._is_report_due = True
 
@@ -182,6 +191,7 @@ class WorkerMachine:
         elif now >= self._attach_deadline:
             self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
         self._is_report_due |= now - self.uplink.reported_at >= HEARTBEAT_SECONDS
+        self._is_report_due |= self._has_deferred_report and self._has_open_pull
         if self._submaster_index != 0 and now - self._probed_at >= HEARTBEAT_SECONDS:
             self._probed_at = now
             self._commands.append(Send(self._submaster_addresses[0], Probe(self._address)))
@@ -198,8 +208,9 @@ class WorkerMachine:
                 commands.append(Deliver(merge, address))
             elif merge := job.buffer.start_merge():
                 commands.append(merge)
-        if self._is_report_due:
-            self._is_report_due = False
+        if self._is_report_due or (self._has_deferred_report and self._needs_pull()):
+            self._is_report_due = self._has_deferred_report = False
+            self._has_open_pull = len(self._running) < self._slot_count
             holdings = {job_id: job.build_holding() for job_id, job in self._jobs.items()}
             holdings = {job_id: holding for job_id, holding in holdings.items() if holding.working or holding.finished}
             self._jobs = {job_id: self._jobs[job_id] for job_id in holdings}
@@ -212,13 +223,8 @@ class WorkerMachine:
         holdings = (job.build_holding() for job in self._jobs.values())
         return any(holding.working or holding.finished for holding in holdings)
 
-    def _can_defer_report(self, work: Work, partial: Partial) -> bool:
-        """While enough packets wait for slots, several ordinary packets share one report."""
-        is_ordinary = isinstance(work.source, Assignment) and not (work.source.is_urgent or work.source.is_speculative)
-        has_backlog = len(self._queued) > math.ceil(self._slot_count / 4)
-        return (
-            has_backlog and is_ordinary and partial.coverage == work.chunks and partial.byte_count < SMALL_PARTIAL_BYTES
-        )
+    def _needs_pull(self) -> bool:
+        return not self._has_open_pull and len(self._queued) <= math.ceil(self._slot_count / 4)
 
     def _attach(self, submaster_index: int, now: float) -> None:
         self._submaster_index = submaster_index
@@ -244,6 +250,7 @@ class WorkerMachine:
             self._commands.append(job.work[-1])
         if self._drain_deadline == math.inf:
             for assignment in orders.assignments:
+                self._has_open_pull = False
                 job.work.append(Work(job.spec, BitMap(chunk.index for chunk in assignment.chunks), assignment))
                 self._queued.insert(0 if assignment.is_urgent else len(self._queued), job.work[-1])
                 if assignment.is_urgent and len(self._running) == self._slot_count:
