@@ -3,7 +3,7 @@
 import dis
 import functools
 import sys
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -16,6 +16,7 @@ from numba.extending import is_jitted
 from livehist.compiled.pipeline import EventLoopCompiler
 
 SOURCE_ATTRIBUTE = "__livehist_source__"  # The undecorated function, on the result of `jit`.
+_MAX_INLINED_BYTECODE_BYTES = 1000
 _LIBRARY_NAMES = sys.stdlib_module_names | {"awkward", "numba", "numpy", "vector"}
 
 
@@ -117,6 +118,13 @@ def _exclude_name(names: tuple[str, ...], excluded_name: str) -> tuple[str, ...]
     return names[:index] + names[index + 1 :]
 
 
+def _is_short_leaf(function: FunctionType, global_values: Iterable[Any]) -> bool:
+    may_call_helpers = function.__closure__ or any(
+        _get_helper(value) or (isinstance(value, ModuleType) and not _is_library(value)) for value in global_values
+    )
+    return len(function.__code__.co_code) <= _MAX_INLINED_BYTECODE_BYTES and not may_call_helpers
+
+
 def create_dispatcher(function: FunctionType, dispatchers: dict[FunctionType, Any]) -> Any:
     """Return a numba function for a copy of `function` whose helpers are numba functions, kept in `dispatchers`."""
     if function in dispatchers:
@@ -126,8 +134,11 @@ def create_dispatcher(function: FunctionType, dispatchers: dict[FunctionType, An
     copy = FunctionType(function.__code__, {"__name__": __name__}, None, function.__defaults__, cells)
     # The numpy error model makes a division by zero give inf or NaN, as it does in awkward code.
     options: Any = {"error_model": "numpy", "no_cfunc_wrapper": True, "no_cpython_wrapper": bool(dispatchers)}
+    namespace = _select_items(function.__globals__, names.global_names)
+    # Inlining nested helpers too would multiply the code at each level.
+    options["forceinline"] = _is_short_leaf(function, namespace.values())
     dispatchers[function] = numba.njit(copy, boundscheck=True, pipeline_class=EventLoopCompiler, **options)
-    for name, value in _select_items(function.__globals__, names.global_names).items():
+    for name, value in namespace.items():
         copy.__globals__[name] = _replace_helpers(value, names.attribute_names, dispatchers)
     for cell, original in zip(cells, function.__closure__ or (), strict=True):
         cell.cell_contents = _replace_helpers(original.cell_contents, names.attribute_names, dispatchers)
