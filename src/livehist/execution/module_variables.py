@@ -7,7 +7,7 @@ import operator
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from livehist.execution.module_settings import parse_source
@@ -63,7 +63,7 @@ def list_cached_properties(values: Mapping[Variable, Any]) -> list[tuple[Variabl
     return [
         (variable, name)
         for variable, value in values.items()
-        if not isinstance(value, ModuleType | type)
+        if not isinstance(value, ModuleType | type | FunctionType)
         for name in list(getattr(value, "__dict__", ()))
         if isinstance(inspect.getattr_static(type(value), name, None), functools.cached_property)
     ]

@@ -88,9 +88,21 @@ def _compute_code_digest(code: CodeType, directories: tuple[str, ...]) -> bytes:
     return compute_digest(list_parts(code), directories)
 
 
+@functools.lru_cache(maxsize=8192)
+def _compute_function_digest(module_name: str, code: CodeType, directories: tuple[str, ...]) -> bytes:
+    return compute_digest([module_name, code, []], directories)
+
+
+@functools.lru_cache(maxsize=64)
+def _sort_prefixes(directories: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(sorted(filter(None, (directory.rstrip("/") for directory in directories)), key=len, reverse=True))
+
+
 def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: tuple[type, ...] = ()) -> bytes:
     """Hash the content of `value`, except for `directories` in strings and the state of `ignored_types`."""
-    prefixes = tuple(sorted(filter(None, (directory.rstrip("/") for directory in directories)), key=len, reverse=True))
+    prefixes = _sort_prefixes(tuple(directories))
+    if type(value) is FunctionType and not value.__closure__:
+        return _compute_function_digest(value.__module__, value.__code__, prefixes)
     digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
 
     def hash_value(item: Any, depth: int) -> bytes:
