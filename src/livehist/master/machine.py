@@ -174,7 +174,7 @@ class MasterMachine(Parent[ClusterJob]):
         if job.get_reserved(site.name) or (has_queue and len(self.jobs) > MAX_JOBS_WITH_EARLY_RECALLS):
             return
         if victim := grant_policy.reserve_chunks(job, site, self.children, now):
-            self._update_orders(victim, job.spec.id)
+            self._schedule_directive(victim)
         elif not has_queue:
             self._send_grant(job, site, grant_policy.select_duplicates(job, site, now), now, is_speculative=True)
 

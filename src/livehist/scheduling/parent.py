@@ -29,10 +29,7 @@ J = TypeVar("J", bound=ScheduledJob)
 
 @dataclass(slots=True)
 class Child:
-    """`job_ids` are the jobs in which it is a holder; `credit_sequences` has the last directive with a credit.
-
-    `repeated_orders` have been computed since its last report. Later directives reuse them until their job changes.
-    """
+    """`job_ids` are the jobs in which it is a holder; `credit_sequences` has the last directive with a credit."""
 
     name: str
     report: Report
@@ -43,7 +40,6 @@ class Child:
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
     credit_sequences: dict[str, float] = field(default_factory=dict)
-    repeated_orders: dict[str, Orders] = field(default_factory=dict)
 
     def is_responsive(self, now: float) -> bool:
         return now - self.heard_at < MAX_REPORT_AGE_SECONDS
@@ -79,7 +75,6 @@ class Parent(ABC, Generic[J]):
             self._unattached.append(report)
             return []
         child.report, child.heard_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
-        child.repeated_orders = {}
         if report.capacity is not None and report.capacity != child.capacity:
             self._set_capacity(child, report.capacity)
         self._schedule_directive(child.name)
@@ -197,16 +192,10 @@ class Parent(ABC, Generic[J]):
     def _take_orders(self, child: Child) -> dict[str, Orders]:
         orders_by_job = self._orders.pop(child.name, {})
         for job_id in child.job_ids:
-            if orders := orders_by_job.get(job_id):
-                child.repeated_orders.pop(job_id, None)
-                self._complete_orders(child, self.jobs[job_id], orders)
-                if orders.has_credit:
-                    child.credit_sequences[job_id] = self._sequence
-            else:
-                if job_id not in child.repeated_orders:
-                    child.repeated_orders[job_id] = Orders()
-                    self._complete_orders(child, self.jobs[job_id], child.repeated_orders[job_id])
-                orders_by_job[job_id] = child.repeated_orders[job_id]
+            orders = orders_by_job.setdefault(job_id, Orders())
+            self._complete_orders(child, self.jobs[job_id], orders)
+            if orders.has_credit:
+                child.credit_sequences[job_id] = self._sequence
         return orders_by_job
 
     def _complete_orders(self, child: Child, job: J, orders: Orders) -> None:
@@ -240,11 +229,7 @@ class Parent(ABC, Generic[J]):
 
     def _notify_holders(self, job: J) -> None:
         for name in job.ledger.take_holders_to_notify():
-            self._update_orders(name, job.spec.id)
-
-    def _update_orders(self, name: str, job_id: str) -> None:
-        self.children[name].repeated_orders.pop(job_id, None)
-        self._schedule_directive(name)
+            self._schedule_directive(name)
 
     def _build_directive(self, report: Report, lease_seconds: float) -> Directive:
         deadline = report.sent_at + lease_seconds
