@@ -135,6 +135,9 @@ class SleepingExecutors:
     def shorten_packet(self):
         self._should_shorten = True
 
+    def release_chunks(self, job_id, chunks):
+        return BitMap()
+
     async def run_packet(self, job, chunks, servers):
         started_at = time.monotonic()
         self._samples.packet_start_times.append(started_at)

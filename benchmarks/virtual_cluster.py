@@ -169,6 +169,9 @@ class ModelledExecutors:
     def shorten_packet(self):
         """Packets always run to their end in this model."""
 
+    def release_chunks(self, job_id, chunks):
+        return BitMap()
+
     async def run_packet(self, job, chunks, servers):
         model, host, workload = self._model, self._host, self._model.workload
         model.packet_count += 1

@@ -51,8 +51,21 @@ class SimulatedExecutors:
         while len(unstarted) > 1:
             unstarted.pop()
 
+    def release_chunks(self, job_id, chunks):
+        candidates = (
+            unstarted
+            for (packet_job_id, _), unstarted in self._unstarted_by_packet.items()
+            if packet_job_id == job_id and unstarted and unstarted[0].index in chunks
+        )
+        unstarted = max(candidates, key=len, default=deque())
+        released = BitMap(chunk.index for chunk in unstarted)
+        # For every third chunk index, the executor has already passed its check of the limit.
+        while len(unstarted) > (bool(unstarted) and unstarted[0].index % 3 == 0):
+            unstarted.pop()
+        return released
+
     async def run_packet(self, job, chunks, servers):
-        unstarted = self._unstarted_by_packet[key := object()] = deque(chunks)
+        unstarted = self._unstarted_by_packet[key := (job.id, object())] = deque(chunks)
         try:
             return await self._run_chunks(job, unstarted, servers)
         finally:

@@ -18,6 +18,7 @@ import psutil
 import pytest
 import uproot
 import uvloop
+from pyroaring import BitMap
 
 from benchmarks.timing import wait_until
 from livehist.catalog.file_service import FileService
@@ -345,7 +346,8 @@ def test_lease_is_checked_before_every_chunk(node):
     assert (expired_result.partial, expired_result.usage.chunk_count) == (None, 0)
 
 
-def test_shortened_packet_returns_its_current_chunk(node):
+@pytest.mark.parametrize("releases_chunks", [False, True])
+def test_shortened_packet_returns_its_current_chunk(node, releases_chunks):
     def analysis(events):
         if not os.path.islink("started"):
             os.symlink("target", "started")
@@ -359,7 +361,13 @@ def test_shortened_packet_returns_its_current_chunk(node):
         while not (links := list(node.directory.glob("state/scratch/code/*/files/started*"))):
             assert not task.done()
             await asyncio.sleep(0.01)
-        node.pool.shorten_packet()
+        if releases_chunks:
+            indexes = BitMap(chunk.index for chunk in chunks)
+            assert not node.pool.release_chunks("another job", indexes)
+            assert not node.pool.release_chunks(job.id, BitMap([len(chunks)]))
+            assert node.pool.release_chunks(job.id, indexes) == indexes[1:]
+        else:
+            node.pool.shorten_packet()
         links[0].with_name("released").touch()
         return await task, await node.pool.run_packet(job, chunks, {})
 

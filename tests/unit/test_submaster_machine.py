@@ -55,11 +55,30 @@ def test_repeated_grants_do_not_starve_the_chunks_of_a_busy_worker():
 )
 def test_short_packets_of_the_tail_wait_at_a_sites_only_worker(worker_names, chunk_seconds, expected_count):
     machine, workers = start_site(worker_names, slot_count=4)
-    spec, plan = build_job("a" * 10)
-    grant_chunks(machine, workers, spec, plan.chunks, now=0.0).times.add_sample("a", chunk_seconds)
+    spec, plan = build_job("a" * 20)
+    grant_chunks(machine, workers, spec, plan.chunks[:10], now=0.0).times.add_sample("a", chunk_seconds)
     assert len(workers[0].assigned) == 4
     tick_without_progress(machine, workers, [0.01])
     assert len(workers[0].assigned) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("worker_names", "chunk_count", "granted_count", "expected_count"),
+    [("a", 10, 10, 10), ("a", 11, 10, 4), ("ab", 10, 10, 4), ("a", 1000, 1000, 4)],
+)
+def test_small_job_of_one_worker_is_issued_at_once(worker_names, chunk_count, granted_count, expected_count):
+    machine, workers = start_site(worker_names, slot_count=4)
+    spec, plan = build_job("a" * chunk_count)
+    job = grant_chunks(machine, workers, spec, plan.chunks[:granted_count], now=0.0)
+    assert (len(workers[0].assigned), job.packet_count) == (expected_count, 4)
+
+
+def test_provisional_packet_keeps_its_slot_after_releasing_chunks():
+    machine, [worker] = start_site("a", slot_count=2)
+    spec, plan = build_job("a" * 6)
+    job = grant_chunks(machine, [worker], spec, plan.chunks, now=0.0)
+    assert not worker.send_report(Holding(working=BitMap([0, 3])), now=0.3).assignments
+    assert (list(job.ledger.pending), job.packet_count) == ([1, 2, 4, 5], 2)
 
 
 def test_root_is_slow_if_it_stalls_its_own_worker_and_another():

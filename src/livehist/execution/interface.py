@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
+from pyroaring import BitMap
+
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, Job, Usage
 
@@ -38,6 +40,12 @@ class Executors(Protocol):
 
     def shorten_packet(self) -> None:
         """End the running packet that has the most chunks left, if any, after its current chunk."""
+
+    def release_chunks(self, job_id: str, chunks: BitMap) -> BitMap:
+        """Like `shorten_packet`, among the job's packets within `chunks`. Return the chunks that were cut off.
+
+        An executor that is between two chunks may still run the first of them.
+        """
 
     def set_lease_deadline(self, deadline: float) -> None:
         """Start no chunk after `deadline` on the monotonic clock: a packet then ends with the chunks that it has."""

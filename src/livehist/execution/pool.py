@@ -9,10 +9,12 @@ import os
 import resource
 import time
 from collections import Counter
-from collections.abc import Container, Coroutine, Mapping, Sequence
+from collections.abc import Container, Coroutine, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
+
+from pyroaring import BitMap
 
 from livehist.catalog.remote import read_remote_index, read_remote_ranges
 from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
@@ -94,7 +96,7 @@ class ExecutorPool:
         self._last_used_at = -math.inf
         self._unawaited_starts: dict[asyncio.Task[ExecutorProcess], CodeKey] = {}
         self._release_waiters: dict[asyncio.Future[None], CodeKey] = {}
-        self._busy: set[ExecutorProcess] = set()
+        self._busy: dict[ExecutorProcess, RunPacket] = {}
         self._running_keys: Counter[CodeKey] = Counter()
         self._lease_deadline = math.inf
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -134,9 +136,12 @@ class ExecutorPool:
             executor.status.lease_deadline = deadline
 
     def shorten_packet(self) -> None:
-        if statuses := [executor.status for executor in self._busy]:
-            status = max(statuses, key=lambda item: item.chunk_limit - item.chunk_position)
-            status.chunk_limit = max(status.chunk_position, 0) + 1
+        self._shorten_longest_packet(self._busy)
+
+    def release_chunks(self, job_id: str, chunks: BitMap) -> BitMap:
+        return self._shorten_longest_packet(
+            item for item, packet in self._busy.items() if packet.job.id == job_id and packet.chunks[0].index in chunks
+        )
 
     async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
         packet, unreadable = RunPacket(job, [], []), []
@@ -178,7 +183,7 @@ class ExecutorPool:
         executor.status.lease_deadline = self._lease_deadline
         executor.status.chunk_limit = len(packet.chunks)
         executor.packet_count += 1
-        self._busy.add(executor)
+        self._busy[executor] = packet
         if executor.is_trimmed or executor.packet_count == 1:
             executor.is_trimmed = False
             self._trim_idle_executors()
@@ -189,7 +194,7 @@ class ExecutorPool:
             is_reusable = not has_crashed and executor.is_alive and executor.measure_growth() < memory_limit_bytes // 2
             return result
         finally:
-            self._busy.remove(executor)
+            del self._busy[executor]
             executor.read_handler, executor.last_used_at = None, time.monotonic()
             if is_reusable:
                 self._idle[executor] = key
@@ -198,6 +203,14 @@ class ExecutorPool:
                     release.set_result(None)
             else:
                 self._discard_executor(executor)
+
+    def _shorten_longest_packet(self, executors: Iterable[ExecutorProcess]) -> BitMap:
+        """End the packet with the most unstarted chunks after its current one, and return those chunks."""
+        executor = max(executors, key=lambda item: item.status.chunk_limit - item.status.chunk_position, default=None)
+        if executor is None:
+            return BitMap()
+        limit = executor.status.chunk_limit = max(executor.status.chunk_position, 0) + 1
+        return BitMap(chunk.index for chunk in self._busy[executor].chunks[limit:])
 
     def _locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
         replica = chunk.file.replicas[0]

@@ -89,6 +89,7 @@ class Assignment(Struct, array_like=True):
     is_cross_site: bool = False
     is_speculative: bool = False
     is_urgent: bool = False  # Shortens a running packet, and overtakes those that wait for a slot.
+    is_provisional: bool = False  # Sized without a measurement, so the worker may give up its unstarted chunks.
 
 
 class Collection(Struct, array_like=True):

@@ -22,6 +22,7 @@ FLUSH_BUDGET_BYTES = 300_000_000
 PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 MAX_IDLE_PARTIAL_BYTES = 100_000_000  # Per worker.
 FIRST_PACKET_SECONDS = 0.5  # Charged for a chunk of an unmeasured job until its packet ends.
+MAX_PROVISIONAL_CHUNKS_PER_SLOT = 32  # Issuing more at once would delay the first chunk.
 MAX_WAITING_PER_SLOT = 3  # Packets, urgent ones included.
 SHORT_PACKET_SECONDS = 0.25  # For longer packets, the round trip of a pull is negligible.
 SLOW_ROOT_RETRY_SECONDS = 60.0
@@ -210,12 +211,14 @@ class Packetizer(Parent[SiteJob]):
             chunks = self.locality.select_local_chunks(job, worker, now)
             if not (chunks or may_read_remotely):
                 continue
-            size = self._compute_size(job, worker)
+            provisional_size = self._compute_provisional_size(job, worker)
+            size = provisional_size or self._compute_size(job, worker)
             if not chunks and is_contended and job.is_confined:
                 chunks = self.locality.select_served_chunks(job, size)
             elif not chunks and (free_slot_count > 0 or is_contended):
                 chunks = self.locality.select_stolen_chunks(job, worker, now)
             if (chunks := chunks[:size]) and (assignment := self.locality.build_assignment(job, worker, chunks)):
+                assignment.is_provisional = provisional_size > 1
                 self._add_packet(worker, job, chunks, assignment, now)
                 return True
         return False
@@ -226,6 +229,16 @@ class Packetizer(Parent[SiteJob]):
             return 1
         slot_count = self.slot_count * (1.0 if job.is_short else self._job_order.compute_backlog_fraction(job))
         return compute_packet_size(job.times, worker.name, len(job.ledger.pending), slot_count, job.partial_bytes)
+
+    def _compute_provisional_size(self, job: SiteJob, worker: Child) -> int:
+        """Divide a small, unmeasured job among the slots of a worker that runs all of it. Otherwise return 0."""
+        chunk_count, free_slot_count = job.spec.chunk_count, self._slots.count_free_slots(worker)
+        if job.times.median is not None or len(self.jobs) > 1 or free_slot_count <= 0:
+            return 0
+        has_whole_job = 1 < worker.slot_count == self.slot_count and len(job.ledger.owned) == chunk_count
+        if not has_whole_job or chunk_count > MAX_PROVISIONAL_CHUNKS_PER_SLOT * self.slot_count:
+            return 0
+        return math.ceil(min(len(job.ledger.pending) / free_slot_count, chunk_count / self.slot_count))
 
     def _is_eligible(self, worker: Child, now: float) -> bool:
         return now < self.lease_deadline and worker.is_responsive(now)

@@ -2,6 +2,8 @@
 
 import math
 
+from pyroaring import BitMap
+
 from livehist.scheduling.packet_size import MAX_PACKET_SECONDS
 from livehist.scheduling.parent import Child
 from livehist.submaster.site_job import Packet
@@ -29,8 +31,12 @@ class SlotTable:
         ended = []
         for packet in list(self._packets[worker.name]):
             holding = worker.report.holdings.get(packet.job.spec.id)
-            is_working = holding is not None and packet.chunks.issubset(holding.working)
-            if packet.directive_sequence <= worker.acknowledged_sequence and not is_working:
+            working = BitMap() if holding is None else holding.working
+            if packet.directive_sequence > worker.acknowledged_sequence or packet.chunks.issubset(working):
+                continue
+            if packet.assignment.is_provisional and packet.chunks.intersect(working):
+                packet.chunks = packet.chunks & working
+            else:
                 self._packets[worker.name].remove(packet)
                 ended.append(packet)
         return ended

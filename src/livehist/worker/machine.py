@@ -15,6 +15,7 @@ from livehist.scheduling.parent import SILENCE_TIMEOUT_SECONDS
 from livehist.scheduling.uplink import Uplink
 
 HEARTBEAT_SECONDS = 0.6
+PROVISIONAL_PACKET_SECONDS = 0.25
 MAX_ATTACHED_PARTIAL_BYTES = 32 * 1024
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
@@ -28,6 +29,7 @@ class Work:
     job: Job
     chunks: BitMap
     source: Assignment | Collection
+    release_at: float = math.inf  # Finite while a provisional packet runs.
 
 
 @dataclass(slots=True)
@@ -42,6 +44,14 @@ class ShortenPacket:
 
 
 @dataclass(slots=True)
+class ReleaseChunks:
+    """Call `Executors.release_chunks`, and pass its result to `finish_release`."""
+
+    job_id: str
+    chunks: BitMap
+
+
+@dataclass(slots=True)
 class Deliver:
     """Perform `merge`, send the result to the sub-master at `address`, and call `finish_delivery`."""
 
@@ -49,7 +59,7 @@ class Deliver:
     address: str
 
 
-Command = Send | Merge | Work | CancelWork | ShortenPacket | Deliver
+Command = Send | Merge | Work | CancelWork | ShortenPacket | ReleaseChunks | Deliver
 
 
 class _WorkerJob:
@@ -75,6 +85,10 @@ class _WorkerJob:
         holding.is_final = not self.work
         holding.is_sending = bool(self.deliveries) or self.buffer.has_credit
         return holding
+
+    def has_outputs(self, chunks: BitMap) -> bool:
+        """A claim names chunks, not packets, so a second copy of a chunk must not wait beside the first."""
+        return chunks.intersect(self.build_holding().finished)
 
     def encode_attachment(self) -> bytes | None:
         """Return the small partial of a job's only packet, once. In a report it needs no credit and no call."""
@@ -148,13 +162,20 @@ class WorkerMachine:
         job = self._jobs.get(work.job.id)
         if job is not None and work in job.work:
             job.work.remove(work)
-            # A claim names chunks, not packets, so a second copy of a chunk must not wait beside the first.
-            if partial is not None and not partial.coverage.intersect(job.build_holding().finished):
+            if not self._queued and (chunks := [item.chunks for item in job.work if item.release_at < math.inf]):
+                self._commands.append(ReleaseChunks(work.job.id, BitMap().union(*chunks)))
+            if partial is not None and partial.coverage.issubset(work.chunks) and not job.has_outputs(partial.coverage):
                 job.unclaimed.append(partial)
                 if job.work and _can_defer_report(work, partial):
                     self._has_deferred_report = True
                     return
         self._is_report_due = True
+
+    def finish_release(self, job_id: str, chunks: BitMap) -> None:
+        for work in self._running:
+            if work.job.id == job_id and work.chunks.intersect(chunks):
+                work.chunks, work.release_at = work.chunks - chunks, math.inf
+                self._is_report_due = True
 
     def finish_merge(self, merge: Merge, partial: Partial) -> None:
         if job := self._jobs.get(merge.job_id):
@@ -192,6 +213,7 @@ class WorkerMachine:
             self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
         self._is_report_due |= now - self.uplink.reported_at >= HEARTBEAT_SECONDS
         self._is_report_due |= self._has_deferred_report and self._has_open_pull
+        self._commands += [ReleaseChunks(work.job.id, work.chunks) for work in self._running if now >= work.release_at]
         if self._submaster_index != 0 and now - self._probed_at >= HEARTBEAT_SECONDS:
             self._probed_at = now
             self._commands.append(Send(self._submaster_addresses[0], Probe(self._address)))
@@ -200,8 +222,10 @@ class WorkerMachine:
         commands, self._commands = self._commands, []
         address = self._submaster_addresses[self._submaster_index]
         while self._queued and len(self._running) < self._slot_count and now < self.uplink.lease_deadline:
-            self._running.append(self._queued.pop(0))
-            commands.append(self._running[-1])
+            self._running.append(work := self._queued.pop(0))
+            commands.append(work)
+            if isinstance(work.source, Assignment) and work.source.is_provisional:
+                work.release_at = now + PROVISIONAL_PACKET_SECONDS
         for job in self._jobs.values():
             if job.buffer.has_credit and (merge := job.buffer.take_all()):
                 job.deliveries.append(merge)

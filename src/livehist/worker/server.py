@@ -24,7 +24,7 @@ from livehist.scheduling.parent import MAX_TICK_GAP_SECONDS
 from livehist.scheduling.ticker import call_periodically
 from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
-from livehist.worker.machine import CancelWork, Deliver, ShortenPacket, Work, WorkerMachine
+from livehist.worker.machine import CancelWork, Deliver, ReleaseChunks, ShortenPacket, Work, WorkerMachine
 
 TICK_SECONDS = 0.1
 ARTIFACT_CACHE_BYTES = 32 * 1024**2
@@ -118,6 +118,10 @@ class WorkerServer:
                     self._work_tasks[work].cancel()
                 case ShortenPacket():
                     self._executors.shorten_packet()
+                case ReleaseChunks(job_id, chunks):
+                    if released := self._executors.release_chunks(job_id, chunks):
+                        self._machine.finish_release(job_id, released)
+                        asyncio.get_running_loop().call_soon(self._execute_commands)
                 case Merge():
                     self._tasks.spawn(self._merge_partials(command))
                 case Deliver(merge, address):
