@@ -75,6 +75,8 @@ class AnalysisLoader:
 
     def has_unseeded_generators(self) -> bool:
         """Return whether the last chunk imported a shipped module that may have created a random generator."""
+        if len(self._finder.names) == len(self._loaded_modules):
+            return False
         return bool(self._finder.list_modules().keys() - self._loaded_modules.keys() and find_generators())
 
     def _import_analysis(self) -> Any:

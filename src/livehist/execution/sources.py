@@ -3,7 +3,6 @@
 import functools
 import queue
 import threading
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 
@@ -15,7 +14,24 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord, is_url
 
-TrackRead = Callable[[], AbstractContextManager[None]]
+
+class _ReadTracker:
+    """A context manager that counts the reads of one file that are under way, in any thread."""
+
+    def __init__(self, on_change: Callable[[], None], lock: AbstractContextManager[bool]) -> None:
+        self.read_count = 0
+        self._on_change = on_change
+        self._lock = lock
+
+    def __enter__(self) -> None:
+        with self._lock:
+            self.read_count += 1
+            self._on_change()
+
+    def __exit__(self, *_: object) -> None:
+        with self._lock:
+            self.read_count -= 1
+            self._on_change()
 
 
 class RemoteSource:
@@ -56,26 +72,26 @@ class RemoteSource:
 class _TrackedFileSource(FileSource):
     """A local file. The reader recognizes the base class, and leaves prefetching to the kernel."""
 
-    def __init__(self, location: FileLocation, file: FileRecord, track_read: TrackRead) -> None:
-        self._track_read = track_read
-        with track_read():
+    def __init__(self, location: FileLocation, file: FileRecord, tracker: _ReadTracker) -> None:
+        self._tracker = tracker
+        with tracker:
             super().__init__(location.location, file.tree, location.index_directory, expected=file)
 
     def read_ranges(self, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
-        with self._track_read():
+        with self._tracker:
             return super().read_ranges(ranges)
 
     def start_readahead(self, ranges: Sequence[tuple[int, int]]) -> None:
-        with self._track_read():  # It blocks while the disk's queue is full.
+        with self._tracker:  # It blocks while the disk's queue is full.
             super().start_readahead(ranges)
 
 
 class _DeferredSource:
     """A file on the network. It opens on first use, which may be in the reader's prefetch thread."""
 
-    def __init__(self, open_inner: Callable[[], Source], track_read: TrackRead) -> None:
+    def __init__(self, open_inner: Callable[[], Source], tracker: _ReadTracker) -> None:
         self._open_inner = open_inner
-        self._track_read = track_read
+        self._tracker = tracker
         self._inner: Source | None = None
         self._reading_threads: set[int] = set()
         self._lock = threading.Lock()
@@ -106,7 +122,7 @@ class _DeferredSource:
     def _use_inner(self) -> Iterator[Source]:
         self._reading_threads.add(threading.get_ident())
         try:
-            with self._track_read():
+            with self._tracker:
                 with self._lock:
                     if self._is_closed:
                         raise ReadError("the file was read after its chunk had ended")
@@ -127,14 +143,15 @@ class PacketSources:
         self._status = status
         self._lock = threading.Lock()
         self._sources: dict[FileRecord, Source] = {}
-        self._read_counts: Counter[str] = Counter()
+        self._trackers = {chunk.file.name: _ReadTracker(self._publish_position, self._lock) for chunk in packet.chunks}
         self._position = 0
 
     def select_source(self, position: int) -> Source:
         """Return the source of the chunk at `position`, which is at fault if a read of its file hangs from now on."""
         file = self._packet.chunks[position].file
-        self._position = position
-        self._add_read_count(file.name, 0)
+        with self._lock:
+            self._position = position
+            self._publish_position()
         if (source := self._sources.get(file)) is None:
             source = self._open_source(self._packet.chunks[position], self._packet.locations[position])
             self._sources[file] = source
@@ -151,24 +168,14 @@ class PacketSources:
             self._status = SharedStatus()  # A prefetch that ends later must not affect the next packet.
 
     def _open_source(self, chunk: Chunk, location: FileLocation | None) -> Source:
-        track_read = functools.partial(self._track_read, chunk.file.name)
+        tracker = self._trackers[chunk.file.name]
         if location is None:
-            return _DeferredSource(lambda: RemoteSource(self._channels, chunk.index), track_read)
+            return _DeferredSource(lambda: RemoteSource(self._channels, chunk.index), tracker)
         if is_url(location.location):
             open_url = functools.partial(open_source, location.location, chunk.file, location.index_directory)
-            return _DeferredSource(open_url, track_read)
-        return _TrackedFileSource(location, chunk.file, track_read)
+            return _DeferredSource(open_url, tracker)
+        return _TrackedFileSource(location, chunk.file, tracker)
 
-    @contextmanager
-    def _track_read(self, file_name: str) -> Iterator[None]:
-        self._add_read_count(file_name, 1)
-        try:
-            yield
-        finally:
-            self._add_read_count(file_name, -1)
-
-    def _add_read_count(self, file_name: str, change: int) -> None:
-        with self._lock:
-            self._read_counts[file_name] += change
-            is_reading = self._read_counts[self._packet.chunks[self._position].file.name] > 0
-            self._status.reading_position = self._position if is_reading else -1
+    def _publish_position(self) -> None:
+        is_reading = self._trackers[self._packet.chunks[self._position].file.name].read_count > 0
+        self._status.reading_position = self._position if is_reading else -1
