@@ -3,6 +3,7 @@
 from collections import deque
 
 MIN_PACKET_SECONDS = 0.05
+MIN_DEDICATED_PACKET_SECONDS = 0.2  # For the only job of a site's only worker, whose slots share one queue.
 MIN_TAIL_PACKET_SECONDS = 0.01  # Even if less work remains per slot: a packet costs about 3 ms.
 MAX_PACKET_SECONDS = 1.0
 REMAINING_TIME_DIVISOR = 4
@@ -32,14 +33,20 @@ class ChunkTimes:
 
 
 def compute_packet_size(
-    times: ChunkTimes, worker: str, pending_count: int, slot_count: float, partial_bytes: int
+    times: ChunkTimes,
+    worker: str,
+    pending_count: int,
+    slot_count: float,
+    partial_bytes: int,
+    is_dedicated: bool = False,
 ) -> int:
     """Return the number of chunks that `worker` processes in a quarter of the job's remaining time, within limits."""
     chunk_seconds = times.estimate_seconds(worker)
     if chunk_seconds is None or times.median is None:
         return 1
     remaining_seconds = pending_count * times.median / slot_count
-    min_seconds = min(remaining_seconds, max(MIN_PACKET_SECONDS, partial_bytes * PACKET_SECONDS_PER_BYTE))
+    min_seconds = MIN_DEDICATED_PACKET_SECONDS if is_dedicated else MIN_PACKET_SECONDS
+    min_seconds = min(remaining_seconds, max(min_seconds, partial_bytes * PACKET_SECONDS_PER_BYTE))
     seconds = min(
         MAX_PACKET_SECONDS, max(MIN_TAIL_PACKET_SECONDS, min_seconds, remaining_seconds / REMAINING_TIME_DIVISOR)
     )

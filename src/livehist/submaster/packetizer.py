@@ -228,17 +228,21 @@ class Packetizer(Parent[SiteJob]):
         if job.is_starved and self._job_order.is_contended:
             return 1
         slot_count = self.slot_count * (1.0 if job.is_short else self._job_order.compute_backlog_fraction(job))
-        return compute_packet_size(job.times, worker.name, len(job.ledger.pending), slot_count, job.partial_bytes)
+        return compute_packet_size(
+            job.times, worker.name, len(job.ledger.pending), slot_count, job.partial_bytes, self._is_dedicated(worker)
+        )
 
     def _compute_provisional_size(self, job: SiteJob, worker: Child) -> int:
         """Divide a small, unmeasured job among the slots of a worker that runs all of it. Otherwise return 0."""
         chunk_count, free_slot_count = job.spec.chunk_count, self._slots.count_free_slots(worker)
-        if job.times.median is not None or len(self.jobs) > 1 or free_slot_count <= 0:
+        if job.times.median is not None or free_slot_count <= 0 or not self._is_dedicated(worker):
             return 0
-        has_whole_job = 1 < worker.slot_count == self.slot_count and len(job.ledger.owned) == chunk_count
-        if not has_whole_job or chunk_count > MAX_PROVISIONAL_CHUNKS_PER_SLOT * self.slot_count:
+        if len(job.ledger.owned) < chunk_count or chunk_count > MAX_PROVISIONAL_CHUNKS_PER_SLOT * self.slot_count:
             return 0
         return math.ceil(min(len(job.ledger.pending) / free_slot_count, chunk_count / self.slot_count))
+
+    def _is_dedicated(self, worker: Child) -> bool:
+        return 1 < worker.slot_count == self.slot_count and len(self.jobs) == 1
 
     def _is_eligible(self, worker: Child, now: float) -> bool:
         return now < self.lease_deadline and worker.is_responsive(now)
