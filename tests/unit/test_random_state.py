@@ -3,7 +3,7 @@ import random
 import numpy as np
 import pytest
 
-from livehist.execution.random_state import seed_global_generators
+from livehist.execution.global_generators import seed_global_generators
 
 
 @pytest.mark.parametrize("seed", [bytes(16), b"\xff" * 16, random.Random(1).randbytes(16)], ids=bytes.hex)

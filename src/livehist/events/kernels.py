@@ -13,16 +13,16 @@ COPY_SIZE = 32
 _BYTE_COUNT_FLAG = 0x40000000
 
 
-def _can_cache() -> bool:
+def can_cache_kernels() -> bool:
     """numba refuses `cache=True` if neither the installation nor the home directory is writable."""
     try:
-        numba.njit(cache=True)(_can_cache)
+        numba.njit(cache=True)(can_cache_kernels)
     except RuntimeError:
         return False
     return True
 
 
-@numba.njit("void(uint32[::1], int64[::1])", cache=_can_cache(), nogil=True)
+@numba.njit("void(uint32[::1], int64[::1])", cache=can_cache_kernels(), nogil=True)
 def accumulate_counts(counts: NDArray[Any], offsets: NDArray[Any]) -> None:
     total = offsets[0] = 0
     stops = offsets[1:]
@@ -53,7 +53,7 @@ def _define_big_endian_load(typing_context: Any, address: Any) -> Any:
 _load_big_endian: Any = intrinsic(_define_big_endian_load)  # An unaligned uint32.
 
 
-@numba.njit("int64(uint8[::1], int64[::1], int64, uint8[::1], uint32[::1])", cache=_can_cache(), nogil=True)
+@numba.njit("int64(uint8[::1], int64[::1], int64, uint8[::1], uint32[::1])", cache=can_cache_kernels(), nogil=True)
 def extract_lists(
     content: NDArray[Any], ends: NDArray[Any], header_size: int, destination: NDArray[Any], sizes: NDArray[Any]
 ) -> int:
@@ -79,7 +79,7 @@ def extract_lists(
     return total if stop == data_size else -1
 
 
-@numba.njit([f"void(uint8[:, ::1], uint{bits}[::1])" for bits in (16, 32, 64)], cache=_can_cache(), nogil=True)
+@numba.njit([f"void(uint8[:, ::1], uint{bits}[::1])" for bits in (16, 32, 64)], cache=can_cache_kernels(), nogil=True)
 def join_byte_planes(planes: NDArray[Any], values: NDArray[Any]) -> None:
     """Set byte k of each value from `planes[k]`."""
     for index in range(len(values)):

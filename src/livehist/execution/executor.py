@@ -20,6 +20,7 @@ from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReade
 from livehist.events.sources import is_local
 from livehist.execution import failures
 from livehist.execution.channel import BlockingChannel
+from livehist.execution.global_generators import compute_seed, seed_global_generators
 from livehist.execution.loader import AnalysisLoader
 from livehist.execution.protocol import (
     FILES_DIRECTORY,
@@ -29,7 +30,6 @@ from livehist.execution.protocol import (
     TemplateSettings,
     TrimHeap,
 )
-from livehist.execution.random_state import compute_seed, seed_global_generators
 from livehist.execution.snapshot import LibraryObjects
 from livehist.execution.sources import PacketSources
 from livehist.model.chunks import Chunk

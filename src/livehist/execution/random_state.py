@@ -1,29 +1,13 @@
-"""A reproducible random stream per chunk, for the global generators and those that an analysis keeps."""
+"""A reproducible random stream per chunk, for the generators that an analysis keeps."""
 
 import gc
-import hashlib
 import random
 from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
-from numpy.random import mtrand
-
-from livehist.model.chunks import Chunk
 
 GENERATOR_TYPES = (random.Random, np.random.BitGenerator)
-_GLOBAL_GENERATOR = mtrand.get_bit_generator()
-
-
-def compute_seed(chunk: Chunk) -> bytes:
-    return hashlib.blake2s(b"%b %d" % (chunk.file.fingerprint, chunk.start), digest_size=16).digest()
-
-
-def seed_global_generators(seed: bytes) -> None:
-    """Forked executors would otherwise repeat the template's stream."""
-    random.seed(int.from_bytes(seed))
-    mtrand.set_bit_generator(_GLOBAL_GENERATOR)  # An earlier chunk may have replaced it.
-    np.random.seed(np.frombuffer(seed, np.uint32))
 
 
 def find_generators() -> list[Any]:
