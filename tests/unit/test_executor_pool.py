@@ -348,9 +348,11 @@ def test_lease_is_checked_before_every_chunk(node):
 
 @pytest.mark.parametrize("releases_chunks", [False, True])
 def test_shortened_packet_returns_its_current_chunk(node, releases_chunks):
+    marker_name = f"started-{releases_chunks}"
+
     def analysis(events):
-        if not os.path.islink("started"):
-            os.symlink("target", "started")
+        if not os.path.islink(marker_name):
+            os.symlink("target", marker_name)
             while not os.path.exists("released"):
                 time.sleep(0.01)
         return 1
@@ -358,7 +360,7 @@ def test_shortened_packet_returns_its_current_chunk(node, releases_chunks):
     async def run_packets():
         job, chunks = node.build_job(analysis), node.build_chunks()
         task = asyncio.create_task(node.pool.run_packet(job, chunks, {}))
-        while not (links := list(node.directory.glob("state/scratch/code/*/files/started*"))):
+        while not (links := list(node.directory.glob(f"state/scratch/code/*/files/{marker_name}*"))):
             assert not task.done()
             await asyncio.sleep(0.01)
         if releases_chunks:

@@ -59,7 +59,7 @@ def test_short_packets_of_the_tail_wait_at_a_sites_only_worker(worker_names, chu
     grant_chunks(machine, workers, spec, plan.chunks[:10], now=0.0).times.add_sample("a", chunk_seconds)
     assert len(workers[0].assigned) == 4
     tick_without_progress(machine, workers, [0.01])
-    assert len(workers[0].assigned) == expected_count
+    assert machine.packetizer.jobs[spec.id].packet_count == expected_count
 
 
 @pytest.mark.parametrize(

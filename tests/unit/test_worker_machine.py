@@ -1,5 +1,8 @@
 import math
 
+import hist
+import numpy as np
+import pytest
 from pyroaring import BitMap
 
 from livehist.model.control_messages import Assignment, Capacity, Directive, Holding, Orders
@@ -19,22 +22,66 @@ def take_holdings(machine):
 
 
 def assign_packets(machine, packets, sequence, is_provisional=False):
-    spec, plan = build_job("a" * 10)
+    spec, plan = build_job("a" * 12)
     assignments = [Assignment(plan.build_chunks(BitMap(packet)), is_provisional=is_provisional) for packet in packets]
     orders = {"job": Orders(spec, assignments)}
     machine.receive_directive(Directive("site", "site", sequence, "first", 1, math.inf, orders), now=0.0)
 
 
-def start_packets(packets, is_provisional=False):
-    """Return a worker that runs one of `packets` in each slot and has sent its heartbeat, and their `Work`."""
-    machine = WorkerMachine("a", "a", "first", ["site"], Capacity("site", {"a": len(packets)}, {}))
+def start_packets(packets, is_provisional=False, slot_count=None):
+    """Return a worker that has sent its heartbeat, and the `Work` that it has started."""
+    machine = WorkerMachine("a", "a", "first", ["site"], Capacity("site", {"a": slot_count or len(packets)}, {}))
     assign_packets(machine, packets, sequence=1, is_provisional=is_provisional)
     machine.tick(0.0, is_stalled=False)
     return machine, take_commands(machine, Work)
 
 
-def finish_work(machine, work, coverage=None):
-    machine.finish_work(work, Partial(coverage or work.chunks, Outputs.from_user(1, 0)), None)
+def finish_work(machine, work, coverage=None, value=1):
+    machine.finish_work(work, Partial(coverage or work.chunks, Outputs.from_user(value, 0)), None)
+
+
+def finish_packet(machine, work, value):
+    """Return the reports that follow."""
+    finish_work(machine, work, value=value)
+    return [command.message for command in take_commands(machine, Send)]
+
+
+def test_only_packet_of_a_job_travels_in_its_report():
+    machine, [work] = start_packets([[0]])
+    [report] = finish_packet(machine, work, 7)
+    assert Partial.decode(report.partials["job"]).outputs.to_user() == 7
+
+
+@pytest.mark.parametrize(
+    "value",
+    [np.ones(10_000), hist.Hist.new.Var(np.arange(1e5)).StrCat([], growth=True).Double()],
+    ids=["bins", "edges"],
+)
+def test_large_partial_waits_for_a_credit(value):
+    machine, [work] = start_packets([[0]])
+    [report] = finish_packet(machine, work, value)
+    assert not report.partials
+    assert report.holdings["job"].ready_bytes
+
+
+def test_packets_share_a_report_until_the_queue_runs_low():
+    machine, running = start_packets([[index] for index in range(12)], slot_count=8)
+    first, second, [report] = (finish_packet(machine, work, 1) for work in running[:3])
+    assert first == second == []
+    assert list(report.holdings["job"].finished) == [0, 1, 2]
+
+
+def test_drained_worker_returns_to_its_own_site_although_it_is_offered_packets():
+    machine = WorkerMachine("worker", "worker:1", "first", ["own:1", "other:1"], Capacity("site", {"worker": 1}, {}))
+    for now in (0.0, 30.0):
+        machine.tick(now, is_stalled=False)
+    assert machine.take_commands(30.0)[-1].address == "other:1"
+    machine.receive_probe_reply(30.0)
+    spec, plan = build_job("a")
+    orders = {"job": Orders(spec, [Assignment(plan.chunks)])}
+    machine.receive_directive(Directive("other:1", "parent", 1, "first", 1, 40.0, orders), 30.0)
+    machine.tick(30.1, is_stalled=False)
+    assert [command.address for command in machine.take_commands(30.1)] == ["own:1"]
 
 
 def test_packets_share_a_report_while_the_submaster_knows_of_an_idle_slot():

@@ -248,7 +248,7 @@ class WorkerMachine:
         return any(holding.working or holding.finished for holding in holdings)
 
     def _needs_pull(self) -> bool:
-        return not self._has_open_pull and len(self._queued) <= math.ceil(self._slot_count / 4)
+        return not self._has_open_pull and len(self._queued) < math.ceil(self._slot_count / 4)
 
     def _attach(self, submaster_index: int, now: float) -> None:
         self._submaster_index = submaster_index
