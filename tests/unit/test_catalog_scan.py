@@ -10,7 +10,13 @@ from livehist.catalog.catalog import Catalog, SiteLocation
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
 from livehist.model.catalog_messages import AwaitScan, DescribeFiles, Descriptions, ListFiles, Listing, ScanProgress
-from livehist.model.client_messages import ForgetStorageRoot, GetManifest, RegisterDataset, VerifyDataset
+from livehist.model.client_messages import (
+    ForgetStorageRoot,
+    GetManifest,
+    RefreshDataset,
+    RegisterDataset,
+    VerifyDataset,
+)
 from livehist.model.codec import decode, encode
 from livehist.model.files import FilePattern, FileRecord
 from livehist.model.message import Done
@@ -57,8 +63,8 @@ class SimulatedCluster:
                 return answer
             message = AwaitScan(answer.scan_id)
 
-    async def register_dataset(self):
-        return (await self.send_request(RegisterDataset("dy"))).datasets[0]
+    async def register_dataset(self, request_id=None):
+        return (await self.send_request(RegisterDataset("dy", request_id=request_id))).datasets[0]
 
     async def call(self, address, message, payload=(), *, timeout):
         try:
@@ -103,9 +109,9 @@ async def test_long_registration_is_spread_over_servers_and_joined_by_a_repeated
     cluster = SimulatedCluster(seconds_per_file=20)
     cluster.add_root("cern", "eos", file_count=200, server_count=4)
     await cluster.start_leader()
-    first = asyncio.create_task(cluster.register_dataset())
+    first = asyncio.create_task(cluster.register_dataset("first"))
     await asyncio.sleep(600)
-    assert await cluster.register_dataset() == await first
+    assert await cluster.register_dataset("second") == await first
     assert list(cluster.described_counts.values()) == [50] * 4
 
 
@@ -130,6 +136,21 @@ async def test_node_that_goes_silent_during_a_scan_fails_it_by_name(address, mes
         await cluster.register_dataset()
     with pytest.raises(NotFoundError):
         cluster.catalog.get_dataset("dy")
+
+
+@pytest.mark.parametrize("request_type", [RegisterDataset, RefreshDataset])
+@run_with_virtual_clock
+async def test_new_leader_confirms_a_stored_registration_without_a_scan(request_type):
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=1)
+    await cluster.start_leader()
+    await cluster.register_dataset()
+    lost_response = await cluster.send_request(request_type("dy", request_id="repeated"))
+    cluster.servers_by_site["cern"] = None
+    await cluster.start_leader()
+    assert await cluster.send_request(request_type("dy", request_id="repeated")) == lost_response
+    with pytest.raises(RegistrationError, match="site cern"):
+        await cluster.send_request(request_type("dy", request_id="new"))
 
 
 @run_with_virtual_clock

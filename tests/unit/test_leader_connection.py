@@ -116,6 +116,20 @@ def test_older_view_from_a_stale_master_is_discarded(masters, client):
     assert [query.describe_outputs(), query.describe_outputs()] == [[7], [7]]
 
 
+def test_repeated_registration_keeps_its_request_id(masters, client):
+    request_ids = []
+
+    def answer_second_attempts(message):
+        request_ids.append(message.request_id)
+        return Done() if len(request_ids) % 2 else Datasets([None])
+
+    masters.answer = answer_second_attempts
+    client.register_dataset("dy", "dy/*.root")
+    client.refresh_dataset("dy")
+    assert request_ids[0] == request_ids[1] != request_ids[2] == request_ids[3]
+    assert None not in request_ids
+
+
 def test_scan_is_repeated_when_the_leader_has_lost_it(masters, client):
     answers = iter([ScanProgress("1-0", 1, 4), Done(), ScanProgress("2-0", 3, 4), Verification(["changed"])])
     masters.answer = lambda message: next(answers)

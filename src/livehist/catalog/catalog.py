@@ -10,6 +10,7 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 from msgspec import Raw, Struct
+from msgspec.structs import replace
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
 from livehist.catalog.manifests import MAX_FILE_COUNT, truncate_problems
@@ -72,6 +73,7 @@ class _Entry(Struct, frozen=True):
     patterns_blob: str
     allow_duplicates: bool
     format_version: int = ENTRY_FORMAT_VERSION
+    request_id: str | None = None
 
 
 class _LoadedManifest(NamedTuple):
@@ -135,6 +137,7 @@ class Catalog:
         self._scans.close()
 
     async def handle_request(self, request: Request) -> Reply:
+        scan_key = request.message
         match request.message:
             case ListDatasets(name):
                 names = sorted(self._entries) if name is None else [name]
@@ -150,7 +153,12 @@ class Catalog:
                 return Reply()
             case AwaitScan(scan_id):
                 return Reply(await self._scans.await_scan(scan_id))
-        return Reply(await self._scans.await_scan(self._scans.start_scan(request, self._prepare_scan(request))))
+            case RegisterDataset() | RefreshDataset() as change if change.request_id is not None:
+                if (entry := self._entries.get(change.name)) and entry.request_id == change.request_id:
+                    return Reply(Datasets([entry.info]))
+                scan_key = replace(change, request_id=None)  # Otherwise identical requests share a running scan.
+        scan_id = self._scans.start_scan((request.user, scan_key, request.payload), self._prepare_scan(request))
+        return Reply(await self._scans.await_scan(scan_id))
 
     def get_dataset(self, name: str) -> DatasetInfo:
         return self._get_entry(name).info
@@ -166,6 +174,7 @@ class Catalog:
         metadata: Mapping[str, Any] | None = None,
         patterns: Sequence[FilePattern] = (),
         allow_duplicates: bool = False,
+        request_id: str | None = None,
     ) -> DatasetInfo:
         """Store a data set durably, replacing any other called `name`."""
         manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
@@ -178,7 +187,7 @@ class Catalog:
             info = DatasetInfo(
                 name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {})
             )
-            entry = _Entry(info, blobs[1], allow_duplicates)
+            entry = _Entry(info, blobs[1], allow_duplicates, request_id=request_id)
             await self._store.commit({DATASET_PREFIX + name: encode(entry)})
             self._remove_entry(name)
             self._entries[name] = entry
@@ -259,9 +268,9 @@ class Catalog:
                 _check_registration(message)
                 self._authorize_change(name, request.user)
                 return functools.partial(self._register_dataset, message, request.payload, request.user, None)
-            case RefreshDataset(name):
+            case RefreshDataset(name, request_id):
                 self._authorize_change(name, request.user)
-                return functools.partial(self._refresh_dataset, self._get_entry(name), request.user)
+                return functools.partial(self._refresh_dataset, self._get_entry(name), request_id, request.user)
             case CheckFiles():
                 return functools.partial(self._check_files, request.payload)
             case VerifyDataset(name):
@@ -279,10 +288,15 @@ class Catalog:
             if expected is not None and self._entries.get(name) is not expected:
                 raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
             owner = self._authorize_change(name, user)
-            return Datasets([await self.add_dataset(name, owner, files, message.metadata, patterns, allow_duplicates)])
+            info = await self.add_dataset(
+                name, owner, files, message.metadata, patterns, allow_duplicates, message.request_id
+            )
+        return Datasets([info])
 
-    async def _refresh_dataset(self, entry: _Entry, user: str | None, scan: ClusterScan) -> Datasets:
-        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
+    async def _refresh_dataset(
+        self, entry: _Entry, request_id: str | None, user: str | None, scan: ClusterScan
+    ) -> Datasets:
+        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates, request_id)
         return await self._register_dataset(message, await self._blobs.get(entry.patterns_blob), user, entry, scan)
 
     async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:

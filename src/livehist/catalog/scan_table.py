@@ -11,7 +11,6 @@ from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableErro
 from livehist.model.catalog_messages import ScanProgress
 from livehist.model.codec import encode
 from livehist.model.message import Done, Message
-from livehist.transport.interface import Request
 
 POLL_SECONDS = 0.5
 MAX_RUNNING_SCANS = 256
@@ -33,9 +32,9 @@ class ScanTable:
         self._finished: dict[str, _Entry] = {}
         self._scan_id_by_digest: dict[bytes, str] = {}
 
-    def start_scan(self, request: Request, run_scan: RunScan) -> str:
-        """Return the ID of the running scan that an identical request began, or else of a new one."""
-        digest = hashlib.sha256(encode((request.user, request.message, request.payload))).digest()
+    def start_scan(self, key: object, run_scan: RunScan) -> str:
+        """Return the ID of the running scan that has an equal `key`, or else of a new one."""
+        digest = hashlib.sha256(encode(key)).digest()
         if digest not in self._scan_id_by_digest:
             if len(self._running) >= MAX_RUNNING_SCANS:
                 raise InvalidRequestError(f"{MAX_RUNNING_SCANS} scans are in progress, which is the limit")

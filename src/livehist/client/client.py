@@ -103,13 +103,13 @@ class Client:
         """
         specification = parse_dataset(name, patterns, tree)
         metadata = check_metadata(name, specification.metadata) | check_metadata(name, metadata)
-        request = messages.RegisterDataset(name, metadata, bool(allow_duplicates))
+        request = messages.RegisterDataset(name, metadata, bool(allow_duplicates), secrets.token_hex(8))
         response = self._run_scan(request, [_encode_patterns(specification.patterns)], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
 
     def refresh_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> DatasetInfo:
         """Register `name` again with its original patterns, to take in added, changed and removed files."""
-        response = self._run_scan(messages.RefreshDataset(name), [], report_progress)
+        response = self._run_scan(messages.RefreshDataset(name, secrets.token_hex(8)), [], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
 
     def verify_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> list[str]:

@@ -20,17 +20,22 @@ class Leader(Message):
 
 
 class RegisterDataset(Message):
-    """The payload is an encoded `list[FilePattern]`. Answered with `Datasets`."""
+    """The payload is an encoded `list[FilePattern]`. Answered with `Datasets`.
+
+    If a request with the same `request_id` has stored the data set, no scan is repeated.
+    """
 
     name: str
     metadata: dict[str, Any] = {}
     allow_duplicates: bool = False
+    request_id: str | None = None
 
 
 class RefreshDataset(Message):
     """Repeat the registration with its original patterns. Answered with `Datasets`."""
 
     name: str
+    request_id: str | None = None
 
 
 class DeleteDataset(Message):
