@@ -6,11 +6,13 @@ from collections import Counter, defaultdict
 import pytest
 
 from livehist.catalog import catalog as catalog_module
+from livehist.catalog import request_results
 from livehist.catalog.catalog import Catalog, SiteLocation
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
 from livehist.model.catalog_messages import AwaitScan, DescribeFiles, Descriptions, ListFiles, Listing, ScanProgress
 from livehist.model.client_messages import (
+    DeleteDataset,
     ForgetStorageRoot,
     GetManifest,
     RefreshDataset,
@@ -151,6 +153,32 @@ async def test_new_leader_confirms_a_stored_registration_without_a_scan(request_
     assert await cluster.send_request(request_type("dy", request_id="repeated")) == lost_response
     with pytest.raises(RegistrationError, match="site cern"):
         await cluster.send_request(request_type("dy", request_id="new"))
+
+
+@run_with_virtual_clock
+async def test_repeated_registration_undoes_no_later_change():
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=1)
+    await cluster.start_leader()
+    first, second = await cluster.register_dataset("first"), await cluster.register_dataset("second")
+    assert await cluster.register_dataset("first") == first
+    assert cluster.catalog.get_dataset("dy") == second != first
+    await cluster.send_request(DeleteDataset("dy", second.manifest_blob))
+    await cluster.start_leader()
+    assert await cluster.register_dataset("first") == first
+    with pytest.raises(NotFoundError):
+        cluster.catalog.get_dataset("dy")
+
+
+@run_with_virtual_clock
+async def test_only_the_newest_request_results_are_stored(monkeypatch):
+    monkeypatch.setattr(request_results, "MAX_RESULT_COUNT", 3)
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=1)
+    await cluster.start_leader()
+    results = [await cluster.register_dataset(request_id) for request_id in "abcde"]
+    stored = await cluster.metadata.get_prefix(request_results.RESULT_PREFIX)
+    assert set(stored.values()) == set(map(encode, results[-3:]))
 
 
 @run_with_virtual_clock

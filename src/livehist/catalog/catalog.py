@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
 from livehist.catalog.manifests import MAX_FILE_COUNT, truncate_problems
 from livehist.catalog.patterns import normalize_pattern
+from livehist.catalog.request_results import RequestResults
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError
 from livehist.model.catalog_messages import AwaitScan
@@ -73,7 +74,6 @@ class _Entry(Struct, frozen=True):
     patterns_blob: str
     allow_duplicates: bool
     format_version: int = ENTRY_FORMAT_VERSION
-    request_id: str | None = None
 
 
 class _LoadedManifest(NamedTuple):
@@ -120,13 +120,15 @@ class Catalog:
         self._blobs = blobs
         self._scans = ScanTable(store.term, lambda: ClusterScan(network, get_sites))
         self._entries: dict[str, _Entry] = {}
+        self._results = RequestResults(store)
         self._known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
         self._manifests = LRUCache[str, _LoadedManifest](MANIFEST_CACHE_BYTES, lambda loaded: len(loaded.content))
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
-        for key, value in (await self._store.get_prefix(DATASET_PREFIX)).items():
+        entries, _ = await asyncio.gather(self._store.get_prefix(DATASET_PREFIX), self._results.load())
+        for key, value in entries.items():
             entry = decode(value, _Entry)
             check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             self._entries[entry.info.name] = entry
@@ -154,8 +156,8 @@ class Catalog:
             case AwaitScan(scan_id):
                 return Reply(await self._scans.await_scan(scan_id))
             case RegisterDataset() | RefreshDataset() as change if change.request_id is not None:
-                if (entry := self._entries.get(change.name)) and entry.request_id == change.request_id:
-                    return Reply(Datasets([entry.info]))
+                if info := self._results.find_result(change.request_id):
+                    return Reply(Datasets([info]))
                 scan_key = replace(change, request_id=None)  # Otherwise identical requests share a running scan.
         scan_id = self._scans.start_scan((request.user, scan_key, request.payload), self._prepare_scan(request))
         return Reply(await self._scans.await_scan(scan_id))
@@ -187,8 +189,8 @@ class Catalog:
             info = DatasetInfo(
                 name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {})
             )
-            entry = _Entry(info, blobs[1], allow_duplicates, request_id=request_id)
-            await self._store.commit({DATASET_PREFIX + name: encode(entry)})
+            entry = _Entry(info, blobs[1], allow_duplicates)
+            await self._results.commit_result(request_id, info, {DATASET_PREFIX + name: encode(entry)})
             self._remove_entry(name)
             self._entries[name] = entry
             self._cache_manifest(info.manifest_blob, _LoadedManifest(manifest, content))
