@@ -2,7 +2,8 @@
 
 The target is 90% of a bare loop's throughput. At 360e978, runs of several seconds reached 86% with awkward code and 78%
 with compiled code. The first sections describe that state. [The later ones](#accounting-for-the-whole-gap) removed about
-half of the gap on the cheapest query; **90% over all five is not established.** docs/benchmarks.md has the current figures.
+half of the gap on the cheapest query; **90% over all five is not established.** [Short queries](short-queries.md) continues this
+entry, and docs/benchmarks.md has the current figures.
 
 ## Short and long runs
 

@@ -219,3 +219,26 @@ The logs do not show whether either loss interrupted a response from etcd, so th
 The first of these sequences began 104 s late. The last 8 of the 35 random power losses therefore came after the load, and the first
 table does not count them. To save machine time, the audit used four concurrent clients; it read all 511 queries, with 13 archive
 segments on each master.
+
+## A registration that failed and existed
+
+A run on one machine at 80c4aaa **violated the `registration` rule.** The leader of term 41 stored a data set, and the client
+got no response. It repeated the request in term 42, whose scan met an unreachable root and raised `RegistrationError`. The
+defect was as old as the catalog: a repeated registration was assumed to be harmless.
+
+The first fix, ca09571, stored a request ID in the data set's entry. An independent check showed that any later change erased
+that ID, so a retry could still overwrite another client's registration or restore a deleted data set. Since 2a86fde, the results
+of the last 1,000 requests have their own keys. That check's reproduction now passes, except for a call that joined another
+call's scan: only the first call's ID is stored.
+
+Each commit ran once, with seed 1 and 210 faults:
+
+| Commit | Queries | Views | Registrations | Lag (s) | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 80c4aaa | 387 | 6,028 | 119 | 4.9 (10.6) | 1 |
+| ca09571 | 491 | 7,277 | 138 | 6.6 (9.0) | 0 |
+| 2a86fde | 507 | 7,404 | 150 | 5.7 (7.9) | 0 |
+
+These sites have two workers, so they issue no [provisional packets](short-queries.md). A model that wrote none of the change ran
+715 queries on one-worker sites under 94 kills and pauses, with no violation in 2,347 views. It did not check the lag. About 5% of
+the simulator's seeds issue such packets.

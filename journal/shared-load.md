@@ -150,7 +150,7 @@ it and 9.0 to 9.5 s with it. There it cut the longest wait only from 4.5 to 4.9 
 
 The largest single cost under the leader's GIL was recomputing every job's orders for six sites at each submission. Reusing them
 until the next report cut `_complete_orders` from 13% to 5% of samples, in profiles of 60 and 120 workers. The leader's total CPU
-time did not change measurably. No other function of ours takes over 3% by itself, apart from socket writes.
+time did not change measurably, so 3c38ef6 removed that cache. No other function of ours takes over 3% by itself, apart from socket writes.
 
 ### Growth with finished queries
 
