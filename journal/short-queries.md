@@ -68,6 +68,13 @@ five compiled queries in ms; **every pair of ranges overlaps**:
 | Wide | 85 (82 to 91) | 81 (77 to 88) |
 | Long runs over 1,600 files | 2,019 (1,909 to 2,191) | 1,971 (1,757 to 2,077) |
 
+Against the peers, narrow files gave 1.93x before provisional packets, 2.06x at a145681 and 2.19x at 2a86fde. The code gained
+5 to 7%; the rest of the rise from 1.85x is the peers' slower times on that day's host.
+
+Against the bare loop, long compiled runs gave 87% at a145681 and 97% at 2a86fde, of which the last three changes explain about
+5 points. Side by side, Q1 reached 89% and Q4 94%. Two rounds on the other VM gave 95% and 96%; four more passed their limit of
+130 s while its host was overloaded.
+
 ## What failed
 
 | Option | Result |
