@@ -18,6 +18,7 @@ from livehist.execution import protocol
 from livehist.execution.channel import AsyncChannel
 from livehist.execution.profile import build_profile_environment
 from livehist.model.codec import Buffer
+from livehist.system.linux import create_memory_file
 
 MAX_PRINTED_BYTES = 16 << 10
 _READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
@@ -116,7 +117,7 @@ class ExecutorProcess:
         self._template = template
         self._pid: int | None = None
         self._initial_resident_bytes = 0
-        self._status_descriptor = os.memfd_create("livehist-status")
+        self._status_descriptor = create_memory_file("livehist-status")
         os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
         self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
         self._read_channels = [AsyncChannel() for _ in range(_READ_CHANNEL_COUNT)]

@@ -1,9 +1,10 @@
-"""Linux system calls that the standard library of Python 3.11 lacks."""
+"""Linux system calls that the standard library lacks in Python 3.11, or in builds for old systems (conda-forge)."""
 
 import ctypes
 import os
 from typing import Any
 
+_MFD_CLOEXEC = 1
 _PR_SET_PDEATHSIG = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -28,3 +29,8 @@ def set_parent_death_signal(signal_number: int, parent_pid: int) -> None:
     set_process_option(_PR_SET_PDEATHSIG, signal_number)
     if os.getppid() != parent_pid:
         os._exit(1)
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of a new anonymous file."""
+    return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
