@@ -22,6 +22,7 @@ class Listing(Struct):
 
     matches: list[tuple[int, str]]
     process_count: int
+    supports_globs: bool = True
 
 
 class DescribeFiles(Message):
@@ -39,10 +40,12 @@ class Descriptions(Struct):
 
     files: list[FileRecord] = []
     problems: list[str] = []
+    indexes: dict[str, bytes] = {}  # By `FileRecord.index_digest`.
 
     def extend(self, other: "Descriptions") -> None:
         self.files += other.files
         self.problems += other.problems
+        self.indexes |= other.indexes
 
 
 class ProbeFileService(Message):
