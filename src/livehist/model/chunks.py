@@ -118,9 +118,11 @@ class ChunkPlan:
         self._dataset_names = sorted(files_by_dataset)
         self._files: list[FileRecord] = []
         self._datasets: list[str] = []  # One per file.
+        self.dataset_sizes: dict[str, int] = {}  # Event counts without the limits.
         event_counts = []
         for name in self._dataset_names:
             files, counts = _select_files(files_by_dataset[name], max_events, fraction)
+            self.dataset_sizes[name] = sum(map(attrgetter("entry_count"), files_by_dataset[name]))
             self._files += files
             self._datasets += [name] * len(files)
             event_counts += counts

@@ -76,5 +76,10 @@ class View:
             for dataset, chunks in self._plan.chunks_by_dataset.items()
         }
 
+    @property
+    def dataset_sizes(self) -> dict[str, int]:
+        """The event count of each whole data set, including the events that `fraction` or `max_events` left out."""
+        return dict(self._plan.dataset_sizes)
+
     def __repr__(self) -> str:
         return f"<View {self.sequence} of {self.info.id}: {self.status}, {self.event_count}/{self.total_event_count}>"
