@@ -7,6 +7,7 @@ release it once.
 import ctypes
 import functools
 import itertools
+import threading
 from collections.abc import Sequence
 from typing import Any, NamedTuple, cast
 
@@ -36,6 +37,7 @@ MAX_BATCHED_PARAMETERS = 8
 _MAX_BRIEF_ADDITION_LENGTH = 8192
 _MAX_BRIEF_SCAN_LENGTH = 2**18
 _EmptyBuffer = ctypes.c_char * 0
+_LOAD_LOCK = threading.Lock()
 
 
 class Rows(NamedTuple):
@@ -61,6 +63,17 @@ def two_sum(left: Any, right: Any) -> Any:
 
 @functools.cache
 def load_kernels() -> dict[str, _Kernel]:
+    """Return the kernels of this process's only engine.
+
+    `functools.cache` runs concurrent first calls in parallel and keeps one result. Without the lock, the engines of the
+    other threads would be freed while their code runs.
+    """
+    with _LOAD_LOCK:
+        return _create_kernels()
+
+
+@functools.cache
+def _create_kernels() -> dict[str, _Kernel]:
     from livehist.outputs.object_code import create_engine  # A client that gets only small outputs needs no LLVM.
 
     engine = create_engine()
