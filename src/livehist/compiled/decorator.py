@@ -20,13 +20,10 @@ from numba import typed
 from numba.core.errors import TypingError
 
 from livehist.compiled.arguments import Argument, UsedNodes, convert_arguments
-from livehist.compiled.float32_math import register_float32_functions
 from livehist.compiled.program import SOURCE_ATTRIBUTE, Program, create_dispatcher
 from livehist.compiled.schema import Schema, prune_node
 
 _UNKNOWN_FIELD_PATTERN = re.compile(r"Unknown attribute '(\w+)' of type (?:OptionalType\()?([^#\s]+)#")
-
-register_float32_functions()
 
 
 class _Kernel(NamedTuple):
