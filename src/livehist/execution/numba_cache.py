@@ -21,7 +21,7 @@ from numba.core import bytecode, caching, errors, registry, target_extension, ut
 from numba.core.compiler_lock import global_compiler_lock
 
 from livehist.compiled.program import Program
-from livehist.execution.local_modules import is_local_path
+from livehist.execution.bounds_checks import install_ufunc_checks, needs_bounds_checks
 from livehist.execution.pickling import AnalysisPickler
 
 
@@ -86,10 +86,8 @@ class SharingDispatcher(registry.CPUDispatcher):
 
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
         super().__init__(*arguments, **keywords)
-        is_user_code = is_local_path(self.py_func.__module__ or "", self.py_func.__code__.co_filename)
-        if is_user_code and self.targetoptions.get("boundscheck") is not False:
-            # An unchecked index would read what earlier chunks left in memory. A parallel loop would swallow the
-            # IndexError, and gains nothing with one thread.
+        if needs_bounds_checks(self.py_func, self.targetoptions):
+            # A parallel loop would discard the IndexError, and gains nothing with one thread.
             self.targetoptions.update(boundscheck=True, parallel=False)
 
     def enable_caching(self) -> None:
@@ -130,7 +128,8 @@ class SharingDispatcher(registry.CPUDispatcher):
 
 
 def install_dispatcher() -> None:
-    """Make `numba.jit` create `SharingDispatcher` objects from now on."""
+    """Make `numba.jit` create `SharingDispatcher` objects from now on, and check the indexes of ufuncs."""
+    install_ufunc_checks()
     target = target_extension.target_registry["cpu"]
     del target_extension.dispatcher_registry[target]
     target_extension.dispatcher_registry[target] = SharingDispatcher
