@@ -1,39 +1,74 @@
-"""A reproducible random stream per chunk, for the global generators of `random` and `numpy.random`."""
+"""A reproducible random stream per chunk, for the process's global generators and for generators without a seed."""
 
-import ctypes
+import functools
 import hashlib
 import random
-import struct
+import secrets
+import sys
+import traceback
+from collections import Counter
+from typing import Any
 
-import numba
 import numpy as np
-from numpy.random import mtrand
-from numpy.typing import NDArray
+from numba._helperlib import rnd_get_np_state_ptr, rnd_get_py_state_ptr, rnd_seed  # type: ignore[attr-defined]
+from numpy.random import bit_generator, mtrand
 
-from livehist.events.kernels import can_cache_kernels
 from livehist.model.chunks import Chunk
 
-_KEY_LENGTH = 624  # Of a Mersenne Twister, in 32-bit words.
-_ARRAY_SEEDING_CONSTANT = 19650218
 _GLOBAL_GENERATOR = mtrand.get_bit_generator()
-_GLOBAL_KEY = np.ctypeslib.as_array(
-    (ctypes.c_uint32 * _KEY_LENGTH).from_address(_GLOBAL_GENERATOR.ctypes.state_address)
-)
+_seed_python_generator = random.Random.seed
 
 
-@numba.njit("void(uint32[::1], uint32, uint32, uint32, uint32)", cache=can_cache_kernels())
-def _mix_words(key: NDArray[np.uint32], first: int, second: int, third: int, fourth: int) -> None:
-    """Complete the Mersenne Twister's `init_by_array`, for a `key` that was seeded with `_ARRAY_SEEDING_CONSTANT`."""
-    words, index, previous = (first, second, third, fourth), 1, key[0]
-    for step in range(2 * _KEY_LENGTH - 1):
-        mixed = previous ^ (previous >> 30)
-        if step < _KEY_LENGTH:
-            previous = np.uint32((key[index] ^ (mixed * 1664525)) + words[step % 4] + step % 4)
-        else:
-            previous = np.uint32((key[index] ^ (mixed * 1566083941)) - index)
-        key[index] = previous
-        index = index + 1 if index + 1 < _KEY_LENGTH else 1
-    key[0] = 1 << 31
+def _derive_seed(seed: bytes, label: str, byte_count: int = 16) -> bytes:
+    return hashlib.shake_128(seed + label.encode()).digest(byte_count)
+
+
+def _list_callers() -> list[tuple[str, str]]:
+    """Return the package and function name of each frame of the analysis on the stack, innermost first."""
+    callers = []
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        module_name = str(frame.f_globals.get("__name__"))
+        if module_name in (__name__, "random"):
+            continue
+        if module_name.startswith(f"{__package__}."):
+            break
+        callers.append((module_name.partition(".")[0], frame.f_code.co_qualname))
+    return callers
+
+
+class _EntropySource:
+    """Replaces the operating system's entropy for generators that are created or reseeded without a seed.
+
+    Each call stack has its own sequence. A library that creates a generator once per process, at its import or first
+    use, therefore does not shift the seeds of the analysis's generators in the chunk that happens to run first.
+    """
+
+    def set_seed(self, seed: bytes) -> None:
+        self._seed = seed
+        self._call_counts: Counter[str] = Counter()
+
+    def draw_bits(self, bit_count: int) -> int:
+        callers = _list_callers()
+        if callers and callers[0][0] == "tempfile":  # Two attempts of one chunk need distinct file names.
+            return secrets.randbits(bit_count)
+        label = repr([caller for caller in callers if caller[0] not in sys.stdlib_module_names])
+        self._call_counts[label] += 1
+        return int.from_bytes(_derive_seed(self._seed, f"{label} {self._call_counts[label]}", bit_count // 8))
+
+
+_ENTROPY_SOURCE = _EntropySource()
+
+
+@functools.wraps(_seed_python_generator)
+def _seed_from_entropy_source(generator: random.Random, a: Any = None, version: int = 2) -> None:
+    _seed_python_generator(generator, _ENTROPY_SOURCE.draw_bits(128) if a is None else a, version)
+
+
+@functools.cache
+def _install_entropy_source() -> None:
+    random.Random.seed = _seed_from_entropy_source  # type: ignore[method-assign, assignment]
+    random.seed = random._inst.seed
+    bit_generator.randbits = _ENTROPY_SOURCE.draw_bits  # type: ignore[attr-defined]
 
 
 def compute_seed(chunk: Chunk) -> bytes:
@@ -41,9 +76,12 @@ def compute_seed(chunk: Chunk) -> bytes:
 
 
 def seed_global_generators(seed: bytes) -> None:
-    """Forked executors would otherwise repeat the template's stream."""
+    """Derive a distinct stream from the 16 bytes of `seed` for each source of random numbers that is not an object."""
+    _install_entropy_source()
+    _ENTROPY_SOURCE.set_seed(seed)
     random.seed(int.from_bytes(seed))
     mtrand.set_bit_generator(_GLOBAL_GENERATOR)  # An earlier chunk may have replaced it.
-    # This equals `np.random.seed(words)`, whose validation of an array takes a twentieth of a short chunk's time.
-    np.random.seed(_ARRAY_SEEDING_CONSTANT)
-    _mix_words(_GLOBAL_KEY, *struct.unpack("4I", seed))
+    np.random.seed(np.frombuffer(seed, np.uint32))
+    # numba's public `seed` takes 32 bits, which would give two of 100,000 chunks the same stream.
+    rnd_seed(rnd_get_py_state_ptr(), _derive_seed(seed, "numba random"))
+    rnd_seed(rnd_get_np_state_ptr(), _derive_seed(seed, "numba numpy.random"))

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-GENERATOR_TYPES = (random.Random, np.random.BitGenerator)
+GENERATOR_TYPES = (random.Random, np.random.BitGenerator, np.random.RandomState, np.random.SeedSequence)
 
 
 def find_generators() -> list[Any]:
@@ -20,5 +20,9 @@ def mix_seed(generators: Iterable[Any], seed: int) -> None:
     for generator in generators:
         if isinstance(generator, random.Random):
             generator.seed(generator.getrandbits(128) ^ seed)
-        else:
+        elif isinstance(generator, np.random.BitGenerator):
             generator.state = type(generator)([*generator.random_raw(4).tolist(), seed]).state
+        elif isinstance(generator, np.random.RandomState):  # It caches the second of each pair of normal variates.
+            generator.set_state(generator.get_state(legacy=False) | {"has_gauss": 0})
+        else:  # `spawn` derives children from a generator's `SeedSequence`, not from its state.
+            generator.__init__(**generator.state | {"spawn_key": (*generator.spawn_key, seed)})
