@@ -135,6 +135,12 @@ class SleepingExecutors:
     def shorten_packet(self):
         self._should_shorten = True
 
+    def list_job_ids(self):
+        return []
+
+    def end_jobs(self, job_ids):
+        pass
+
     def release_chunks(self, job_id, chunks):
         return BitMap()
 

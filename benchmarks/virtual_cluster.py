@@ -169,6 +169,12 @@ class ModelledExecutors:
     def shorten_packet(self):
         """Packets always run to their end in this model."""
 
+    def list_job_ids(self):
+        return []
+
+    def end_jobs(self, job_ids):
+        pass
+
     def release_chunks(self, job_id, chunks):
         return BitMap()
 

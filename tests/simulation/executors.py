@@ -51,6 +51,12 @@ class SimulatedExecutors:
         while len(unstarted) > 1:
             unstarted.pop()
 
+    def list_job_ids(self):
+        return []
+
+    def end_jobs(self, job_ids):
+        pass
+
     def release_chunks(self, job_id, chunks):
         candidates = (
             unstarted

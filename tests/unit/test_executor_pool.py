@@ -157,9 +157,27 @@ def test_large_partial_is_transferred(node):
     np.testing.assert_array_equal(outputs, 4 * np.arange(2e6) + 60)
 
 
-def test_executor_is_reused_across_jobs_but_not_users_or_code_versions(node):
+def test_ended_job_leaves_no_executor_scratch_file_or_descriptor(node):
+    def analysis(events):
+        return [os.getpid(), tempfile.mkstemp()[1]]
+
+    def run_jobs(count):
+        for index in range(count):
+            pid, path, *_ = node.compute_outputs(analysis, job_id=f"ended{index}")
+            assert os.path.exists(path) and f"ended{index}" in node.pool.list_job_ids()
+            node.runner.get_loop().call_soon(node.pool.end_jobs, [f"ended{index}"])
+            wait_until(lambda path=path: node.runner.run(asyncio.sleep(0.01)) or not os.path.exists(path))
+            wait_until_exited(pid)
+        return psutil.Process().num_fds()
+
+    descriptor_count = run_jobs(2)
+    assert run_jobs(15) < descriptor_count + 10
+
+
+def test_executor_is_reused_only_within_its_job(node):
     pids = node.compute_outputs(collect_pids)
-    assert node.compute_outputs(collect_pids, job_id="another") == pids
+    assert node.compute_outputs(collect_pids) == pids
+    assert node.compute_outputs(collect_pids, job_id="another") != pids
     assert node.compute_outputs(collect_pids, user="bob") != pids
     assert node.compute_outputs(lambda events: {os.getpid()}) != pids
     assert psutil.Process(pids.pop()).nice() == min(19, psutil.Process().nice() + 10)
@@ -360,7 +378,7 @@ def test_shortened_packet_returns_its_current_chunk(node, releases_chunks):
     async def run_packets():
         job, chunks = node.build_job(analysis), node.build_chunks()
         task = asyncio.create_task(node.pool.run_packet(job, chunks, {}))
-        while not (links := list(node.directory.glob(f"state/scratch/code/*/files/{marker_name}*"))):
+        while not (links := list(node.directory.glob(f"state/scratch/code/*/tmp/*/work/{marker_name}*"))):
             assert not task.done()
             await asyncio.sleep(0.01)
         if releases_chunks:
@@ -370,7 +388,7 @@ def test_shortened_packet_returns_its_current_chunk(node, releases_chunks):
             assert node.pool.release_chunks(job.id, indexes) == indexes[1:]
         else:
             node.pool.shorten_packet()
-        links[0].with_name("released").touch()
+        links[0].with_name("released").symlink_to(".")
         return await task, await node.pool.run_packet(job, chunks, {})
 
     shortened, following = node.runner.run(run_packets())
@@ -386,7 +404,7 @@ def test_cancellation_kills_the_executor_and_its_log_record_survives(node):
     async def cancel_packet():
         job = node.build_job(analysis, job_id="cancelled")
         task = asyncio.create_task(node.pool.run_packet(job, node.build_chunks(), {}))
-        while not (links := list(node.directory.glob("state/scratch/code/*/files/pid*"))):
+        while not (links := list(node.directory.glob("state/scratch/code/*/tmp/*/work/pid*"))):
             assert not task.done()
             await asyncio.sleep(0.01)
         task.cancel()

@@ -1,8 +1,6 @@
 """State that an analysis keeps never reaches the next chunk, while expensive read-only objects do."""
 
 import json
-import os
-import signal
 import sys
 
 import pytest
@@ -136,18 +134,17 @@ def test_marked_object_is_shared_between_chunks(project):
 @pytest.mark.parametrize("signature", ["", "'int64(int64)'"])
 def test_numba_function_is_compiled_once_per_node(project, load, signature):
     analysis = getattr(project, load)(f"""
-        import numba, os
+        import numba
         @numba.njit
         def double(value): return 2 * value
         @numba.njit({signature})
         def scale(value): return double(value) + 1
         def process(events):
             value = scale(len(events))
-            return {{"value": value, "compiled": [sum(scale.stats.cache_misses.values())], "pid": {{os.getpid()}}}}
+            return {{"value": value, "compiled": [sum(scale.stats.cache_misses.values())]}}
     """)
     first = project.compute_outputs(analysis)
     assert (first["value"], first["compiled"]) == (63, [1, 1, 1])
-    os.kill(first["pid"].pop(), signal.SIGKILL)
     second = project.compute_outputs(analysis)
     assert (second["value"], second["compiled"]) == (63, [0, 0, 0])
 
@@ -188,15 +185,14 @@ def test_parallel_numba_loop_reports_an_index_out_of_range(project):
 
 def test_cached_numba_closures_keep_their_own_constants(project):
     analysis = project.load_cell("""
-        import numba, os
+        import numba
         def build(factor): return numba.njit(lambda value: value * factor)
         def process(events):
-            return {"values": [build(factor)(1) for factor in events.metadata["factors"]], "pid": {os.getpid()}}
+            return {"values": [build(factor)(1) for factor in events.metadata["factors"]]}
     """)
     for factors in ([2], [3], [2, 3, 4]):
         outputs = project.compute_outputs(analysis, metadata={"factors": factors}, max_events=1)
         assert outputs["values"] == factors
-        os.kill(outputs["pid"].pop(), signal.SIGKILL)
 
 
 @pytest.mark.parametrize("factor", ["FACTOR", "config.FACTOR"])

@@ -1,4 +1,4 @@
-"""The executor process: runs the packets of one user's code version."""
+"""The executor process: runs the packets of one job."""
 
 import copy
 import gc
@@ -24,6 +24,7 @@ from livehist.execution.global_generators import compute_seed, seed_global_gener
 from livehist.execution.loader import AnalysisLoader
 from livehist.execution.protocol import (
     FILES_DIRECTORY,
+    AssignCode,
     PacketReport,
     RunPacket,
     SharedStatus,
@@ -32,6 +33,7 @@ from livehist.execution.protocol import (
 )
 from livehist.execution.snapshot import LibraryObjects
 from livehist.execution.sources import PacketSources
+from livehist.execution.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
@@ -69,14 +71,16 @@ class Executor:
     def __init__(
         self,
         settings: TemplateSettings,
-        code_directory: Path,
+        assignment: AssignCode,
         status: SharedStatus,
         read_channels: Sequence[BlockingChannel],
         library_objects: LibraryObjects,
         log_descriptor: int | None,
     ) -> None:
         self._settings = settings
-        self._files_directory = str(code_directory / FILES_DIRECTORY)
+        code_directory = Path(assignment.code_directory)
+        self._files_directory = code_directory / FILES_DIRECTORY
+        self._working_directory = WorkingDirectory(Path(assignment.scratch_directory, "work"), self._files_directory)
         self._status = status
         self._log_descriptor = log_descriptor
         self._loader = AnalysisLoader(code_directory, library_objects)
@@ -148,7 +152,7 @@ class Executor:
             reason = failures.describe_memory_limit(self._settings.memory_limit_bytes)
             failure = failures.build_crash_failure(chunk, reason)
         except BaseException as error:
-            failure = failures.build_user_failure(chunk, error, self._files_directory)
+            failure = failures.build_user_failure(chunk, error, str(self._files_directory))
         usage.node_bytes += columns.bytes_read
         usage.read_seconds += columns.read_seconds
         return failure if columns.read_error is None else failures.build_read_failure(chunk, columns.read_error)
@@ -176,7 +180,9 @@ class Executor:
 
     def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: _PacketSum, usage: Usage) -> None:
         load_start = time.monotonic()
+        self._working_directory.enter_directory()
         analysis = self._loader.load_analysis()
+        self._working_directory.accept_files()
         seed_global_generators(seed := compute_seed(chunk))
         self._loader.seed_generators(int.from_bytes(seed))
         usage.startup_seconds += time.monotonic() - load_start
@@ -186,6 +192,7 @@ class Executor:
         if self._loader.has_unseeded_generators():  # A warm executor would have drawn other numbers.
             self._analyze_chunk(job, chunk, columns, partial, usage)
             return
+        self._working_directory.check_files()
         merge_start = time.monotonic()
         partial.accumulator.add_user(value, chunk.rank)
         partial.coverage.add(chunk.index)

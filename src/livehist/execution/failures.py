@@ -7,10 +7,15 @@ import livehist
 from livehist.errors import OutputError
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind
+from livehist.model.urls import strip_credentials
 
 MAX_MESSAGE_LENGTH = 16_000
 
 _PACKAGE_DIRECTORY = os.path.join(livehist.__path__[0], "")
+
+
+class AnalysisRefusedError(Exception):
+    """The analysis ran, but did something that would give a wrong result or lose data."""
 
 
 def _build_failure(chunk: Chunk, kind: FailureKind, summary: str, details: str) -> ChunkFailure:
@@ -25,7 +30,8 @@ def _build_failure(chunk: Chunk, kind: FailureKind, summary: str, details: str) 
 
 
 def build_read_failure(chunk: Chunk, reason: object) -> ChunkFailure:
-    return _build_failure(chunk, FailureKind.READ, f"cannot read replica {chunk.file.replicas[0]}", f" {reason}")
+    replica = strip_credentials(chunk.file.replicas[0])
+    return _build_failure(chunk, FailureKind.READ, f"cannot read replica {replica}", f" {reason}")
 
 
 def build_crash_failure(chunk: Chunk, reason: str) -> ChunkFailure:
@@ -40,6 +46,8 @@ def build_user_failure(chunk: Chunk, error: BaseException, files_directory: str)
     """Describe `error` without livehist's frames, and with shipped files relative to `files_directory`."""
     if isinstance(error, OutputError):
         return _build_failure(chunk, FailureKind.USER, "the analysis returned an unsupported output", f" {error}")
+    if isinstance(error, AnalysisRefusedError):
+        return _build_failure(chunk, FailureKind.USER, "the analysis was refused", f" {error}")
     description = traceback.TracebackException.from_exception(error)
     _remove_internal_frames(description)
     text = "".join(description.format()).replace(os.path.join(files_directory, ""), "")

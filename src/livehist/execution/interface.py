@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
@@ -46,6 +46,12 @@ class Executors(Protocol):
 
         An executor that is between two chunks may still run the first of them.
         """
+
+    def list_job_ids(self) -> list[str]:
+        """Return the jobs that have idle executors."""
+
+    def end_jobs(self, job_ids: Container[str]) -> None:
+        """Discard the idle executors of `job_ids`, with their scratch directories."""
 
     def set_lease_deadline(self, deadline: float) -> None:
         """Start no chunk after `deadline` on the monotonic clock: a packet then ends with the chunks that it has."""

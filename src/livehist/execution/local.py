@@ -9,6 +9,7 @@ import sys
 import tempfile
 import threading
 import time
+import uuid
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from pathlib import Path
 from types import ModuleType
@@ -63,6 +64,9 @@ class _LocalPool:
 
     def run_packet(self, packet: RunPacket) -> PacketResult:
         return self._run_coroutine(self._pool.run_located_packet(packet))
+
+    def end_job(self, job_id: str) -> None:
+        self._loop.call_soon_threadsafe(self._pool.end_jobs, [job_id])
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
@@ -165,13 +169,14 @@ def run_local(
     datasets = parse_paths(paths, tree)
     files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
     plan = ChunkPlan(files_by_dataset, options.chunk_size, options.max_events, options.fraction)
-    job = Job(LOCAL_NAME, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
+    job = Job(uuid.uuid4().hex, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
     run = _LocalRun(pool, job, plan, location)
     pool.artifacts_by_run[id(run)] = artifacts
     try:
         run.process_chunks()
     finally:
         del pool.artifacts_by_run[id(run)]
+        pool.end_job(job.id)
     info = QueryInfo(
         id=LOCAL_NAME,
         user=LOCAL_NAME,

@@ -7,12 +7,13 @@ import math
 import operator
 import os
 import resource
+import shutil
 import time
 from collections import Counter
 from collections.abc import Container, Coroutine, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from pyroaring import BitMap
 
@@ -46,8 +47,13 @@ _COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template
 _RETRY_DELAY_SECONDS = 0.5
 
 
+class _JobKey(NamedTuple):
+    job_id: str
+    code_key: CodeKey
+
+
 class ExecutorPool:
-    """Implements `Executors`. An executor serves one (user, code version), for any number of jobs.
+    """Implements `Executors`. An executor serves one job, so none of its state outlives the query.
 
     `memory_limit_bytes` bounds what one executor allocates. An executor that retains half of that is recycled, and
     the idle ones together retain at most half of that per slot. If the kernel cannot confine executors, only
@@ -90,14 +96,14 @@ class ExecutorPool:
         )
         self._template: TemplateProcess | None = None
         self._template_lock = asyncio.Lock()
-        self._idle: dict[ExecutorProcess, CodeKey] = {}  # Least recently used first.
+        self._idle: dict[ExecutorProcess, _JobKey] = {}  # Least recently used first.
         self._spares = SpareExecutors(slot_count, self._discard_executor)
         self._transfer_limit = TransferLimit(slot_count)
         self._last_used_at = -math.inf
-        self._unawaited_starts: dict[asyncio.Task[ExecutorProcess], CodeKey] = {}
-        self._release_waiters: dict[asyncio.Future[None], CodeKey] = {}
+        self._unawaited_starts: dict[asyncio.Task[ExecutorProcess], _JobKey] = {}
+        self._release_waiters: dict[asyncio.Future[None], _JobKey] = {}
         self._busy: dict[ExecutorProcess, RunPacket] = {}
-        self._running_keys: Counter[CodeKey] = Counter()
+        self._running_keys: Counter[_JobKey] = Counter()
         self._lease_deadline = math.inf
         self._tasks: set[asyncio.Task[Any]] = set()
 
@@ -135,6 +141,14 @@ class ExecutorPool:
         for executor in self._busy:
             executor.status.lease_deadline = deadline
 
+    def list_job_ids(self) -> list[str]:
+        return sorted({key.job_id for key in self._idle.values()})
+
+    def end_jobs(self, job_ids: Container[str]) -> None:
+        for executor in [executor for executor, key in self._idle.items() if key.job_id in job_ids]:
+            del self._idle[executor]
+            self._discard_executor(executor)
+
     def shorten_packet(self) -> None:
         self._shorten_longest_packet(self._busy)
 
@@ -159,7 +173,7 @@ class ExecutorPool:
     async def run_located_packet(self, packet: RunPacket, read_handler: ReadHandler | None = None) -> PacketResult:
         """Like `run_packet`, for files whose locations the caller has resolved."""
         started_at = time.monotonic()
-        key = (packet.job.user, packet.job.code)
+        key = _JobKey(packet.job.id, (packet.job.user, packet.job.code))
         self._running_keys[key] += 1
         try:
             try:
@@ -178,7 +192,7 @@ class ExecutorPool:
         result.usage.slot_seconds = time.monotonic() - started_at
         return result
 
-    async def _supervise_packet(self, executor: ExecutorProcess, key: CodeKey, packet: RunPacket) -> PacketResult:
+    async def _supervise_packet(self, executor: ExecutorProcess, key: _JobKey, packet: RunPacket) -> PacketResult:
         memory_limit_bytes = self._settings.memory_limit_bytes
         executor.status.lease_deadline = self._lease_deadline
         executor.status.chunk_limit = len(packet.chunks)
@@ -190,8 +204,8 @@ class ExecutorPool:
         is_reusable = False
         try:
             result = await PacketSupervisor(executor, packet, memory_limit_bytes, self._transfer_limit).run_packet()
-            has_crashed = any(failure.kind is FailureKind.CRASH for failure in result.failures)
-            is_reusable = not has_crashed and executor.is_alive and executor.measure_growth() < memory_limit_bytes // 2
+            has_failed = any(failure.kind is not FailureKind.READ for failure in result.failures)
+            is_reusable = not has_failed and executor.is_alive and executor.measure_growth() < memory_limit_bytes // 2
             return result
         finally:
             del self._busy[executor]
@@ -232,7 +246,7 @@ class ExecutorPool:
             return await read_remote_index(self._network, servers[root], root, chunk.file, request.prediction)
         return await read_remote_ranges(self._network, servers[root], root, chunk.file, request.ranges)
 
-    async def _acquire_executor(self, key: CodeKey) -> ExecutorProcess:
+    async def _acquire_executor(self, key: _JobKey) -> ExecutorProcess:
         while True:
             for executor in [executor for executor, idle_key in reversed(self._idle.items()) if idle_key == key]:
                 del self._idle[executor]
@@ -242,7 +256,7 @@ class ExecutorPool:
             if (started := await self._wait_for_executor(key)) and self._idle.pop(started, None) is not None:
                 return started
 
-    async def _wait_for_executor(self, key: CodeKey) -> ExecutorProcess | None:
+    async def _wait_for_executor(self, key: _JobKey) -> ExecutorProcess | None:
         """Return a new idle executor; or None if a packet releases one sooner, as the template forks one at a time."""
         if (start := _pop_last(self._unawaited_starts, key)) is None:
             start = self._start_task(self._add_idle_executor(key))
@@ -257,11 +271,13 @@ class ExecutorPool:
                 self._unawaited_starts[start] = key
         return start.result() if start.done() else None
 
-    async def _add_idle_executor(self, key: CodeKey) -> ExecutorProcess:
-        if self.isolation is None and self._trusted_users is not None and key[0] not in self._trusted_users:
+    async def _add_idle_executor(self, key: _JobKey) -> ExecutorProcess:
+        user = key.code_key[0]
+        if self.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
             raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
-        directory = await self._code_store.get_directory(key)
-        await self._code_store.evict_directories({key, *self._running_keys, *self._idle.values()})
+        directory = await self._code_store.get_directory(key.code_key)
+        keys_in_use = (key, *self._running_keys, *self._idle.values())
+        await self._code_store.evict_directories({item.code_key for item in keys_in_use})
         executor = await self._spares.take_executor(await self._get_template(), directory.libraries)
         await executor.assign_code(directory.path)
         self._idle[executor] = key
@@ -280,7 +296,7 @@ class ExecutorPool:
 
     def _discard_executor(self, executor: ExecutorProcess) -> None:
         executor.close()
-        self._start_task(executor.reap(wait_seconds=0))
+        self._start_task(_remove_executor(executor))
 
     def _evict_idle_executors(self) -> None:
         remaining_bytes = self._settings.memory_limit_bytes // 2 * self._slot_count
@@ -326,7 +342,13 @@ class ExecutorPool:
         return task
 
 
-def _pop_last(key_by_item: dict[T, CodeKey], key: CodeKey) -> T | None:
+async def _remove_executor(executor: ExecutorProcess) -> None:
+    await executor.reap(wait_seconds=0)
+    if executor.scratch_directory is not None:
+        await asyncio.to_thread(shutil.rmtree, executor.scratch_directory, ignore_errors=True)
+
+
+def _pop_last(key_by_item: dict[T, _JobKey], key: _JobKey) -> T | None:
     item = next((item for item, item_key in reversed(key_by_item.items()) if item_key == key), None)
     if item is not None:
         del key_by_item[item]

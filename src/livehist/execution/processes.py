@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import mmap
 import os
+import secrets
 import signal
 import socket
 import subprocess
@@ -109,6 +110,7 @@ class ExecutorProcess:
     def __init__(self, template: TemplateProcess) -> None:
         self.libraries: frozenset[str] = frozenset()
         self.is_trimmed = False
+        self.scratch_directory: Path | None = None
         self.channel = AsyncChannel()
         self.output = _OutputCapture()
         self.read_handler: ReadHandler | None = None
@@ -142,8 +144,9 @@ class ExecutorProcess:
             await self.channel.receive(protocol.SpareReady)
 
     async def assign_code(self, code_directory: Path) -> None:
+        self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
         with suppress(ConnectionError):  # The first packet reports the exit.
-            await self.channel.send(protocol.AssignCode(str(code_directory)))
+            await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory)))
 
     def trim_heap(self) -> None:
         """Only allowed between packets."""
@@ -173,8 +176,8 @@ class ExecutorProcess:
 
     def close(self) -> None:
         self.kill()
-        for task in self._read_tasks:
-            task.cancel()
+        while self._read_tasks:  # A reference cycle through a task would keep the descriptor of `status` open.
+            self._read_tasks.pop().cancel()
         for channel in (self.channel, *self._read_channels):
             channel.close()
         self.output.close()

@@ -83,9 +83,13 @@ class SpareReady(Struct, frozen=True):
 
 
 class AssignCode(Struct, frozen=True):
-    """The first message to an executor. It confines itself to `code_directory` before it reads another."""
+    """The first message to an executor. It confines itself to `code_directory` before it reads another.
+
+    The executor creates `scratch_directory` for its working and temporary files, and the daemon deletes it.
+    """
 
     code_directory: str
+    scratch_directory: str
 
 
 class TrimHeap(Struct, frozen=True, array_like=True, tag=True):

@@ -8,7 +8,7 @@ MAX_SPARE_COUNT = 4  # Each holds about 50 MB.
 
 
 class SpareExecutors:
-    """A spare has run no user code, and leaves this set for good when it is assigned to a (user, code version)."""
+    """A spare has run no user code, and leaves this set for good when it is assigned to a job."""
 
     def __init__(self, slot_count: int, discard_executor: Callable[[ExecutorProcess], None]) -> None:
         self._target_count = min(slot_count, MAX_SPARE_COUNT)

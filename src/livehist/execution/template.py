@@ -137,24 +137,24 @@ class Template:
             if is_spare:
                 warm_up.prefault_memory()
                 packet_channel.send(protocol.SpareReady())
-            code_directory = Path(packet_channel.receive(protocol.AssignCode)[0].code_directory)
-            self._enter_code_directory(code_directory)
+            assignment = packet_channel.receive(protocol.AssignCode)[0]
+            self._enter_code_directory(Path(assignment.code_directory), Path(assignment.scratch_directory))
             Executor(
-                self._settings, code_directory, status, read_channels, self._library_objects, self._log_descriptor
+                self._settings, assignment, status, read_channels, self._library_objects, self._log_descriptor
             ).serve_packets(packet_channel)
         except BaseException:
             traceback.print_exc()
         finally:
             os._exit(1)
 
-    def _enter_code_directory(self, code_directory: Path) -> None:
+    def _enter_code_directory(self, code_directory: Path, scratch_directory: Path) -> None:
         settings = self._settings
         _limit_resources(settings.memory_limit_bytes)
         rules = isolation.build_rules(settings.hidden_paths, settings.readable_paths, [str(code_directory)])
         isolation.isolate_process(self._isolation, rules)
         set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
-        os.chdir(code_directory / protocol.FILES_DIRECTORY)
-        os.environ["TMPDIR"] = tempfile.tempdir = str(code_directory / protocol.TEMPORARY_DIRECTORY)
+        os.environ["TMPDIR"] = tempfile.tempdir = str(scratch_directory / protocol.TEMPORARY_DIRECTORY)
+        os.makedirs(tempfile.tempdir)
         numba_cache.set_cache_directory(code_directory / protocol.NUMBA_DIRECTORY)
 
     def _kill_executor(self, pid: int, wait_seconds: float) -> int | None:

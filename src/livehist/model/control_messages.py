@@ -65,6 +65,7 @@ class Report(Message):
     """`acknowledged_sequence` is that of the last directive applied, which came from `parent_incarnation`.
 
     `partials` has small encoded partials by job ID. The child keeps each until it is accepted, claimed or revoked.
+    `executor_job_ids` are the jobs for which a worker has executors. The parent replies with those that have ended.
     """
 
     name: str
@@ -79,6 +80,7 @@ class Report(Message):
     busy_slot_count: int = 0
     capacity: Capacity | None = None
     partials: dict[str, bytes] = {}
+    executor_job_ids: list[str] = []
 
 
 class Assignment(Struct, array_like=True):

@@ -114,7 +114,8 @@ class Parent(ABC, Generic[J]):
             lease = min(LEASE_SECONDS, now - child.heard_at + lease_seconds)
             directive = self._build_directive(child.report, lease)
             directive.orders = self._take_orders(child)
-            directive.ended_job_ids = [job_id for job_id in child.report.holdings if job_id not in self.jobs]
+            job_ids = dict.fromkeys([*child.report.holdings, *child.report.executor_job_ids])
+            directive.ended_job_ids = [job_id for job_id in job_ids if job_id not in self.jobs]
             commands.append(Send(child.report.address, directive))
         if commands:
             self._sequence += 1

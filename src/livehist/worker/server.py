@@ -76,6 +76,7 @@ class WorkerServer:
             case Directive() if accept_profile(message, self._profile, self._tasks):
                 parent_incarnation = self._machine.uplink.parent_incarnation
                 self._machine.receive_directive(message, now)
+                self._executors.end_jobs(message.ended_job_ids)
                 if self._machine.uplink.parent_incarnation != parent_incarnation:
                     # Otherwise a query on an idle site waits for a TLS handshake with every worker.
                     self._tasks.spawn(self._network.pin_connection(message.address))
@@ -108,9 +109,10 @@ class WorkerServer:
         for command in self._machine.take_commands(get_time()):
             match command:
                 case Send(address, message):
+                    if isinstance(message, Report):
+                        message.executor_job_ids = self._executors.list_job_ids()
+                        self._unanswered_report = self._unanswered_report or message
                     self._network.send(address, message)
-                    if isinstance(message, Report) and self._unanswered_report is None:
-                        self._unanswered_report = message
                 case Work():
                     task = self._work_tasks[command] = self._tasks.spawn(self._perform_work(command))
                     task.add_done_callback(functools.partial(self._finish_work, command))
