@@ -21,12 +21,13 @@ from livehist.model.view import View
 from tests.unit.output_samples import create_mixed_output
 
 
-def create_view(build_outputs, status=Status.INCOMPLETE):
+def create_view(build_outputs, status=Status.INCOMPLETE, **limits):
     file = SimpleNamespace(name="dy/µ.root", entry_count=30, cluster_boundaries=[0, 30], replicas=())
-    plan = ChunkPlan({"dy": [file]}, 10)
+    plan = ChunkPlan({"dy": [file]}, 10, **limits)
     covered = plan.all_chunks if status == Status.COMPLETE else BitMap([0, 1])
     missing = {"no replica": BitMap([2])} if status == Status.INCOMPLETE else {}
-    info = QueryInfo("q1", "user", "name", [], QueryOptions(), 0, 0, 30, status, 4, plan.count_events(covered))
+    options, event_count = QueryOptions(**limits), plan.count_events(covered)
+    info = QueryInfo("q1", "user", "name", [], options, 0, 0, plan.total_event_count, status, 4, event_count)
     return View(info, plan, covered, missing, build_outputs)
 
 
@@ -121,3 +122,66 @@ def test_failed_export_keeps_the_existing_file(tmp_path):
     with pytest.raises(InvalidRequestError, match=r"\.root, \.json"):
         export_view(create_view(dict), tmp_path / "result.txt")
     assert (list(tmp_path.iterdir()), path.read_text()) == ([path], "previous")
+
+
+@pytest.mark.parametrize(
+    ("limits", "expected_description"),
+    [
+        ({"fraction": 0.5}, "partial (fraction=0.5): 15 of 30 events"),
+        ({"max_events": 10}, "partial (max_events=10): 10 of 30 events"),
+        ({"max_events": 99}, "complete: 30 of 30 events"),
+    ],
+)
+def test_limited_query_is_not_exported_as_the_whole_dataset(tmp_path, limits, expected_description):
+    view = create_view(hist.Hist.new.Reg(2, 0, 1).Double, Status.COMPLETE, **limits)
+    is_complete = view.event_count == 30
+    export_view(view, tmp_path / "result.root")
+    with uproot.open(tmp_path / "result.root") as file:
+        assert file["output"].title == ("output" if is_complete else f"output [{expected_description}]")
+        summary = json.loads(file["livehist/summary"])
+    assert (summary["is_complete"], summary["dataset_sizes"]) == (is_complete, {"dy": 30})
+    export_view(view, tmp_path / "result.json")
+    histogram = read_uhi_histogram(tmp_path / "result.json", "output")
+    assert (histogram.livehist_is_complete, histogram.livehist_description) == (is_complete, expected_description)
+
+
+def test_root_statistics_exclude_flow_bins_except_for_entries(tmp_path):
+    histogram = hist.Hist.new.Var([0, 1, 2, np.inf]).Weight().fill([-1, 0.5, 1.5, 1.5], weight=-0.25)
+    export_view(create_view(lambda: histogram), tmp_path / "result.root")
+    with uproot.open(tmp_path / "result.root") as file:
+        members = file["output"].all_members
+    assert [members[name] for name in ("fEntries", "fTsumw", "fTsumw2", "fTsumwx")] == [4, -0.75, 0.1875, -0.875]
+
+
+def test_unknown_variances_stay_unknown(tmp_path):
+    view = create_view(lambda: hist.Hist.new.Reg(1, 0, 1).Double().fill([0.5] * 4, weight=0.25))
+    with pytest.warns(UserWarning, match="variances of output are unknown"):
+        export_view(view, tmp_path / "result.root")
+    with uproot.open(tmp_path / "result.root") as file:
+        assert file["output"].values().tolist() == [1]
+        assert file["output"].member("fOption") == "HIST"
+        np.testing.assert_equal(np.asarray(file["output"].member("fSumw2")), [0, np.nan, 0])
+    for path in (tmp_path / "result.json", tmp_path / "result.zip"):
+        export_view(view, path)
+        assert read_uhi_histogram(path, "output").variances() is None
+
+
+def parse_strict_json(text):
+    return json.loads(text, parse_constant=pytest.fail)
+
+
+def test_non_finite_numbers_give_valid_json(tmp_path):
+    outputs = {
+        "open": hist.Hist.new.Var([-np.inf, 0, np.inf]).Weight().fill([-1, 1], weight=[np.nan, -np.inf]),
+        "double": hist.Hist.new.Reg(2, 0, 2).Double().fill([0.5], weight=np.nan),
+        "profile": hist.Hist.new.Reg(3, 0, 3).Mean().fill([0, 1, 1], sample=[5, 1, 3]),
+        "weighted_profile": hist.Hist.new.Reg(2, 0, 2).WeightedMean().fill([0, 1, 1], sample=[5, 1, 3], weight=2),
+    }
+    text = 'NaN \\" Infinity\\'
+    view = create_view(lambda: outputs | {"items": [np.nan, -np.inf, text]})
+    export_view(view, path := tmp_path / "result.json")
+    metadata = parse_strict_json(path.read_text())["livehist/coverage"]["metadata"]
+    assert parse_strict_json(metadata["other_outputs"]) == {"items": [None, -np.inf, text]}
+    for name, expected in outputs.items():
+        np.testing.assert_equal(read_uhi_histogram(path, name).view().tolist(), expected.view().tolist())
+    assert read_uhi_histogram(path, "open").axes[0].edges.tolist() == [-np.inf, 0, np.inf]

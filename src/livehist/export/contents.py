@@ -1,9 +1,10 @@
 """What every export format writes: the named outputs of a view, and the statement of what they cover."""
 
+import contextlib
 import json
 import numbers
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import boost_histogram as bh
@@ -15,14 +16,25 @@ from livehist.model.view import View
 
 METADATA_DIRECTORY = "livehist"
 _WRAPPER_CLASS_NAMES = ("Column", "column_accumulator", "value_accumulator")
+_JSON_BY_NON_FINITE = {"NaN": "null", "Infinity": "1e999"}
+_STRING_OR_NON_FINITE = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|Infinity')
+
+
+def is_complete(view: View) -> bool:
+    """Return whether `view` covers its whole data sets, which a query with `fraction` or `max_events` does not."""
+    return view.status == Status.COMPLETE and view.event_count == sum(view.dataset_sizes.values())
 
 
 def format_status(view: View) -> str:
-    is_partial = view.status not in (Status.COMPLETE, Status.INCOMPLETE)
-    status = f"partial ({view.status})" if is_partial else view.status
-    options = view.info.options
-    limits = [f", {name}={value}" for name in ("max_events", "fraction") if (value := getattr(options, name))]
-    return f"{status}: {view.event_count:,} of {view.total_event_count:,} events{''.join(limits)}"
+    dataset_event_count = sum(view.dataset_sizes.values())
+    causes = [] if view.status in (Status.COMPLETE, Status.INCOMPLETE) else [str(view.status)]
+    if view.total_event_count < dataset_event_count:
+        options = view.info.options
+        causes += [f"{name}={value}" for name in ("max_events", "fraction") if (value := getattr(options, name))]
+    status = str(view.status) if is_complete(view) or view.status == Status.INCOMPLETE else "partial"
+    if causes:
+        status += f" ({', '.join(causes)})"
+    return f"{status}: {view.event_count:,} of {dataset_event_count:,} events"
 
 
 def summarize_view(view: View) -> dict[str, str | int]:
@@ -30,9 +42,10 @@ def summarize_view(view: View) -> dict[str, str | int]:
         "query_id": view.info.id,
         "sequence": view.sequence,
         "status": str(view.status),
-        "is_complete": view.status == Status.COMPLETE,
+        "is_complete": is_complete(view),
         "event_count": view.event_count,
         "total_event_count": view.total_event_count,
+        "dataset_event_count": sum(view.dataset_sizes.values()),
         "description": format_status(view),
     }
 
@@ -47,8 +60,14 @@ def _convert_for_json(value: Any) -> Any:
     return value.tolist() if hasattr(value, "tolist") else value
 
 
+def encode_json(value: Any, convert_object: Callable[[Any], Any]) -> str:
+    """Return RFC 8259 JSON, in which NaN is `null` and an infinity is a number that overflows float64."""
+    text = json.dumps(value, default=convert_object)
+    return _STRING_OR_NON_FINITE.sub(lambda match: _JSON_BY_NON_FINITE.get(match[0], match[0]), text)
+
+
 def format_json(value: Any) -> str:
-    return json.dumps(_convert_for_json(value), default=repr)
+    return encode_json(_convert_for_json(value), repr)
 
 
 def _deduplicate_names(names: Iterable[str], reserved_names: Iterable[str] = ()) -> Iterator[str]:
@@ -68,9 +87,17 @@ def create_names(keys: Iterable[Any]) -> Iterator[str]:
 
 def build_category_histogram(values: Mapping[Any, Any]) -> Any:
     histogram: Any = hist.Hist(hist.axis.StrCategory(_deduplicate_names(map(str, values)), label=" "))
-    if values:  # A weighted fill marks the variances as unknown: the values need not be counts.
+    if all(isinstance(value, numbers.Integral) and int(value) >= 0 for value in values.values()):
+        histogram.view()[:] = list(values.values())
+    else:  # These are not counts, and a weighted fill marks their variances as unknown.
         histogram.fill(list(histogram.axes[0]), weight=[float(value) for value in values.values()])
     return histogram
+
+
+def _is_exact_float(value: Any) -> bool:
+    with contextlib.suppress(OverflowError):
+        return isinstance(value, numbers.Real) and float(value) == value
+    return False
 
 
 def iter_named_outputs(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
@@ -81,7 +108,7 @@ def iter_named_outputs(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
         value = value.to_hist()
     if not isinstance(value, Mapping):
         yield name or "output", value
-    elif name and value and all(isinstance(item, numbers.Real) and float(item) == item for item in value.values()):
+    elif name and value and all(map(_is_exact_float, value.values())):
         yield name, build_category_histogram(value)
     else:
         for child_name, child in zip(create_names(value), value.values(), strict=True):

@@ -8,8 +8,14 @@ import numpy as np
 from matplotlib.figure import Figure
 from matplotlib.mathtext import MathTextParser
 
-from livehist.export.contents import format_status, get_axis_label, is_histogram, iter_named_outputs, list_bin_labels
-from livehist.model.queries import Status
+from livehist.export.contents import (
+    format_status,
+    get_axis_label,
+    is_complete,
+    is_histogram,
+    iter_named_outputs,
+    list_bin_labels,
+)
 from livehist.model.view import View
 
 MAX_PANEL_COUNT = 36
@@ -76,7 +82,7 @@ def write_png_file(view: View, path: Path) -> None:
     column_count = math.ceil(math.sqrt(len(histograms))) or 1
     row_count = math.ceil(len(histograms) / column_count) or 1
     figure = Figure(figsize=(1 + 5.5 * column_count, 0.5 + 4 * row_count), layout="constrained")
-    figure.suptitle(title, color="black" if view.status == Status.COMPLETE else "red")
+    figure.suptitle(title, color="black" if is_complete(view) else "red")
     for number, (name, histogram) in enumerate(histograms, 1):
         panel = figure.add_subplot(row_count, column_count, number, title=_escape_text(name))
         if histogram.ndim and all(histogram.shape):

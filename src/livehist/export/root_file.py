@@ -1,5 +1,6 @@
 """Export to a ROOT file."""
 
+import warnings
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -17,12 +18,14 @@ from livehist.export.contents import (
     format_json,
     format_status,
     get_axis_label,
+    is_complete,
     is_histogram,
     iter_named_outputs,
     list_bin_labels,
     summarize_view,
 )
-from livehist.model.queries import Status
+from livehist.export.root_statistics import compute_statistics, list_coordinates
+from livehist.export.root_tables import write_table
 from livehist.model.view import EventRange, MissingRange, View
 
 
@@ -46,14 +49,25 @@ def _build_numeric_axis(axis: Any) -> Any:
     return hist.axis.Regular(len(edges) - 1, edges[0], edges[-1], label=get_axis_label(axis))
 
 
+def _set_members(model: Any, members: dict[str, Any]) -> None:
+    """Set each of `members` in the base class of `model` that declares it."""
+    model.members.update({name: value for name, value in members.items() if name in model.members})
+    for base in model.bases:
+        _set_members(base, members)
+
+
 @np.errstate(invalid="ignore")  # uproot computes moments from bin centers, which may be infinite.
 def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: str) -> Any:
     """uproot drops all flow bins unless every axis has both, so it is given numeric axes and the labels are added."""
     histogram: Any = hist.Hist(*map(_build_numeric_axis, axes), storage=storage, name=title)
     starts = [int(not axis.traits.underflow) for axis in axes]
     region = tuple(slice(start, start + extent) for start, extent in zip(starts, bins.shape, strict=True))
-    np.asarray(histogram.view(flow=True))[region] = bins
+    root_bins = np.asarray(histogram.view(flow=True))
+    root_bins[region] = bins
     model = uproot.to_writable(histogram)
+    _set_members(model, compute_statistics(root_bins, list(map(list_coordinates, axes))))
+    if len(axes) == 1 and histogram.kind == "COUNT" and np.isnan(histogram.variances()).any():
+        _set_members(model, {"fOption": uproot.writing.identify.to_TString("HIST")})  # ROOT cannot draw NaN errors.
     for axis, member in zip(axes, ("fXaxis", "fYaxis", "fZaxis"), strict=False):
         if labels := list_bin_labels(axis):
             labelled_axis = uproot.to_writable(build_category_histogram(dict.fromkeys(labels, 0))).member("fXaxis")
@@ -66,6 +80,10 @@ def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) ->
     if not axes:
         axes, bins = [bh.axis.Integer(0, 1, underflow=False, overflow=False)], bins.reshape(1)
     storage = histogram.storage_type() if bins.dtype.names else bh.storage.Double()
+    if histogram.variances() is None:  # Without fSumw2, ROOT would report the square root of each bin as its error.
+        storage, values = bh.storage.Weight(), bins
+        bins = np.zeros(values.shape, [("value", float), ("variance", float)])
+        bins["value"], bins["variance"] = values, np.where(values, np.nan, 0.0)
     title = f"{getattr(histogram, 'label', '') or getattr(histogram, 'name', '') or name}{title_suffix}"
     for slice_name, *contents in _split_histogram(name, axes, bins, 1 if histogram.kind == "MEAN" else 3):
         file[slice_name] = _build_root_histogram(contents[0], contents[1], storage, title)
@@ -79,17 +97,23 @@ def _write_ranges(file: Any, name: str, fields: Sequence[str], ranges: Sequence[
 
 
 def write_root_file(view: View, path: Path) -> None:
-    title_suffix = "" if view.status == Status.COMPLETE else f" [{format_status(view)}]"
+    title_suffix = "" if is_complete(view) else f" [{format_status(view)}]"
+    outputs = dict(iter_named_outputs(view.outputs))
+    if names := [name for name, value in outputs.items() if is_histogram(value) and value.variances() is None]:
+        warnings.warn(
+            f"the variances of {', '.join(names):.300} are unknown, so their bin errors in {path.name} are NaN; "
+            "to keep sums of squared weights, fill a histogram with the Weight storage",
+            stacklevel=4,
+        )
     with path.open("w+b") as stream, uproot.recreate(stream) as file:
-        for name, value in iter_named_outputs(view.outputs):
+        for name, value in outputs.items():
             if is_histogram(value):
                 _write_histogram(file, name, value, title_suffix)
             elif isinstance(value, ak.Array) or (isinstance(value, np.ndarray) and value.dtype.kind in "biufV"):
-                array = ak.Array(value)
-                file[name] = array if array.fields and array.ndim == 1 else ak.Array({"values": array})
+                write_table(file, name, value)
             else:
                 file[name] = format_json(value)
-        summary = {**summarize_view(view), "event_counts_by_dataset": view.event_counts_by_dataset}
-        file[f"{METADATA_DIRECTORY}/summary"] = format_json(summary)
+        counts = {"event_counts_by_dataset": view.event_counts_by_dataset, "dataset_sizes": view.dataset_sizes}
+        file[f"{METADATA_DIRECTORY}/summary"] = format_json(summarize_view(view) | counts)
         _write_ranges(file, "coverage", EventRange._fields, view.coverage)
         _write_ranges(file, "missing", MissingRange._fields, view.missing)

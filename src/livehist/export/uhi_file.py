@@ -1,16 +1,18 @@
 """Export to the JSON and ZIP containers of UHI, which hold only named histograms."""
 
-import json
+import math
 import zipfile
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import uhi.io.json
 import uhi.io.zip
 
 from livehist.export.contents import (
     METADATA_DIRECTORY,
     build_category_histogram,
+    encode_json,
     format_json,
     is_histogram,
     iter_named_outputs,
@@ -24,9 +26,16 @@ def _serialize_histogram(histogram: Any, view: View) -> Any:
     serialized.setdefault("metadata", {}).update(
         {f"livehist_{key}": item for key, item in summarize_view(view).items()}
     )
+    if histogram.kind == "MEAN":  # A bin with one entry has the variance 0/0, which would be read back as a NaN sum.
+        storage = serialized["storage"]
+        is_undefined = np.isfinite(storage["values"]) & ~np.isfinite(storage["variances"])
+        storage["variances"] = np.where(is_undefined, 0.0, storage["variances"])
+    elif histogram.variances() is None:  # UHI has no such field, but boost-histogram reads this key.
+        serialized["metadata"]["_variance_known"] = False
     for metadata in (owner.get("metadata", {}) for owner in (serialized, *serialized["axes"])):
         for key, value in metadata.items():
-            metadata[key] = value if isinstance(value, str | int | float) else format_json(value)
+            is_scalar = isinstance(value, str | int) or (isinstance(value, float) and math.isfinite(value))
+            metadata[key] = value if is_scalar else format_json(value)
     return serialized
 
 
@@ -43,7 +52,7 @@ def _serialize_view(view: View) -> dict[str, Any]:
 
 
 def write_uhi_json(view: View, path: Path) -> None:
-    path.write_text(json.dumps(_serialize_view(view), default=uhi.io.json.default), encoding="utf-8")
+    path.write_text(encode_json(_serialize_view(view), uhi.io.json.default), encoding="utf-8")
 
 
 def write_uhi_zip(view: View, path: Path) -> None:

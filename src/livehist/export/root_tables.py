@@ -1,0 +1,76 @@
+"""Writes arrays as RNTuples or TTrees that hadd can merge. See journal/root-export.md."""
+
+import struct
+from typing import Any
+
+import awkward as ak
+import xxhash
+
+_CHECKSUM = struct.Struct("<Q")
+_ELEMENT_COUNT = struct.Struct("<i")
+_LOCATOR = struct.Struct("<iQ")  # Size, offset.
+
+
+def _append_checksum(data: Any) -> bytes:
+    return b"".join([data, _CHECKSUM.pack(xxhash.xxh3_64_intdigest(data))])
+
+
+def _flag_checksums(page_list: bytes, page_locators: list[tuple[int, int]]) -> bytes:
+    """Return the envelope `page_list` with negated element counts, and with its own checksum updated."""
+    envelope, position = bytearray(page_list[: -_CHECKSUM.size]), 0
+    for locator in page_locators:
+        position = envelope.index(_LOCATOR.pack(*locator), position)
+        (element_count,) = _ELEMENT_COUNT.unpack_from(envelope, position - _ELEMENT_COUNT.size)
+        _ELEMENT_COUNT.pack_into(envelope, position - _ELEMENT_COUNT.size, -abs(element_count))
+    return _append_checksum(envelope)
+
+
+def _write_rntuple(file: Any, name: str, records: Any) -> None:
+    """Write `records` with page checksums, which uproot omits and without which hadd aborts.
+
+    A page's XXH3 follows its data and is not counted by its locator. The page list announces it by a negative element
+    count, which precedes the locator.
+    """
+    ntuple = file.mkrntuple(name, records.layout.form)
+    if not len(records):
+        return
+    add_blob, locators = ntuple._cascading.add_rblob, []
+
+    def add_checksummed_blob(sink: Any, data: Any, uncompressed_size: int) -> Any:
+        key = add_blob(sink, _append_checksum(data), uncompressed_size + _CHECKSUM.size)
+        locators.append((len(data), key.location + key.allocation))
+        return key
+
+    ntuple._cascading.add_rblob = add_checksummed_blob
+    ntuple.extend(records)
+    *page_locators, (page_list_size, page_list_offset), _footer_locator = locators
+    sink = file.file.sink
+    sink.write(page_list_offset, _flag_checksums(sink.read(page_list_offset, page_list_size), page_locators))
+
+
+def _is_branch_type(item_type: Any) -> bool:
+    """Return whether `item_type` is a number, a list of numbers or a fixed-size array of numbers."""
+    if isinstance(item_type, ak.types.ListType):
+        item_type = item_type.content
+    else:
+        while isinstance(item_type, ak.types.RegularType) and item_type.size:
+            item_type = item_type.content
+    return isinstance(item_type, ak.types.NumpyType) and not item_type.parameter("__array__")
+
+
+def write_table(file: Any, name: str, values: Any) -> None:
+    """Write one entry per item of `values` to `file`, a writable uproot directory."""
+    records = ak.Array(values)
+    if not isinstance(records.type.content, ak.types.RecordType):
+        records = ak.Array({"values": records})
+    columns = dict(zip(records.fields, ak.unzip(records), strict=True))
+    # hadd looks for an RNTuple only in the top directory of each input.
+    if "/" in name and all(
+        _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter's name.
+        for field, column in columns.items()
+    ):
+        tree = file.mktree(name, {field: column.type.content for field, column in columns.items()})
+        if len(records):
+            tree.extend(columns)
+    else:
+        _write_rntuple(file, name, records)

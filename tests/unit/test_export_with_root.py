@@ -1,0 +1,64 @@
+"""Exported files against ROOT itself. These tests need its `hadd` on PATH, and its `python` in the same directory."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import awkward as ak
+import hist
+import numpy as np
+import pytest
+import uproot
+
+from livehist import Column, export_view
+from tests.unit.test_export import create_view
+
+HADD_PATH = shutil.which("hadd")
+pytestmark = pytest.mark.skipif(HADD_PATH is None, reason="ROOT's hadd is not on PATH")
+
+
+def test_statistics_equal_those_of_root_fills(tmp_path):
+    x, y, z, sample = np.random.default_rng(0).integers(-1, 5, (4, 300)) + 0.5
+    weight, new = x - 2, hist.Hist.new
+    cases = {
+        "counts": (new.Reg(4, 0, 4).Int64().fill(x), [x]),
+        "integers": (new.Int(0, 4).Double().fill(np.floor(x).astype(int)), [np.floor(x)]),
+        "negative": (new.Reg(4, 0, 4).Weight().fill(x, weight=-0.25), [x, np.full(300, -0.25)]),
+        "variable": (new.Var([0, 1, 2, 3, 4]).Weight().fill(x, weight=weight), [x, weight]),
+        "2d": (new.Reg(4, 0, 4).Reg(3, 0, 3).Weight().fill(x, y, weight=weight), [x, y, weight]),
+        "3d": (new.Reg(4, 0, 4).Reg(3, 0, 3).Reg(2, 1, 3).Weight().fill(x, y, z, weight=weight), [x, y, z, weight]),
+        "profile": (new.Reg(4, 0, 4).Mean().fill(x, sample=sample), [x, sample]),
+        "weighted_profile": (new.Reg(4, 0, 4).WeightedMean().fill(x, sample=sample, weight=x + 1), [x, sample, x + 1]),
+    }
+    export_view(create_view(lambda: {name: histogram for name, (histogram, _) in cases.items()}), tmp_path / "a.root")
+    fills = json.dumps({name: np.transpose(columns).tolist() for name, (_, columns) in cases.items()})
+    command = [Path(HADD_PATH).with_name("python"), Path(__file__).with_name("root_export_probe.py"), "a.root"]
+    descriptions = json.loads(subprocess.check_output(command, input=fills, text=True, cwd=tmp_path, timeout=100))
+    for name in cases:
+        actual, expected = descriptions[name]
+        np.testing.assert_allclose(actual, expected, rtol=1e-12, atol=1e-12, err_msg=name)
+
+
+def test_hadd_merges_histograms_and_columns(tmp_path):
+    columns = {
+        "flat": np.arange(100_000.0),
+        "flags": np.array([True, False]),
+        "empty": np.zeros(0),
+        "jagged": ak.Array([[{"pt": 1.5, "name": "a"}], []]),
+        "optional": ak.Array([{"pt": 1.5}, None]),
+    }
+    outputs = {name: Column(values) for name, values in columns.items()}
+    outputs["cancelling"] = hist.Hist.new.Reg(1, 0, 1).Weight().fill([0.5, 0.5], weight=[1, -1])
+    nested_columns = {"flat": np.arange(3), "empty": np.zeros(0), "matrix": np.eye(2), "jagged": ak.Array([[1.5], []])}
+    outputs["nested"] = {name: Column(values) for name, values in nested_columns.items()}
+    outputs["nested"]["records"] = Column(ak.Array({"run": [1, 2]}))
+    columns |= {f"nested/{name}": values for name, values in nested_columns.items()}
+    export_view(create_view(lambda: outputs), tmp_path / "a.root")
+    subprocess.run([HADD_PATH, "sum.root", "a.root", "a.root"], cwd=tmp_path, check=True, timeout=100)
+    with uproot.open(tmp_path / "sum.root") as file:
+        for name, values in columns.items():
+            assert file[name].arrays()["values"].tolist() == 2 * values.tolist()
+        assert file["cancelling"].variances().tolist() == [4]
+        assert file["livehist/coverage"].num_entries == 2
+        assert file["nested/records"].arrays()["run"].tolist() == [1, 2, 1, 2]
