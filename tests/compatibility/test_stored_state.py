@@ -2,32 +2,18 @@
 
 import json
 import shutil
-import sqlite3
-from contextlib import closing
 from pathlib import Path
 
-import msgspec
 import pytest
 
 import livehist
 from livehist.deploy.config import load_config
-from livehist.execution.profile import get_profile
 from tests.compatibility.create_archive import CHUNK_SIZE, METADATA
 from tests.compatibility.stored_analysis import fill_every_output_kind
+from tests.compatibility.stored_values import replace_library_versions
 
 ARCHIVE_PATH = Path(__file__).with_name("state-0.1.0.tar.xz")
 EVENT_COUNT = 200
-
-
-def replace_library_versions(database_path):
-    """Give the stored queries this machine's libraries and platform. Their livehist version stays as stored."""
-    versions = {key: version for key, version in get_profile().items() if key != "livehist"}
-    with closing(sqlite3.connect(database_path)) as connection, connection:
-        for key, value in connection.execute("SELECT key, value FROM entries").fetchall():
-            if key.startswith(b"queries/definition/"):
-                definition = msgspec.msgpack.decode(value)
-                definition["profile"] = {name: versions.get(name, old) for name, old in definition["profile"].items()}
-                connection.execute("REPLACE INTO entries VALUES (?, ?)", (key, msgspec.msgpack.encode(definition)))
 
 
 def describe_value(value):
