@@ -13,13 +13,14 @@ import psutil
 import pytest
 import uvloop
 
-from livehist.errors import NotLeaderError, UnavailableError
+from livehist.errors import LivehistError, NotLeaderError, UnavailableError
 from livehist.storage import etcd_admin, etcd_log, etcd_member, etcd_state_file
 from livehist.storage.election import Election
 from livehist.storage.etcd import EtcdGateway, EtcdStore
 from livehist.storage.etcd_announcements import receive_announcements
 from livehist.storage.etcd_log import commit_logged_entries, read_log_position
 from livehist.storage.etcd_member import FORCE_FILE_NAME
+from livehist.storage.etcd_process import EtcdConfiguration, find_etcd
 from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
 from tests.history.faults import emulate_reboot
 from tests.metadata_checks import check_metadata_store
@@ -507,3 +508,27 @@ async def test_member_keeps_its_data_while_its_disk_refuses_writes(tmp_path, mon
             await wait_until(has_exited_repeatedly)
             assert not await has_rejoined()
         await wait_until(has_rejoined)
+
+
+def install_mock_etcd(directory, version, monkeypatch):
+    (directory / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    (directory / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(directory), prepend=":")
+
+
+@pytest.mark.parametrize("version", ["3.3.27", "3.40.0", "4.0.0", "unknown"])
+def test_unsupported_version_is_refused_before_the_data_is_touched(tmp_path, monkeypatch, version):
+    install_mock_etcd(tmp_path, version, monkeypatch)
+    with pytest.raises(LivehistError, match=rf"needs etcd 3\.4 to 3\.7.*{version}"):
+        EtcdCluster(tmp_path).start_members("a")
+    assert not (tmp_path / "a").exists()
+
+
+@pytest.mark.parametrize(("version", "prefix"), [("3.5.30", "experimental-"), ("3.6.0", ""), ("3.7.5", "")])
+def test_options_follow_the_version(tmp_path, monkeypatch, version, prefix):
+    install_mock_etcd(tmp_path, version, monkeypatch)
+    cluster = EtcdCluster(tmp_path)
+    configuration = EtcdConfiguration(find_etcd(), cluster.peers["a"], tmp_path, cluster.tls, 1 << 30, None)
+    arguments = configuration.build_arguments([], is_new_cluster=True, is_forced=False)
+    expected = f"--{prefix}peer-skip-client-san-verification=True"
+    assert [argument for argument in arguments if "skip-client-san" in argument] == [expected]

@@ -5,9 +5,11 @@ import contextlib
 import functools
 import ipaddress
 import os
+import re
 import shutil
 import signal
 import ssl
+import subprocess
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +19,14 @@ from livehist.errors import LivehistError
 from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from livehist.system.linux import set_parent_death_signal
 from livehist.transport.addresses import join_address
+
+# The releases whose options `build_arguments` knows, and whose write-ahead log `etcd_log` can read and amend.
+SUPPORTED_VERSIONS = [(3, 4), (3, 5), (3, 6), (3, 7)]
+
+
+class EtcdProgram(NamedTuple):
+    path: str
+    version: tuple[int, int]
 
 
 class EtcdPeer(NamedTuple):
@@ -55,6 +65,7 @@ class EtcdTlsFiles(NamedTuple):
 
 @dataclass(frozen=True)
 class EtcdConfiguration:
+    program: EtcdProgram
     member: EtcdPeer
     data_directory: Path
     tls: EtcdTlsFiles | None
@@ -98,18 +109,26 @@ class EtcdConfiguration:
                 options[prefix + "trusted-ca-file"] = self.tls.ca_file
                 options[prefix + "client-cert-auth"] = True
             # Behind NAT, a peer's source address is not in its certificate. The signature is still verified.
-            options["experimental-peer-skip-client-san-verification"] = True
+            prefix = "experimental-" if self.program.version < (3, 6) else ""
+            options[prefix + "peer-skip-client-san-verification"] = True
         return [f"--{name}={value}" for name, value in options.items()]
 
     def _format_url(self, host: str, port: int) -> str:
         return f"{'https' if self.tls else 'http'}://{join_address(host, port)}"
 
 
-def find_etcd() -> str:
-    executable = shutil.which("etcd")
-    if executable is None:
-        raise LivehistError("a cluster with three masters needs etcd 3.4 on PATH (Debian package: etcd-server)")
-    return executable
+def find_etcd() -> EtcdProgram:
+    """Return the etcd on PATH. Raises `LivehistError` if it is absent or not one of `SUPPORTED_VERSIONS`."""
+    first, last = (".".join(map(str, SUPPORTED_VERSIONS[index])) for index in (0, -1))
+    requirement = f"a cluster with three masters needs etcd {first} to {last} on PATH"
+    if (path := shutil.which("etcd")) is None:
+        raise LivehistError(f"{requirement} (Debian package: etcd-server)")
+    result = subprocess.run([path, "--version"], env={}, capture_output=True, text=True)
+    match = re.search(r"etcd Version: (\d+)\.(\d+)\S*", result.stdout)
+    if not match or (version := (int(match[1]), int(match[2]))) not in SUPPORTED_VERSIONS:
+        output = match[0] if match else result.stdout + result.stderr
+        raise LivehistError(f"{requirement}, but `{path} --version` printed {output[:200]!r}")
+    return EtcdProgram(path, version)
 
 
 @contextlib.asynccontextmanager
