@@ -12,6 +12,7 @@ RECEIVED_BYTES = Counter("livehist_received_bytes", "Bytes of partials that chil
 REJECTED_PARTIALS = Counter("livehist_rejected_partials", "Delivered partials that overlapped, or whose job had ended")
 MERGE_SECONDS = Histogram("livehist_merge_seconds", "Duration of merges", buckets=_BUCKETS)
 TICK_DELAY_SECONDS = Histogram("livehist_tick_delay_seconds", "Lateness of the event loop's timer", buckets=_BUCKETS)
+CERTIFICATE_EXPIRY = Gauge("livehist_certificate_expiry_timestamp_seconds", "Unix time of the expiry", ["path"])
 
 IS_LEADER = Gauge("livehist_is_leader", "1 if this master leads")
 QUERIES = Gauge("livehist_queries", "Queries that have not ended", ["status"])

@@ -15,6 +15,7 @@ from livehist.deploy.provisioning import initialize_cluster
 from livehist.deploy.topology import SiteSpec, Topology
 from livehist.errors import InvalidRequestError, LivehistError
 from livehist.model.files import StorageRoot
+from livehist.transport.credentials import load_user_credentials
 
 WORKER_CONFIG = """\
 # A comment.
@@ -157,7 +158,7 @@ def complete_handshake(caller, listener, listener_host):
     server.do_handshake()
 
 
-def test_removed_and_revoked_nodes_are_refused_in_both_directions(tmp_path):
+def test_removed_and_revoked_nodes_are_refused_by_nodes_and_clients(tmp_path):
     def load_worker(host):
         return load_credentials(load_config(tmp_path / f"nodes/worker-{host}/node.toml"))
 
@@ -168,10 +169,16 @@ def test_removed_and_revoked_nodes_are_refused_in_both_directions(tmp_path):
     initialize_cluster(build_topology(1, 5), tmp_path, revoked_names=["worker-node0-4"])
     initialize_cluster(build_topology(1, 5), tmp_path)
     peer = load_worker("node0-2")
+    client = load_user_credentials("token", tmp_path / "ca.pem")
+    complete_handshake(client, original["node0-3"], "node0-3")
     complete_handshake(original["node0-3"], peer, "node0-2")
     complete_handshake(load_worker("node0-4"), peer, "node0-2")
     for host in ("node0-4", "node0-5"):
-        for arguments in ((original[host], peer, "node0-2"), (peer, original[host], host)):
+        for arguments in (
+            (original[host], peer, "node0-2"),
+            (peer, original[host], host),
+            (client, original[host], host),
+        ):
             with pytest.raises(ssl.SSLError, match="certificate revoked"):
                 complete_handshake(*arguments)
 

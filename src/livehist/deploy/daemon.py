@@ -15,10 +15,12 @@ import uvloop
 
 from livehist.deploy.allocator import configure_allocator, trim_heap_periodically
 from livehist.deploy.assembly import assemble_node
-from livehist.deploy.config import NodeConfig
+from livehist.deploy.config import MasterConfig, NodeConfig
 from livehist.deploy.files import lock_state_directory, raise_file_limit
 from livehist.errors import LivehistError
+from livehist.metrics import CERTIFICATE_EXPIRY
 from livehist.outputs.partial import warm_up
+from livehist.transport.certificate_expiry import monitor_certificates, read_expiry_times
 from livehist.transport.credentials import Credentials, load_node_credentials
 from livehist.transport.tcp import TcpNetwork
 
@@ -75,6 +77,16 @@ async def _serve_node(config: NodeConfig) -> None:
         async with asyncio.TaskGroup() as group:
             for service in (*assembly.services, trim_heap_periodically):
                 group.create_task(service())
+            group.create_task(_monitor_node_certificates(config))
+
+
+async def _monitor_node_certificates(config: NodeConfig) -> None:
+    etcd_files = config.etcd.tls if isinstance(config, MasterConfig) and config.etcd else None
+    paths = [path for files in (config.tls, etcd_files) if files for path in (files.certificate_file, files.ca_file)]
+    expiry_time_by_path = read_expiry_times(paths)
+    for path, expiry_time in expiry_time_by_path.items():
+        CERTIFICATE_EXPIRY.labels(path).set(expiry_time.timestamp())
+    await monitor_certificates(expiry_time_by_path)
 
 
 def _cancel_on_signals() -> None:

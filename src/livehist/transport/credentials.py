@@ -33,14 +33,11 @@ def load_user_credentials(token: str, ca_file: str | Path | None) -> Credentials
 
 
 def load_node_credentials(files: TlsFiles) -> Credentials:
-    """The TLS contexts enforce the revocation list in `ca_file`, if it has one."""
     client_context = _create_context(files.ca_file, is_server=False)
     server_context = _create_context(files.ca_file, is_server=True)
     server_context.verify_mode = ssl.CERT_OPTIONAL  # Clients present a token instead of a certificate.
     server_context.num_tickets = 0
     for context in (client_context, server_context):
-        if context.cert_store_stats()["crl"]:
-            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
         try:
             context.load_cert_chain(files.certificate_file, files.key_file)
         except OSError as error:
@@ -51,10 +48,13 @@ def load_node_credentials(files: TlsFiles) -> Credentials:
 
 
 def _create_context(ca_file: str | Path, *, is_server: bool) -> ssl.SSLContext:
+    """The context enforces the revocation list in `ca_file`, if it has one."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     try:
         context.load_verify_locations(ca_file)
     except OSError as error:
         raise InvalidRequestError(f"cannot load ca_file {ca_file}: {error}") from error
+    if context.cert_store_stats()["crl"]:
+        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     return context

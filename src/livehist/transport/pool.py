@@ -6,6 +6,7 @@ import ssl
 
 from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
 from livehist.transport.addresses import is_loopback, split_address
+from livehist.transport.certificate_expiry import warn_if_expiring
 from livehist.transport.connection import Connection, create_transfer_threads
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import MAX_HELLO_BYTES, Accepted, Failure, Hello, build_error
@@ -92,6 +93,8 @@ class ConnectionPool:
     async def _authenticate(self, connection: Connection, host: str, timeout: float) -> None:
         if self._credentials.client_context is not None:
             await connection.stream.start_tls(self._credentials.client_context, host, timeout)
+            if self._credentials.token is not None:  # A node monitors only its own certificates.
+                warn_if_expiring(f"the certificate of the master at {host}", connection.stream.get_peer_expiry_time())
         await connection.send_frame(Hello(self._credentials.token, self._credentials.cluster_secret), timeout)
         answer = await connection.receive_frame(timeout, MAX_HELLO_BYTES)
         if isinstance(answer, Failure):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 import socket
 import ssl
 from collections.abc import Callable
@@ -65,6 +66,11 @@ class Stream(asyncio.Protocol):
     @property
     def has_peer_certificate(self) -> bool:
         return self._tls is not None and bool(self._tls.getpeercert())
+
+    def get_peer_expiry_time(self) -> datetime.datetime:
+        assert self._tls is not None
+        certificate = self._tls.getpeercert() or {}
+        return datetime.datetime.fromtimestamp(ssl.cert_time_to_seconds(str(certificate["notAfter"])), datetime.UTC)
 
     def get_socket(self) -> socket.socket:
         self._check_open()
