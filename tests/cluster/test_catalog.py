@@ -247,3 +247,24 @@ def test_cluster_without_storage_roots_scans_urls_in_a_confined_process(tmp_path
             pytest.raises(RegistrationError, match="CERTIFICATE_VERIFY_FAILED"),
         ):
             cluster.connect().register_dataset("urls", f"{server.url}/a.root")
+
+
+def test_literal_name_excludes_its_glob_matches_under_every_root(storage, client):
+    write_events(storage / "cern/literal/new.root", [1]).rename(storage / "cern/literal/job[1].root")
+    write_events(storage / "fnal/literal/job1.root", [2])
+    for pattern in ["literal/job[1].root", storage / "cern/literal/job[1].root"]:
+        client.register_dataset("literal", pattern)
+        assert list_values(client, "literal") == [1]
+
+
+def test_emptied_directory_shrinks_a_dataset_only_with_allow_missing(storage, client):
+    write_events(storage / "cern/mounts/a.root", [1])
+    path = write_events(storage / "fnal/mounts/b.root", [2])
+    expected = client.register_dataset("mounts", "mounts/*.root")
+    path.unlink()
+    with pytest.raises(RegistrationError, match=r"mounts/b\.root .* disappeared from storage root fnal"):
+        client.refresh_dataset("mounts")
+    with pytest.raises(RegistrationError, match="allow_missing"):
+        client.register_dataset("mounts", "mounts/*.root")
+    assert client.get_dataset("mounts") == expected
+    assert client.refresh_dataset("mounts", allow_missing=True).file_count == 1

@@ -1,6 +1,7 @@
 import pytest
 
-from livehist.errors import InvalidRequestError, ReadError
+from livehist.catalog.patterns import make_relative, prefer_literal_names
+from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import list_files
 from livehist.events.sources import join_location
 
@@ -47,3 +48,49 @@ def test_name_is_escaped_and_precedes_the_url_parameters():
         == "https://host.invalid/a/%252e%252e/b%20%23?key=1"
     )
     assert join_location("root://host.invalid//", "store/a.root") == "root://host.invalid//store/a.root"
+
+
+def test_broken_link_that_may_hide_files_is_reported(tmp_path):
+    (tmp_path / "a.root").touch()
+    (tmp_path / "disk").symlink_to("unmounted")
+    assert list_files(str(tmp_path), "*.root") == ["a.root"]
+    assert list_files(str(tmp_path), "**/*.root") == ["a.root", "disk"]
+    for pattern in ["disk/*.root", "disk/dy/*.root", "disk/dy/b.root"]:
+        with pytest.raises(ReadError, match="disk is a broken symbolic link"):
+            list_files(str(tmp_path), pattern)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [
+        ("job[1].root", ["job[1].root"]),
+        ("job[12].root", ["job1.root"]),
+        ("job?.root", ["job?.root"]),
+        ("job[*].root", ["job*.root"]),
+        ("run[1]/*.root", ["run[1]/a.root"]),
+        ("**/job[1].root", ["job[1].root"]),
+    ],
+)
+def test_existing_name_is_not_a_glob(tmp_path, pattern, expected):
+    for name in ["job[1].root", "job1.root", "job?.root", "job*.root", "run[1]/a.root", "run1/job1.root"]:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).touch()
+    assert prefer_literal_names(pattern, list_files(str(tmp_path), pattern)) == expected
+
+
+def test_name_that_equals_a_glob_with_other_matches_is_ambiguous():
+    with pytest.raises(RegistrationError, match="both a glob and the name"):
+        prefer_literal_names("*.root", ["*.root", "a.root"])
+
+
+@pytest.mark.parametrize(
+    ("url", "root", "expected"),
+    [
+        ("https://host.invalid/a%20b/c%5B1%5D.root", "https://host.invalid/a b", ["c[[]1].root"]),
+        ("https://HOST.invalid:443/a b/c.root", "https://host.invalid/a%20b/?authz=1", ["c.root"]),
+        ("root://host.invalid:1094//a/?.root?authz=1", "root://user@host.invalid//a?authz=1", ["?.root"]),
+        ("https://host.invalid/c.root?version=2", "https://host.invalid", []),
+    ],
+)
+def test_url_is_relative_to_a_root_in_any_spelling(url, root, expected):
+    assert make_relative(url, root) == expected

@@ -1,18 +1,22 @@
 import contextlib
+import itertools
 import os
+import types
 import signal
 
 import awkward as ak
 import numpy as np
 import pytest
 import uproot
+import xxhash
+from msgspec.structs import replace
 
 from livehist.catalog.scanner import run_task
 from livehist.catalog.scanner_pool import ListTask
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends import retries
 from livehist.events.backends.interface import get_backend
-from livehist.events.files import list_files
+from livehist.events.files import expand_url, list_files
 from livehist.events.sources import join_location
 from livehist.model.files import StorageRoot
 from tests.event_files import (
@@ -111,6 +115,8 @@ def test_https_does_not_download_unused_branches(https_server):
         file.mktree("Events", branches)
     url = f"{https_server.url}/a.root"
     record = register_file(url)
+    assert sum(https_server.response_sizes) < 1.25 * record.size
+    https_server.response_sizes.clear()
     assert read_column(url, record, "used").tolist() == list(range(1000))
     assert sum(https_server.response_sizes) < record.size / 4
 
@@ -145,7 +151,7 @@ def test_https_certificate_is_verified(https_server, monkeypatch):
 
 def test_https_glob_is_refused(https_server):
     with pytest.raises(InvalidRequestError, match="no directory listing"):
-        list_files(https_server.url, "*.root")
+        expand_url(f"{https_server.url}/*.root")
 
 
 def test_xrootd_glob(xrootd_server):
@@ -190,3 +196,78 @@ def test_glob_at_a_redirector_fails_without_one_of_its_data_servers(require_prog
         assert list_files(redirector.url, "a") == ["a"]
         assert list_root(2).matches == [(0, "a")]
         assert "data_server_count is 3" in list_root(3).error
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_https_waits_as_long_as_the_server_asks(https_server, monkeypatch, status):
+    _, url = publish_file(https_server)
+    responses, delays = [(status, {"Retry-After": 20}, b"")] * 4, []
+    https_server.edit_response = lambda *response: responses.pop() if responses else response
+    monkeypatch.setattr(retries, "time", types.SimpleNamespace(sleep=delays.append))
+    assert register_file(url).entry_count == len(COLUMNS)
+    assert len(delays) == 4 and min(delays) >= 20
+    responses.append((status, {"Retry-After": 3600}, b""))
+    with pytest.raises(ReadError, match="Retry-After 3600 s"):
+        register_file(url)
+
+
+def test_https_status_200_is_valid_for_the_whole_file(https_server):
+    path, url = publish_file(https_server)
+    https_server.sends_modification_time = False
+    https_server.edit_response = lambda status, headers, body: (
+        (200, {}, body) if len(body) == path.stat().st_size else (status, headers, body)
+    )
+    assert register_file(url) == register_file(path)
+
+
+@pytest.mark.parametrize("validators", [{"ETag": '"1"'}, {}], ids=str)
+def test_https_mirrors_may_differ_in_their_modification_times(https_server, validators):
+    path, url = publish_file(https_server)
+    dates = itertools.cycle([f"Wed, 01 Jan 2025 00:0{minute}:00 GMT" for minute in range(3)])
+    https_server.edit_response = lambda status, headers, body: (
+        status, headers | validators | {"Last-Modified": next(dates)}, body
+    )
+    assert register_file(url) == register_file(path)
+    assert ak.array_equal(read_column(url, register_file(path), "Muon_pt"), COLUMNS.Muon_pt)
+
+
+@pytest.mark.parametrize("fault", [404, 403, 500, 200, "redirect", "truncate"])
+def test_https_errors_have_no_credentials(https_server, monkeypatch, fault):
+    shorten_timeouts(monkeypatch)
+    url = publish_file(https_server)[1].replace("://", "://user:SECRET@")
+    https_server.faults += [fault] * 100
+    with pytest.raises(ReadError, match="a%20b") as raised:
+        register_file(f"{url}?authz=SECRET")
+    assert "SECRET" not in str(raised.value)
+
+
+def test_url_with_a_stamp_revision_is_read_until_its_stamp_changes(https_server):
+    path, url = publish_file(https_server)
+    stamp = f"{path.stat().st_size} None Sun, 09 Sep 2001 01:46:40 GMT"
+    revision = xxhash.xxh3_64_digest(url.encode()) + xxhash.xxh3_128_digest(stamp.encode())
+    record = replace(register_file(path), revisions=(revision,))
+    assert ak.array_equal(read_column(url, record, "Muon_pt"), COLUMNS.Muon_pt)
+    assert register_file(url) == register_file(path)
+    os.utime(path, (1.1e9, 1.1e9))
+    with pytest.raises(ReadError, match="changed after registration"):
+        read_column(url, record, "Muon_pt")
+
+
+def test_xrootd_listing_continues_after_entries_without_a_status(xrootd_server):
+    names = [f"{index:02}.root" for index in range(50)]
+    (xrootd_server.directory / "private").mkdir(mode=0)
+    for name in names:
+        (xrootd_server.directory / name).touch()
+        (xrootd_server.directory / f"{name}.txt").symlink_to("private/notes.txt")
+    (xrootd_server.directory / "broken.root").symlink_to("absent")
+    assert list_files(xrootd_server.url, "*.root") == [*names, "broken.root"]
+
+
+@pytest.mark.parametrize("parameters", ["", "?authz=a/*b"])
+@pytest.mark.parametrize("pattern", ["dy/[ab].root", "dy/?.root", "d?/*.root"])
+def test_xrootd_url_glob_keeps_its_parameters(xrootd_server, pattern, parameters):
+    (xrootd_server.directory / "dy").mkdir()
+    for name in "ab":
+        (xrootd_server.directory / f"dy/{name}.root").touch()
+    expected = [f"{xrootd_server.url}dy/{name}.root{parameters}" for name in "ab"]
+    assert expand_url(xrootd_server.url + pattern + parameters) == expected

@@ -12,11 +12,18 @@ from cachetools import LRUCache
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
-from livehist.catalog.manifests import MAX_FILE_COUNT, truncate_problems
+from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation, UrlCache
+from livehist.catalog.manifests import (
+    MAX_FILE_COUNT,
+    find_vanished_directories,
+    raise_problems,
+    strip_replica_credentials,
+    truncate_problems,
+)
 from livehist.catalog.patterns import normalize_pattern
 from livehist.catalog.request_results import RequestResults
 from livehist.catalog.scan_table import RunScan, ScanTable
+from livehist.catalog.url_indexes import UrlIndexes
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError
 from livehist.model.catalog_messages import AwaitScan
 from livehist.model.client_messages import (
@@ -68,17 +75,18 @@ SUPERSEDED_RETENTION_SECONDS = 120.0
 
 
 class _Entry(Struct, frozen=True):
-    """`patterns_blob` holds the encoded `list[FilePattern]` that a refresh repeats."""
+    """`patterns_blob` holds the encoded `list[FilePattern]` that a refresh repeats. See also `UrlIndexes`."""
 
     info: DatasetInfo
     patterns_blob: str
     allow_duplicates: bool
+    index_table_blob: str = ""
     format_version: int = ENTRY_FORMAT_VERSION
 
 
 class _LoadedManifest(NamedTuple):
     manifest: Manifest
-    content: Buffer
+    content: Buffer  # As clients receive it: without credentials.
 
 
 class _EncodedManifest(Struct):
@@ -86,11 +94,16 @@ class _EncodedManifest(Struct):
     format_version: int
 
 
-def _decode_manifest(blob: str, content: Buffer) -> Manifest:
+def _build_loaded_manifest(manifest: Manifest, content: Buffer) -> _LoadedManifest:
+    public_files = list(map(strip_replica_credentials, manifest.files))
+    return _LoadedManifest(manifest, content if public_files == manifest.files else encode(Manifest(public_files)))
+
+
+def _decode_manifest(blob: str, content: Buffer) -> _LoadedManifest:
     """Decode record by record: one call for a million files would hold the GIL for nearly the leader's lease."""
     manifest = decode(content, _EncodedManifest)
     check_format_version(f"manifest {blob}", manifest.format_version, MANIFEST_FORMAT_VERSION)
-    return Manifest([decode(record, FileRecord) for record in manifest.files])
+    return _build_loaded_manifest(Manifest([decode(record, FileRecord) for record in manifest.files]), content)
 
 
 def _check_registration(message: RegisterDataset) -> None:
@@ -119,6 +132,7 @@ class Catalog:
         self._store = store
         self._blobs = blobs
         self._scans = ScanTable(store.term, lambda: ClusterScan(network, get_sites))
+        self.url_indexes = UrlIndexes(blobs)
         self._entries: dict[str, _Entry] = {}
         self._results = RequestResults(store)
         self._known_roots: set[str] = set()
@@ -132,6 +146,8 @@ class Catalog:
             entry = decode(value, _Entry)
             check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             self._entries[entry.info.name] = entry
+            if entry.index_table_blob:
+                await self.url_indexes.load_table(entry.index_table_blob)
         self._known_roots = {key.removeprefix(ROOT_PREFIX) for key in await self._store.get_prefix(ROOT_PREFIX)}
 
     def close(self) -> None:
@@ -177,10 +193,12 @@ class Catalog:
         patterns: Sequence[FilePattern] = (),
         allow_duplicates: bool = False,
         request_id: str | None = None,
+        index_table_blob: str = "",
     ) -> DatasetInfo:
         """Store a data set durably, replacing any other called `name`."""
         manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
         content = await run_gil_bound(encode, manifest)
+        loaded = await run_gil_bound(_build_loaded_manifest, manifest, content)
         event_count, byte_count = sum(file.entry_count for file in files), sum(file.size for file in files)
         blobs: list[str] = []
         try:
@@ -189,11 +207,11 @@ class Catalog:
             info = DatasetInfo(
                 name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {})
             )
-            entry = _Entry(info, blobs[1], allow_duplicates)
+            entry = _Entry(info, blobs[1], allow_duplicates, index_table_blob)
             await self._results.commit_result(request_id, info, {DATASET_PREFIX + name: encode(entry)})
             self._remove_entry(name)
             self._entries[name] = entry
-            self._cache_manifest(info.manifest_blob, _LoadedManifest(manifest, content))
+            self._cache_manifest(info.manifest_blob, loaded)
         finally:
             for blob in blobs:
                 self._blobs.release(blob)
@@ -223,6 +241,7 @@ class Catalog:
 
     def _remove_entry(self, name: str) -> None:
         if previous := self._entries.pop(name, None):
+            self.url_indexes.drop_table(previous.index_table_blob)
             blob = previous.info.manifest_blob
             self._superseded_blobs.add(blob)
             asyncio.get_running_loop().call_later(SUPERSEDED_RETENTION_SECONDS, self._superseded_blobs.discard, blob)
@@ -242,7 +261,7 @@ class Catalog:
         async with self._get_lock(f"manifests/{blob}"):
             if (loaded := self._manifests.get(blob)) is None:
                 content = await self._blobs.get(blob)
-                loaded = _LoadedManifest(await run_gil_bound(_decode_manifest, blob, content), content)
+                loaded = await run_gil_bound(_decode_manifest, blob, content)
                 self._cache_manifest(blob, loaded)
             return loaded
 
@@ -270,9 +289,9 @@ class Catalog:
                 _check_registration(message)
                 self._authorize_change(name, request.user)
                 return functools.partial(self._register_dataset, message, request.payload, request.user, None)
-            case RefreshDataset(name, request_id):
+            case RefreshDataset(name) as refresh:
                 self._authorize_change(name, request.user)
-                return functools.partial(self._refresh_dataset, self._get_entry(name), request_id, request.user)
+                return functools.partial(self._refresh_dataset, self._get_entry(name), refresh, request.user)
             case CheckFiles():
                 return functools.partial(self._check_files, request.payload)
             case VerifyDataset(name):
@@ -280,26 +299,47 @@ class Catalog:
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
     async def _register_dataset(
-        self, message: RegisterDataset, payload: Buffer, user: str | None, expected: _Entry | None, scan: ClusterScan
+        self,
+        message: RegisterDataset,
+        payload: Buffer,
+        user: str | None,
+        expected: _Entry | None,
+        scan: ClusterScan,
+        allow_missing: bool = False,
     ) -> Datasets:
         """With `expected`, fail if another registration has replaced that entry during the scan."""
         name, allow_duplicates = message.name, message.allow_duplicates
         patterns = await run_gil_bound(_decode_patterns, payload)
-        files = await scan.find_files(patterns, self._known_roots, allow_duplicates)
-        async with self._get_lock(DATASET_PREFIX + name):
-            if expected is not None and self._entries.get(name) is not expected:
-                raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
-            owner = self._authorize_change(name, user)
-            info = await self.add_dataset(
-                name, owner, files, message.metadata, patterns, allow_duplicates, message.request_id
-            )
+        previous = self._entries.get(name)
+        previous_files = [] if previous is None else await self._load_previous_files(previous, patterns)
+        with self.url_indexes.open_table(previous.index_table_blob if previous else "") as table:
+            known_files = {(file.replicas[0], file.tree): file for file in previous_files if file.index_digest in table}
+            url_cache = UrlCache(known_files, functools.partial(self.url_indexes.add_index, table))
+            files = await scan.find_files(patterns, self._known_roots, allow_duplicates, url_cache)
+            if not allow_missing:
+                raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files))
+            async with self._get_lock(DATASET_PREFIX + name):
+                if expected is not None and self._entries.get(name) is not expected:
+                    raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
+                owner = self._authorize_change(name, user)
+                table_blob = await self.url_indexes.store_table(table, files)
+                info = await self.add_dataset(
+                    name, owner, files, message.metadata, patterns, allow_duplicates, message.request_id, table_blob
+                )
         return Datasets([info])
 
+    async def _load_previous_files(self, entry: _Entry, patterns: list[FilePattern]) -> list[FileRecord]:
+        """Return the files of `entry` if `patterns` repeat its registration, and otherwise none."""
+        if await self._blobs.get(entry.patterns_blob) != await run_gil_bound(encode, patterns):
+            return []
+        return (await self.get_manifest(entry.info.manifest_blob)).files
+
     async def _refresh_dataset(
-        self, entry: _Entry, request_id: str | None, user: str | None, scan: ClusterScan
+        self, entry: _Entry, request: RefreshDataset, user: str | None, scan: ClusterScan
     ) -> Datasets:
-        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates, request_id)
-        return await self._register_dataset(message, await self._blobs.get(entry.patterns_blob), user, entry, scan)
+        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates, request.request_id)
+        patterns = await self._blobs.get(entry.patterns_blob)
+        return await self._register_dataset(message, patterns, user, entry, scan, request.allow_missing)
 
     async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:
         return await scan.check_files(await run_gil_bound(_decode_patterns, payload), self._known_roots)

@@ -3,7 +3,7 @@
 import asyncio
 import glob
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,14 +13,15 @@ from livehist.catalog.manifests import (
     combine_replicas,
     find_changes,
     list_read_problems,
+    list_replicas,
     list_unmatched_patterns,
     raise_problems,
     select_readable_files,
 )
-from livehist.catalog.patterns import is_absolute
+from livehist.catalog.patterns import is_absolute, prefer_literal_names
 from livehist.catalog.remote import call_with_probes
 from livehist.errors import RegistrationError, UnavailableError
-from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing, ScanSite
+from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanSite
 from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FilePattern, FileRecord, is_url
@@ -43,12 +44,34 @@ class SiteLocation(NamedTuple):
     root_names: Collection[str]
 
 
+class UrlCache(NamedTuple):
+    """The records, by (URL, tree), whose indexes are stored, and the function that stores an index by its digest."""
+
+    known_files: Mapping[tuple[str, str], FileRecord]
+    add_index: Callable[[str, bytes], Coroutine[None, None, None]]
+
+
 GetSites = Callable[[], Mapping[str, SiteLocation | None]]
 FilesByRoot = dict[str, list[tuple[str, str]]]  # Each file is (logical name, tree).
 
 
 def _list_matches(listings: Mapping[str, Listing]) -> list[tuple[int, str]]:
     return [match for listing in listings.values() for match in listing.matches]
+
+
+def _narrow_matches(patterns: Sequence[str], listings: Mapping[str, Listing]) -> None:
+    """Whether a pattern is a literal name depends on the matches under all storage roots."""
+    names_by_index = {index: set[str]() for index, pattern in enumerate(patterns) if glob.has_magic(pattern)}
+    for index, name in _list_matches(listings):
+        if index in names_by_index:
+            names_by_index[index].add(name)
+    excluded_matches = {
+        (index, name)
+        for index, names in names_by_index.items()
+        for name in names.difference(prefer_literal_names(patterns[index], names))
+    }
+    for listing in listings.values():
+        listing.matches = [match for match in listing.matches if match not in excluded_matches]
 
 
 def _group_files(patterns: Sequence[FilePattern], listings: Mapping[str, Listing]) -> FilesByRoot:
@@ -69,21 +92,25 @@ class ClusterScan:
         self.total_count = 0
 
     async def find_files(
-        self, patterns: Sequence[FilePattern], known_roots: Collection[str], allow_duplicates: bool
+        self,
+        patterns: Sequence[FilePattern],
+        known_roots: Collection[str],
+        allow_duplicates: bool,
+        url_cache: UrlCache | None = None,
     ) -> list[FileRecord]:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
         listings = await self._match_patterns(patterns)
-        raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, _list_matches(listings)))
+        raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
-        descriptions = await self._describe_files(files_by_root, listings, refresh=False)
+        descriptions = await self._describe_files(files_by_root, listings, refresh=False, url_cache=url_cache)
         return await run_gil_bound(combine_replicas, descriptions, allow_duplicates)
 
     async def check_files(self, patterns: Sequence[FilePattern], known_roots: Collection[str]) -> CheckedFiles:
         """Separate the readable matches of `patterns` from the others. An unreachable root is a `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
         listings = await self._match_patterns(patterns)
-        problems = await run_gil_bound(list_unmatched_patterns, patterns, _list_matches(listings))
+        problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, refresh=False)
         readable_patterns = await run_gil_bound(select_readable_files, files_by_root, descriptions)
@@ -93,8 +120,8 @@ class ClusterScan:
         """Return a message for each replica of `files` that is unreachable, unreadable or changed."""
         files_by_root: FilesByRoot = defaultdict(list)
         for file in files:
-            for replica in file.replicas:
-                files_by_root[EXTERNAL_ROOT if is_url(replica) else replica].append((file.name, file.tree))
+            for root, name in list_replicas(file):
+                files_by_root[root].append((name, file.tree))
         problems = await self._locate_roots(files_by_root.keys() - {EXTERNAL_ROOT}, require_all_sites=False)
         listings = await self._list_files([], [root for root in files_by_root if root in self._site_by_root])
         descriptions = await self._describe_files(files_by_root, listings, refresh=True)
@@ -130,6 +157,9 @@ class ClusterScan:
         patterns = [item.pattern for item in items]
         roots = sorted(self._site_by_root.keys() - {EXTERNAL_ROOT})
         listings = await self._list_files(patterns, roots)
+        if unlisted_roots := [root for root in roots if not listings[root].supports_globs]:
+            globbed = sorted({match for match in _list_matches(listings) if glob.has_magic(patterns[match[0]])})
+            await self._add_matches(listings, [(index, glob.escape(name)) for index, name in globbed], unlisted_roots)
         matched_indexes = {index for index, _ in _list_matches(listings)}
         local_paths = {
             index: item.local_path
@@ -146,6 +176,7 @@ class ClusterScan:
         await self._add_matches(listings, [(index, glob.escape(name)) for index, name in matches], roots)
         urls = [(index, patterns[index]) for index in unmatched_indexes if is_url(patterns[index])]
         await self._add_matches(listings, urls, [EXTERNAL_ROOT])
+        await run_gil_bound(_narrow_matches, patterns, listings)
         return listings
 
     async def _add_matches(
@@ -173,10 +204,11 @@ class ClusterScan:
         return {root: listing for payload in payloads for root, listing in decode(payload, dict[str, Listing]).items()}
 
     async def _describe_files(
-        self, files: FilesByRoot, listings: Mapping[str, Listing], refresh: bool
+        self, files: FilesByRoot, listings: Mapping[str, Listing], refresh: bool, url_cache: UrlCache | None = None
     ) -> dict[str, Descriptions]:
         """Describe `files` under the roots of `listings`, in batches sized by each root's process count."""
         descriptions = {root: Descriptions() for root in listings}
+        known_files = url_cache.known_files if url_cache else {}
         self.total_count = sum(len(files[root]) for root in listings)
 
         def build_batches(roots: list[str]) -> Iterator[FilesByRoot]:
@@ -189,9 +221,12 @@ class ClusterScan:
 
         async def describe_batches(site: str, batches: Iterator[FilesByRoot]) -> None:
             for batch in batches:
-                payload = await self._call_site(site, ScanSite("describe", list(batch), refresh), encode(batch))
+                requests = {root: [FileRequest(*file, known_files.get(file)) for file in batch[root]] for root in batch}
+                payload = await self._call_site(site, ScanSite("describe", list(batch), refresh), encode(requests))
                 for root, result in decode(payload, dict[str, Descriptions]).items():
-                    descriptions[root].extend(result)
+                    if url_cache is not None:
+                        await run_all(url_cache.add_index(*item) for item in result.indexes.items())
+                    descriptions[root].extend(replace(result, indexes={}))
                     self.described_count += len(batch[root])
 
         site_batches = [(site, build_batches(roots)) for site, roots in self._group_by_site(listings).items()]

@@ -12,7 +12,8 @@ import msgspec
 
 from livehist.catalog.patterns import is_absolute
 from livehist.errors import InvalidRequestError, RegistrationError
-from livehist.model.files import FilePattern
+from livehist.model.files import FilePattern, is_url
+from livehist.model.urls import strip_credentials
 
 TEXT_LIST_SUFFIXES = (".txt", ".list", ".lst", ".dat")
 MAX_LIST_BYTES = 512 << 20
@@ -58,10 +59,12 @@ def add_local_path(item: FilePattern) -> FilePattern:
 
 
 def has_suffix(source: object, suffixes: str | tuple[str, ...]) -> bool:
-    return isinstance(source, str | os.PathLike) and os.fspath(source).lower().endswith(suffixes)
+    return isinstance(source, str | os.PathLike) and strip_credentials(os.fspath(source)).lower().endswith(suffixes)
 
 
 def _read_text(source: str | os.PathLike[str]) -> str:
+    if is_url(os.fspath(source)):
+        raise RegistrationError(f"file list {strip_credentials(os.fspath(source))} must be a local file; download it")
     path = Path(source).expanduser()
     try:
         if path.stat().st_size > MAX_LIST_BYTES:
@@ -110,7 +113,8 @@ def _check_steps(path: str, specification: Mapping[str, Any]) -> None:
         steps = [steps] if isinstance(steps[0], int) else sorted(steps)
         if [*(start for start, _ in steps), specification.get("num_entries")] != [0, *(stop for _, stop in steps)]:
             raise InvalidRequestError(
-                f"the steps of {path} do not cover entries 0 to num_entries; a data set consists of whole files"
+                f"the steps of {strip_credentials(path)} do not cover entries 0 to num_entries; "
+                "a data set consists of whole files"
             )
 
 
@@ -119,7 +123,7 @@ def _parse_file_entry(path: str, value: Any, tree: str) -> FilePattern:
         _check_steps(path, value)
         value = value.get("object_path")
     if not isinstance(value, str | None):
-        raise InvalidRequestError(f"the tree of {path} must be a string, not {value!r}")
+        raise InvalidRequestError(f"the tree of {strip_credentials(path)} must be a string, not {value!r}")
     return _parse_path(path, value or tree)
 
 

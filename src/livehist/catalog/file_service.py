@@ -1,6 +1,7 @@
 """The service through which other nodes list, describe and read the files under one node's storage roots."""
 
 import contextlib
+import hashlib
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     DescribeFiles,
     Descriptions,
+    FileRequest,
     ListFiles,
     Listing,
     ProbeFileService,
@@ -31,6 +33,7 @@ from livehist.model.catalog_messages import (
 )
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FileRecord, StorageRoot, is_url
+from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 
@@ -79,7 +82,7 @@ class FileService:
             case ListFiles(root):
                 return Reply(payload=[encode(await self._list_files(root, decode(request.payload, list[str])))])
             case DescribeFiles(root, refresh):
-                files = decode(request.payload, list[tuple[str, str]])
+                files = decode(request.payload, list[FileRequest])
                 return Reply(payload=[encode(await self._describe_files(root, files, refresh))])
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
@@ -116,28 +119,33 @@ class FileService:
         task = ListTask(self._get_scan_root(root_name, patterns), patterns)
         if task.root is not None:
             result = await self._scanners.run_task(task)
-        elif any("*" in url for url in patterns):
+        elif any(map(has_wildcards, patterns)):
             (result,) = await self._url_scanner.run_tasks([task])
         else:
             result = TaskResult(matches=list(enumerate(patterns)))
         if result.error is not None:
             raise ReadError(result.error)
-        return Listing(result.matches, self._process_count)
+        return Listing(result.matches, self._process_count, task.root is None or not is_http_url(task.root.location))
 
-    async def _describe_files(self, root_name: str, files: list[tuple[str, str]], refresh: bool) -> Descriptions:
-        root = self._get_scan_root(root_name, [name for name, _ in files])
+    async def _describe_files(self, root_name: str, files: list[FileRequest], refresh: bool) -> Descriptions:
+        root = self._get_scan_root(root_name, [file.name for file in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions = Descriptions()
-        tasks = [DescribeTask(root, name, tree, refresh) for name, tree in files]
+        tasks = [DescribeTask(root, name, tree, refresh, known_file) for name, tree, known_file in files]
         remaining_tasks = iter(tasks)
 
         def add_result(task: DescribeTask, result: TaskResult) -> None:
-            if result.is_internal_error:  # As a problem of the file, it would let `check_files` omit intact events.
-                raise RegistrationError(f"{task.name}{origin}: {result.error}")
             if result.file is None:
-                descriptions.problems.append(f"{task.name}{origin}: {result.error}")
-            else:
-                descriptions.files.append(replace(result.file, name=task.name))
+                problem = f"{strip_credentials(task.name)}{origin}: {result.error}"
+                if result.is_internal_error:  # As a problem of the file, it would let `check_files` omit intact events.
+                    raise RegistrationError(problem)
+                descriptions.problems.append(problem)
+                return
+            index_digest = task.known_file.index_digest if task.known_file else ""
+            if result.stored_index:  # A scanner of URLs is not trusted to compute the digest.
+                index_digest = hashlib.sha256(result.stored_index).hexdigest()
+                descriptions.indexes[index_digest] = result.stored_index
+            descriptions.files.append(replace(result.file, name=task.name, index_digest=index_digest))
 
         # A request queues only one task per process, so that concurrent registrations alternate.
         async def describe_remaining_files() -> None:

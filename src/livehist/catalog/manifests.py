@@ -1,14 +1,17 @@
 """The rules that turn what the storage roots report into a data set's file list."""
 
 import glob
+import posixpath
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from livehist.errors import RegistrationError
 from livehist.events.identity import have_conflict
-from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
+from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing
 from livehist.model.files import FilePattern, FileRecord, is_url
+from livehist.model.urls import strip_credentials
 
 MAX_FILE_COUNT = 1_000_000
 MAX_REPORTED_PROBLEMS = 50
@@ -24,11 +27,17 @@ def raise_problems(problems: list[str]) -> None:
         raise RegistrationError("\n".join(truncate_problems(problems, MAX_REPORTED_PROBLEMS)))
 
 
-def list_unmatched_patterns(patterns: Sequence[FilePattern], matches: Sequence[tuple[int, str]]) -> list[str]:
-    matched_indexes = {index for index, _ in matches}
+def _suggest_pattern(pattern: str, listings: Mapping[str, Listing]) -> str:
+    if glob.has_magic(pattern) and not all(listing.supports_globs for listing in listings.values()):
+        return "; HTTP has no directory listing, so name each file that is only under an HTTP root"
+    return "" if "." in pattern or "*" in pattern else f"; for a directory, use '{pattern}/**/*.root'"
+
+
+def list_unmatched_patterns(patterns: Sequence[FilePattern], listings: Mapping[str, Listing]) -> list[str]:
+    matched_indexes = {index for listing in listings.values() for index, _ in listing.matches}
     return [
-        f"pattern {item.pattern!r} matches no file under any storage root"
-        + ("" if "." in item.pattern or "*" in item.pattern else f"; for a directory, use '{item.pattern}/**/*.root'")
+        f"pattern {strip_credentials(item.pattern)!r} matches no file under any storage root"
+        + _suggest_pattern(strip_credentials(item.pattern), listings)
         for index, item in enumerate(patterns)
         if index not in matched_indexes
     ]
@@ -84,6 +93,17 @@ def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
     return problems
 
 
+def _assign_public_names(files: Sequence[FileRecord]) -> list[FileRecord]:
+    """Return `files` sorted by their names without credentials. URLs that differ only in those get a number."""
+    names = [strip_credentials(file.name) for file in files]
+    total_counts, seen_counts, renamed_files = Counter(names), Counter[str](), []
+    for name, file in zip(names, files, strict=True):
+        if total_counts[name] > 1:
+            seen_counts[name] += 1
+        renamed_files.append(replace(file, name=f"{name}#{seen_counts[name]}" if name in seen_counts else name))
+    return sorted(renamed_files, key=lambda file: file.name)
+
+
 def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_duplicates: bool) -> list[FileRecord]:
     """Return one record per logical name, sorted, with its replicas. Raises `RegistrationError`."""
     problems = list_read_problems(descriptions_by_root)
@@ -101,19 +121,53 @@ def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_dup
                     f"the content of {file.name} differs between storage roots {first.replicas[0]} "
                     f"({_format_size(first)}) and {root} ({_format_size(file)})"
                 )
-    files = [file_by_name[name] for name in sorted(file_by_name)]
+    files = _assign_public_names([file_by_name[name] for name in sorted(file_by_name)])
     raise_problems(sorted(problems) + ([] if allow_duplicates else _find_duplicates(files)))
     return files
 
 
+def strip_replica_credentials(file: FileRecord) -> FileRecord:
+    replicas = tuple(map(strip_credentials, file.replicas))
+    return file if replicas == file.replicas else replace(file, replicas=replicas)
+
+
+def list_replicas(file: FileRecord) -> list[tuple[str, str]]:
+    """Return (storage root, name under that root) for each replica."""
+    return [(EXTERNAL_ROOT, replica) if is_url(replica) else (replica, file.name) for replica in file.replicas]
+
+
+def find_vanished_directories(previous_files: Sequence[FileRecord], files: Sequence[FileRecord]) -> list[str]:
+    """Return a message for each directory that held a file that `files` lacks, and now holds none of `files`.
+
+    An unmounted file system has this effect, whether its mount point is a storage root or is inside one.
+    """
+
+    def list_directories(file: FileRecord) -> list[tuple[str, str]]:
+        return [(root, posixpath.dirname(strip_credentials(name))) for root, name in list_replicas(file)]
+
+    names = {file.name for file in files}
+    if not (lost_files := [file for file in previous_files if file.name not in names]):
+        return []
+    directories = {directory for file in files for directory in list_directories(file)}
+    lost_names = {
+        directory: strip_credentials(file.name) for file in lost_files for directory in list_directories(file)
+    }
+    return [
+        f"{name} and all other files of its directory have disappeared{f' from storage root {root}' if root else ''}; "
+        "mount the storage, or refresh the data set with allow_missing to drop them"
+        for (root, directory), name in sorted(lost_names.items())
+        if (root, directory) not in directories
+    ]
+
+
 def find_changes(files: Sequence[FileRecord], descriptions_by_root: Mapping[str, Descriptions]) -> list[str]:
     """Return a message for each described replica that is unreadable or differs from its record in `files`."""
-    expected_by_name = {file.name: file for file in files}
+    expected_by_name = {name: file for file in files for _, name in list_replicas(file)}
     problems = list_read_problems(descriptions_by_root)
     for root, descriptions in descriptions_by_root.items():
         origin = "" if root == EXTERNAL_ROOT else f" in storage root {root}"
         problems += [
-            f"{file.name}{origin} has changed (registered: {_format_size(expected)}; now: {_format_size(file)})"
+            f"{expected.name}{origin} has changed (registered: {_format_size(expected)}; now: {_format_size(file)})"
             for file in descriptions.files
             if not _have_equal_content(file, expected := expected_by_name[file.name])
         ]

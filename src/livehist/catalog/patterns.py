@@ -1,14 +1,19 @@
 """File patterns: their validation, and their translation to patterns relative to a storage root."""
 
+import glob
 import posixpath
-from collections.abc import Iterator
+import urllib.parse
+from collections.abc import Collection, Iterator
 from fnmatch import fnmatchcase
 
-from livehist.errors import InvalidRequestError
+from livehist.errors import InvalidRequestError, RegistrationError
 from livehist.model.files import is_url
+from livehist.model.urls import is_http_url, split_parameters, strip_credentials
 
 URL_SCHEMES = ("root", "roots", "http", "https")
 MAX_PATTERN_LENGTH = 4096
+
+_DEFAULT_PORTS = {"root:": ":1094", "roots:": ":1094", "http:": ":80", "https:": ":443"}
 
 
 def is_absolute(pattern: str) -> bool:
@@ -18,11 +23,13 @@ def is_absolute(pattern: str) -> bool:
 def normalize_pattern(pattern: str) -> str:
     """Validate `pattern` and remove redundant separators from a path."""
     if not 0 < len(pattern) <= MAX_PATTERN_LENGTH or "\0" in pattern:
-        raise InvalidRequestError(f"pattern {pattern[:100]!r} must have 1 to {MAX_PATTERN_LENGTH} characters, no NUL")
+        prefix = strip_credentials(pattern)[:100]
+        raise InvalidRequestError(f"pattern {prefix!r} must have 1 to {MAX_PATTERN_LENGTH} characters, no NUL")
     if is_url(pattern):
         # In uproot and fsspec, "::" chains protocols. No backend implements that.
-        if pattern.partition("://")[0] not in URL_SCHEMES or "::" in pattern:
-            raise InvalidRequestError(f"URL {pattern!r} must use exactly one of the schemes {', '.join(URL_SCHEMES)}")
+        url = strip_credentials(pattern)
+        if url.partition("://")[0] not in URL_SCHEMES or "::" in url:
+            raise InvalidRequestError(f"URL {url!r} must use exactly one of the schemes {', '.join(URL_SCHEMES)}")
         return pattern
     path = posixpath.normpath(pattern)
     if ".." in path.split("/"):
@@ -47,9 +54,31 @@ def _strip_prefix(parts: list[str], prefix: list[str]) -> Iterator[str]:
     return ("/".join(parts[index:]) for index in sorted(indexes) if index < len(parts))
 
 
+def _split_location(location: str) -> list[str]:
+    """Return the components of a path or URL, which are equal for equivalent spellings."""
+    parts = [part for part in strip_credentials(location).split("/") if part]
+    if is_url(location):
+        parts[1:2] = [host.lower().removesuffix(_DEFAULT_PORTS.get(parts[0], "")) for host in parts[1:2]]
+    return list(map(urllib.parse.unquote, parts)) if is_http_url(location) else parts
+
+
 def make_relative(pattern: str, location: str) -> list[str]:
     """Return the relative patterns that match the same files under `location` as the absolute `pattern` does."""
-    if is_url(pattern) != is_url(location):
+    # Other parameters than the root's may select another file, or grant other access.
+    if is_url(pattern) != is_url(location) or split_parameters(pattern)[1] not in ("", split_parameters(location)[1]):
         return []
-    parts, prefix = ([part for part in path.split("/") if part] for path in (pattern, location))
-    return list(_strip_prefix(parts, prefix))
+    parts, prefix = _split_location(pattern), _split_location(location)
+    return list(_strip_prefix(list(map(glob.escape, parts)) if is_http_url(pattern) else parts, prefix))
+
+
+def prefer_literal_names(pattern: str, names: Collection[str]) -> Collection[str]:
+    """Narrow `names`, the matches of `pattern`: a component that exists under its own spelling is not a glob."""
+    for part in filter(glob.has_magic, strip_credentials(pattern).split("/")):
+        literal_names = [name for name in names if part in strip_credentials(name).split("/")]
+        if "*" in part and 0 < len(literal_names) < len(names):
+            raise RegistrationError(
+                f"{part!r} is both a glob and the name of {strip_credentials(literal_names[0])}; "
+                f"write {glob.escape(part)!r} for that name alone, or rename it"
+            )
+        names = literal_names or names
+    return names

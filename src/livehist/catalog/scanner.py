@@ -4,34 +4,34 @@ It forks a scanner for each socket that arrives on standard input. A scanner rea
 socket and writes one JSON result per line.
 """
 
+import contextlib
 import functools
 import gc
 import importlib
+import math
 import os
 import socket
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from livehist.catalog.patterns import is_absolute, make_relative
 from livehist.catalog.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result
 from livehist.errors import InternalReadError, LivehistError, ReadError
-from livehist.events.files import describe_file, list_files
+from livehist.events.backends.interface import get_backend
+from livehist.events.files import describe_file, expand_url, list_files
+from livehist.events.index_store import IndexStore, encode_record
 from livehist.events.sources import join_location
-from livehist.model.files import StorageRoot, is_url
+from livehist.model.files import FileRecord, StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
 
-
-def _list_external_files(url: str) -> list[str]:
-    if "*" not in url:
-        return [url]
-    directory = url[: url.rindex("/", 0, url.index("*"))]
-    return [f"{directory}/{name}" for name in list_files(directory, url[len(directory) + 1 :])]
+MAX_CONCURRENT_URL_LOOKUPS = 8
 
 
 def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple[int, str]]:
     if root is None:
-        return [(index, name) for index, url in enumerate(patterns) for name in _list_external_files(url)]
+        return [(index, name) for index, url in enumerate(patterns) for name in expand_url(url)]
     is_local = not is_url(root.location)
     location = os.path.abspath(root.location) if is_local else root.location
     if is_local and not os.path.isdir(location):
@@ -46,12 +46,26 @@ def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple
         directory, base_name = os.path.split(pattern)
         return make_relative(f"{resolve_links(directory)!s}/{base_name}", str(resolve_links(location)))
 
-    return [
-        (index, name)
-        for index, pattern in enumerate(patterns)
-        for relative_pattern in translate_pattern(pattern)
-        for name in list_files(location, relative_pattern, root.data_server_count)
-    ]
+    def match_pattern(pattern: str) -> list[str]:
+        return [
+            name for item in translate_pattern(pattern) for name in list_files(location, item, root.data_server_count)
+        ]
+
+    with ThreadPoolExecutor(MAX_CONCURRENT_URL_LOOKUPS) as pool:
+        matches = map(match_pattern, patterns) if is_local else pool.map(match_pattern, patterns)
+        return [(index, name) for index, names in enumerate(matches) for name in names]
+
+
+def _describe_url(url: str, tree: str, known_file: FileRecord | None) -> TaskResult:
+    """A URL under no storage root has no index directory, so the catalog stores its stamp and its index."""
+    if known_file is not None:
+        with contextlib.closing(get_backend(url).open_file(url)) as handle:
+            if handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
+                return TaskResult(file=known_file)
+    file = describe_file(url, url, tree, None, refresh=True)
+    if (stored := IndexStore(url, tree, None).load()) is None:
+        return TaskResult(file=file)
+    return TaskResult(file=msgspec.structs.replace(file, stamp=stored.stamp), stored_index=encode_record(stored))
 
 
 def run_task(task: ListTask | DescribeTask) -> TaskResult:
@@ -59,7 +73,7 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
         if isinstance(task, ListTask):
             return TaskResult(matches=_match_patterns(task.root, task.patterns))
         if task.root is None:
-            return TaskResult(file=describe_file(task.name, task.name, task.tree, None))
+            return _describe_url(task.name, task.tree, task.known_file)
         location = join_location(task.root.location, task.name)
         return TaskResult(
             file=describe_file(location, task.name, task.tree, task.root.index_directory, refresh=task.refresh)

@@ -33,6 +33,7 @@ class DescribeTask(Struct, tag=True):
     name: str
     tree: str
     refresh: bool
+    known_file: FileRecord | None = None
 
 
 class TaskResult(Struct):
@@ -41,6 +42,7 @@ class TaskResult(Struct):
     error: str | None = None
     is_internal_error: bool = False
     has_process_ended: bool = False
+    stored_index: bytes = b""
 
 
 def build_exit_result(exit_code: int | None) -> TaskResult:

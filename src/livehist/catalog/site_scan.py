@@ -8,6 +8,7 @@ from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     DescribeFiles,
     Descriptions,
+    FileRequest,
     ListFiles,
     Listing,
     ProbeFileService,
@@ -36,11 +37,11 @@ async def _list_root(network: Network, root: str, servers: list[str], encoded_pa
         listing = decode(await _call_any_server(network, servers, ListFiles(root), encoded_patterns), Listing)
     except ReadError as error:
         raise RegistrationError(f"cannot list storage root {root}: {error}" if root else str(error)) from error
-    return Listing(listing.matches, listing.process_count * len(servers))
+    return Listing(listing.matches, listing.process_count * len(servers), listing.supports_globs)
 
 
 async def _describe_root(
-    network: Network, message: DescribeFiles, servers: list[str], files: list[tuple[str, str]]
+    network: Network, message: DescribeFiles, servers: list[str], files: list[FileRequest]
 ) -> Descriptions:
     shard_count = max(1, min(len(servers), len(files)))
     payloads = await run_all(
@@ -72,7 +73,7 @@ async def handle_site_request(request: Request, network: Network, servers_by_roo
             listings = await run_all(_list_root(network, root, get_servers(root), request.payload) for root in roots)
             return Reply(payload=[encode(dict(zip(roots, listings, strict=True)))])
         case ScanSite("describe", roots, refresh):
-            files = decode(request.payload, dict[str, list[tuple[str, str]]])
+            files = decode(request.payload, dict[str, list[FileRequest]])
             results = await run_all(
                 _describe_root(network, DescribeFiles(root, refresh), get_servers(root), files[root]) for root in roots
             )

@@ -85,10 +85,16 @@ def register_dataset(
 
 @dataset_app.command("refresh")
 @pass_client
-def refresh_dataset(client: "Client", name: str) -> None:
+def refresh_dataset(
+    client: "Client",
+    name: str,
+    allow_missing: Annotated[
+        bool, Option("--allow-missing", help="Drop the files of directories that are now empty or absent.")
+    ] = False,
+) -> None:
     """Repeat a registration, to take in added, changed and removed files."""
     with _show_scan_progress() as report_progress:
-        info = client.refresh_dataset(name, report_progress=report_progress)
+        info = client.refresh_dataset(name, allow_missing=allow_missing, report_progress=report_progress)
     print_line(f"Refreshed {summarize_dataset(info)}")
 
 

@@ -107,9 +107,16 @@ class Client:
         response = self._run_scan(request, [_encode_patterns(specification.patterns)], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
 
-    def refresh_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> DatasetInfo:
-        """Register `name` again with its original patterns, to take in added, changed and removed files."""
-        response = self._run_scan(messages.RefreshDataset(name, secrets.token_hex(8)), [], report_progress)
+    def refresh_dataset(
+        self, name: str, *, allow_missing: bool = False, report_progress: ReportProgress | None = None
+    ) -> DatasetInfo:
+        """Register `name` again with its original patterns, to take in added, changed and removed files.
+
+        Without `allow_missing`, fail if all files of a directory have disappeared, as on an unmounted file system.
+        """
+        response = self._run_scan(
+            messages.RefreshDataset(name, secrets.token_hex(8), bool(allow_missing)), [], report_progress
+        )
         return response.get_message(messages.Datasets).datasets[0]
 
     def verify_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> list[str]:

@@ -6,6 +6,7 @@ import functools
 import glob
 import os
 import posixpath
+import re
 from collections.abc import Iterator
 
 from livehist.errors import InvalidRequestError, ReadError
@@ -16,8 +17,11 @@ from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
 from livehist.events.sources import FileSource, join_location
 from livehist.model.files import FileRecord, is_url
+from livehist.model.urls import has_wildcards, is_http_url, is_xrootd_url, split_parameters, strip_credentials
 
 MAX_DIRECTORY_DEPTH = 32
+
+_ESCAPED_WILDCARD = re.compile(r"\[([*?[])]")
 
 
 def _matches_part(name: str, pattern_part: str) -> bool:
@@ -27,7 +31,11 @@ def _matches_part(name: str, pattern_part: str) -> bool:
 
 
 def list_files(location: str, pattern: str, data_server_count: int | None = None) -> list[str]:
-    """Return the sorted logical names under the storage root `location` that match a glob or equal a name."""
+    """Return the sorted logical names under the storage root `location` that match a glob or equal a name.
+
+    An entry that cannot be stat'ed is returned if it may be a match or contain one, so that opening it reports it.
+    An HTTP root has no listing, and only names match there.
+    """
     join_location(location, pattern.replace("?", "*"))  # Refuses a pattern that leaves the root.
     if not is_url(location) and not os.path.isdir(location):
         raise ReadError(f"the storage root {location} is not an accessible directory")
@@ -35,6 +43,12 @@ def list_files(location: str, pattern: str, data_server_count: int | None = None
     parts = [part for part in pattern.split("/") if part not in ("", ".")]
     if parts[-1:] == ["**"]:
         parts.append("*")
+    literal_name = _ESCAPED_WILDCARD.sub(r"\1", "/".join(parts))
+    may_be_name = "*" not in _ESCAPED_WILDCARD.sub("", pattern) and not (is_xrootd_url(location) and "?" in pattern)
+    if parts and may_be_name and backend.is_file(join_location(location, literal_name)):
+        return [literal_name]
+    if is_http_url(location) or not glob.has_magic(_ESCAPED_WILDCARD.sub("", pattern)):
+        return []
     visited: set[tuple[str, int]] = set()
 
     @functools.lru_cache(maxsize=MAX_DIRECTORY_DEPTH)
@@ -46,20 +60,39 @@ def list_files(location: str, pattern: str, data_server_count: int | None = None
             return
         visited.add((directory, index))
         if max(index, directory.count("/")) >= MAX_DIRECTORY_DEPTH:
-            raise InvalidRequestError(f"{pattern!r} descends more than {MAX_DIRECTORY_DEPTH} levels under {location}")
+            raise InvalidRequestError(
+                f"{pattern!r} descends more than {MAX_DIRECTORY_DEPTH} levels under {strip_credentials(location)}"
+            )
         part, is_last = parts[index], index == len(parts) - 1
         if part == "**":
             yield from match_parts(directory, index + 1)
         if glob.has_magic(part):
-            entries = (entry for entry in list_directory(directory) if entry.is_directory != is_last)
-            names = [posixpath.join(directory, entry.name) for entry in entries if _matches_part(entry.name, part)]
+            entries = [entry for entry in list_directory(directory) if _matches_part(entry.name, part)]
+            yield from (posixpath.join(directory, entry.name) for entry in entries if entry.is_directory is None)
+            names = [posixpath.join(directory, entry.name) for entry in entries if entry.is_directory is (not is_last)]
         else:
             name = posixpath.join(directory, part)
             names = [name] if not is_last or backend.is_file(join_location(location, name)) else []
         for name in names:
             yield from [name] if is_last else match_parts(name, index if part == "**" else index + 1)
 
-    return sorted(match_parts("", 0)) if parts else []
+    return sorted(set(match_parts("", 0)))
+
+
+def expand_url(url: str) -> list[str]:
+    """Return the URLs that `url` matches, each with its parameters. One without wildcards is returned unchecked."""
+    if not has_wildcards(url):
+        return [url]
+    path, parameters = split_parameters(url)
+    if is_http_url(url):
+        raise InvalidRequestError(
+            f"cannot expand {strip_credentials(url)}: HTTP has no directory listing; name each file"
+        )
+    directory = path
+    while has_wildcards(directory):
+        directory = directory.rpartition("/")[0]
+    names = list_files(f"{directory}/{parameters}", path[len(directory) + 1 :])
+    return [f"{directory}/{name}{parameters}" for name in names]
 
 
 def describe_file(
@@ -68,7 +101,7 @@ def describe_file(
     """Identify the file at `location` and store its basket index. With `refresh`, ignore the index already stored."""
 
     def index_file(read_ranges: ReadRanges, size: int, fingerprint: bytes) -> FileIndex:
-        return build_index(SourceFile(read_ranges, size, location), tree, fingerprint)
+        return build_index(SourceFile(read_ranges, size, strip_credentials(location)), tree, fingerprint)
 
     source = FileSource(location, tree, index_directory, refresh=refresh, build_index=index_file)
     with contextlib.closing(source):

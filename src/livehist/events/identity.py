@@ -3,24 +3,27 @@
 A fingerprint hashes the size, both ends (where ROOT and Parquet keep their metadata) and samples of the baskets.
 It is equal for all copies, whatever the protocol, and computing it does not download the file.
 
-A revision changes with every modification. It is a scope followed by a digest. All local files share one scope, and
-the digest is of the whole content. Each URL is its own scope, and the digest is of the server's stamp.
+A revision changes with every modification. It is a scope followed by a digest, and is comparable only within its scope.
+Registration records content revisions, which hash every byte and share one scope across all protocols. Older manifests
+have a stamp revision for each URL: the URL is the scope, and the digest is of the server's stamp.
 """
 
+import os
 from collections.abc import Iterable, Sequence
 
 import xxhash
 
 from livehist.events.backends.interface import ByteRange, FileHandle
 from livehist.model.codec import Buffer
-from livehist.model.files import is_url
 
 END_BYTES = 512 << 10
 SAMPLE_COUNT = 32
 SAMPLE_BYTES = 8 << 10
 
 _HASH_BLOCK_BYTES = 1 << 20
+_READ_BLOCK_BYTES = 8 << 20
 _SCOPE_BYTES = 8
+_CONTENT_SCOPE = bytes(_SCOPE_BYTES)
 
 
 def _list_sampled_ranges(size: int) -> list[ByteRange]:
@@ -36,39 +39,56 @@ def compute_fingerprint(handle: FileHandle) -> bytes:
 
 
 class ContentHasher:
-    """Computes the revision of a local file from the bytes that are read through it, and those in between."""
+    """Computes the content revision from the bytes that are read through it, and those in between.
 
-    def __init__(self, handle: FileHandle) -> None:
+    Each read of `handle` has at least `readahead_bytes`, in blocks that a backend can request in parallel.
+    """
+
+    def __init__(self, handle: FileHandle, readahead_bytes: int = 0) -> None:
         self._handle = handle
+        self._readahead_bytes = readahead_bytes
         self._digest = xxhash.xxh3_128()
         self._hashed_size = 0
+        self._window = memoryview(b"")  # The bytes that end at `_hashed_size`.
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
-        """Read the span of `ranges`. If the spans of successive calls ascend, no byte is read twice."""
+        """Read the span of `ranges`. The spans of successive calls should ascend."""
         start = min((offset for offset, _ in ranges), default=0)
         stop = max((offset + size for offset, size in ranges), default=0)
         self._hash_until(start)
-        content = memoryview(self._handle.read_ranges([(start, stop - start)])[0])
-        self._add_content(content[self._hashed_size - start :])
-        return [content[offset - start : offset - start + size] for offset, size in ranges]
+        if stop > self._hashed_size:
+            self._advance_window(start, stop)
+        if start < (window_start := self._hashed_size - len(self._window)):
+            return self._handle.read_ranges(ranges)
+        return [self._window[offset - window_start :][:size] for offset, size in ranges]
 
     def finish_revision(self) -> bytes:
         self._hash_until(self._handle.size)
-        return bytes(_SCOPE_BYTES) + self._digest.digest()
+        return _CONTENT_SCOPE + self._digest.digest()
 
     def _hash_until(self, stop: int) -> None:
-        for offset in range(self._hashed_size, stop, _HASH_BLOCK_BYTES):
-            self._add_content(self._handle.read_ranges([(offset, min(_HASH_BLOCK_BYTES, stop - offset))])[0])
+        while self._hashed_size < stop:
+            self._advance_window(self._hashed_size, min(stop, self._hashed_size + _HASH_BLOCK_BYTES))
 
-    def _add_content(self, content: Buffer) -> None:
-        self._digest.update(content)
-        self._hashed_size += len(content)
+    def _advance_window(self, start: int, stop: int) -> None:
+        stop = min(max(stop, start + self._readahead_bytes), self._handle.size)
+        offsets = range(start, stop, _READ_BLOCK_BYTES)
+        blocks = self._handle.read_ranges([(offset, min(_READ_BLOCK_BYTES, stop - offset)) for offset in offsets])
+        self._window = memoryview(blocks[0] if len(blocks) == 1 else b"".join(blocks))
+        self._digest.update(self._window[self._hashed_size - start :])
+        self._hashed_size = stop
 
 
-def compute_revision(location: str, handle: FileHandle) -> bytes:
-    if is_url(location):
-        return xxhash.xxh3_64_digest(location.encode()) + xxhash.xxh3_128_digest(handle.stamp)
-    return ContentHasher(handle).finish_revision()
+def is_content_revision(revision: bytes) -> bool:
+    return revision.startswith(_CONTENT_SCOPE)
+
+
+def compute_stamp_revision(url: str, handle: FileHandle) -> bytes:
+    return xxhash.xxh3_64_digest(os.fsencode(url)) + xxhash.xxh3_128_digest(handle.full_stamp)
+
+
+def has_stamp_revision(revisions: Iterable[bytes], url: str) -> bool:
+    return any(revision.startswith(xxhash.xxh3_64_digest(os.fsencode(url))) for revision in revisions)
 
 
 def have_conflict(revisions: Iterable[bytes], other_revisions: Sequence[bytes]) -> bool:

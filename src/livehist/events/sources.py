@@ -14,18 +14,27 @@ import msgspec
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
 from livehist.events.backends.local import LocalFile
-from livehist.events.identity import ContentHasher, compute_fingerprint, compute_revision, have_conflict
+from livehist.events.identity import (
+    ContentHasher,
+    compute_fingerprint,
+    compute_stamp_revision,
+    has_stamp_revision,
+    have_conflict,
+    is_content_revision,
+)
 from livehist.events.index import FileIndex
 from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.events.planning import plan_prefetch
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import ColumnPrediction, FileRecord, is_url
+from livehist.model.urls import is_http_url, split_parameters, strip_credentials
 
 Payloads = dict[ByteRange, Buffer]
 # Takes a function that reads the file, the file's size and its fingerprint.
 BuildIndex = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int, bytes], FileIndex]
 
 MAX_BLOCK_BYTES_WITH_INDEX = 8 << 20
+_URL_READAHEAD_BYTES = 32 << 20
 _HEADER_SIZE = struct.Struct("<I")
 _KERNEL_TICK_SECONDS = 0.02
 _MAX_STAMP_DELAY_SECONDS = 2.0
@@ -56,7 +65,8 @@ def _wait_until_stamp_is_valid(handle: FileHandle) -> None:
 class FileSource:
     """A `Source` for a path or URL. Every read returns bytes of the revision that was opened, or raises.
 
-    With `build_index`, a new local file is hashed and indexed in one pass.
+    With `build_index`, a new file is hashed and indexed in one pass. `stored_index` is an encoded `StoredIndex` for a
+    location that has no `index_directory`.
     """
 
     def __init__(
@@ -68,39 +78,68 @@ class FileSource:
         expected: FileRecord | None = None,
         refresh: bool = False,
         build_index: BuildIndex | None = None,
+        stored_index: Buffer = b"",
     ) -> None:
         self.location = location if is_url(location) else os.path.abspath(location)
+        self._public_location = strip_credentials(self.location)
+        self._uses_stamp_revision = expected is not None and has_stamp_revision(expected.revisions, self.location)
         self._store = IndexStore(self.location, tree, index_directory)
         self.handle = get_backend(location).open_file(self.location)
         try:
             if expected is not None and expected.size != self.handle.size:
                 raise self._build_change_error(f"its size is {self.handle.size} bytes, expected {expected.size}")
-            self.identity = self._identify_file(None if refresh else self._store.load(), build_index)
+            stored = None if refresh else self._load_identity(stored_index)
+            self.identity = self._identify_file(stored, build_index)
             if expected is not None and (
                 expected.fingerprint != self.identity.fingerprint
                 or have_conflict([self.identity.revision], expected.revisions)
             ):
-                difference = "modification time or content" if is_url(location) else "content"
+                difference = "modification time or content" if self._uses_stamp_revision else "content"
                 raise self._build_change_error(f"its {difference} differs")
         except BaseException:
             self.close()
             raise
 
     def _build_change_error(self, reason: str) -> ReadError:
-        return ReadError(f"{self.location} changed after registration ({reason}); restore it or refresh the data set")
+        return ReadError(
+            f"{self._public_location} changed after registration ({reason}); restore it or refresh the data set"
+        )
+
+    def _load_identity(self, stored_index: Buffer) -> StoredIndex | None:
+        """Return a stored identity with the required kind of revision, preferably one with the current stamp."""
+        candidates = [
+            stored
+            for stored in (decode_record(stored_index, StoredIndex), self._store.load())
+            if stored is not None and is_content_revision(stored.revision) != self._uses_stamp_revision
+        ]
+        return max(candidates, key=lambda stored: stored.stamp == self.handle.stamp, default=None)
+
+    def _create_hasher(self, handle: FileHandle) -> ContentHasher:
+        return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0)
+
+    def _compute_revision(self, handle: FileHandle) -> bytes:
+        if self._uses_stamp_revision:
+            return compute_stamp_revision(self.location, handle)
+        return self._create_hasher(handle).finish_revision()
+
+    def _is_current(self, stored: StoredIndex) -> bool:
+        if stored.stamp != self.handle.stamp:
+            return False
+        return self.handle.stamp_valid_from < math.inf or stored.fingerprint == compute_fingerprint(self.handle)
 
     def _identify_file(self, stored: StoredIndex | None, build_index: BuildIndex | None) -> StoredIndex:
-        """Return `stored` if its stamp is current. Otherwise hash the file, and keep the index if it still applies."""
-        if stored is not None and stored.stamp == self.handle.stamp and self.handle.stamp_valid_from < math.inf:
+        """Return `stored` if it is current. Otherwise hash the file, and keep the index if it still applies."""
+        can_trust_stamp = build_index is None or self.handle.stamp_valid_from < math.inf
+        if stored is not None and can_trust_stamp and self._is_current(stored):
             return stored
         _wait_until_stamp_is_valid(self.handle)
         fingerprint, index = compute_fingerprint(self.handle), memoryview(b"")
         if stored is not None and (stored.fingerprint != fingerprint or not stored.index):
             stored = None
-        if stored is None and build_index is not None and not is_url(self.location):
+        if stored is None and build_index is not None:
             revision, index = self._hash_and_index_file(build_index, fingerprint)
         else:
-            revision = compute_revision(self.location, self.handle)
+            revision = self._compute_revision(self.handle)
             if stored is not None and stored.revision == revision:
                 index = stored.index
         identity = StoredIndex(self.handle.stamp, fingerprint, revision, index)
@@ -109,7 +148,7 @@ class FileSource:
 
     def _hash_and_index_file(self, build_index: BuildIndex, fingerprint: bytes) -> tuple[bytes, memoryview]:
         """Return the revision and the encoded index. Every read checks the stamp, so both describe one content."""
-        handle, hasher = self.handle, ContentHasher(self.handle)
+        handle, hasher = self.handle, self._create_hasher(self.handle)
         index = build_index(lambda ranges: handle.read_ranges(self._check_ranges(ranges)), handle.size, fingerprint)
         index = index.add_checksums(lambda ranges: hasher.read_ranges(self._check_ranges(ranges)))
         return hasher.finish_revision(), memoryview(encode_record(index))
@@ -119,7 +158,7 @@ class FileSource:
         handle = get_backend(self.location).open_file(self.location)
         try:
             _wait_until_stamp_is_valid(handle)
-            if compute_revision(self.location, handle) != self.identity.revision:
+            if self._compute_revision(handle) != self.identity.revision:
                 raise self._build_change_error("it was modified while open")
             self.handle, handle = handle, self.handle
         finally:
@@ -129,7 +168,9 @@ class FileSource:
         file_size = self.handle.size
         for offset, size in ranges:
             if not 0 <= offset <= offset + size <= file_size:
-                raise ReadError(f"{self.location}: {size} bytes at offset {offset} exceed its size of {file_size}")
+                raise ReadError(
+                    f"{self._public_location}: {size} bytes at offset {offset} exceed its size of {file_size}"
+                )
         return ranges
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
@@ -152,8 +193,8 @@ class FileSource:
         return index, dict(zip(ranges, self.read_ranges(ranges), strict=True)) if ranges else {}
 
     def write_index(self, index: FileIndex) -> FileIndex:
-        """Store and return `index`; with checksums, unless that would download the file."""
-        if is_local(self):
+        """Store and return `index`; with checksums, unless its registration did not hash the content."""
+        if not self._uses_stamp_revision:
             index = index.add_checksums(self.read_ranges)
         self.identity = msgspec.structs.replace(self.identity, index=memoryview(encode_record(index)))
         self._store.save(self.identity)
@@ -186,21 +227,23 @@ def is_local(source: Source) -> TypeGuard[FileSource]:
     return isinstance(source, FileSource) and isinstance(source.handle, LocalFile)
 
 
-def open_source(location: str, file: FileRecord, index_directory: str | None) -> Source:
+def open_source(location: str, file: FileRecord, index_directory: str | None, stored_index: Buffer = b"") -> Source:
     """Open a path or URL. Raise `ReadError` if it is unreadable or is not the file that `file` describes."""
-    return FileSource(location, file.tree, index_directory, expected=file)
+    return FileSource(location, file.tree, index_directory, expected=file, stored_index=stored_index)
 
 
 def join_location(root_location: str, name: str) -> str:
     """Return the path or URL of a logical name under a storage root. Symbolic links inside the root are followed."""
     parts = name.split("/")
     if name.startswith("/") or ".." in parts or "\0" in name or is_url(name):
-        raise InvalidRequestError(f"the name {name!r} is not a relative path inside the storage root")
+        raise InvalidRequestError(
+            f"the name {strip_credentials(name)!r} is not a relative path inside the storage root"
+        )
     if not is_url(root_location):
         return os.path.join(root_location, name)
-    if root_location.startswith("http"):
+    if is_http_url(root_location):
         name = urllib.parse.quote(name)
     elif "?" in name:
         raise InvalidRequestError(f"the name {name!r} contains '?', which starts the parameters of a root:// URL")
-    path, separator, parameters = root_location.partition("?")
-    return f"{path.removesuffix('/')}/{name}{separator}{parameters}"
+    path, parameters = split_parameters(root_location)
+    return f"{path.removesuffix('/')}/{name}{parameters}"

@@ -7,11 +7,13 @@ from typing import Any
 
 from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, parse_fileset
 from livehist.catalog.manifests import assign_trees, combine_replicas
+from livehist.catalog.patterns import make_relative, prefer_literal_names
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
-from livehist.events.files import describe_file, list_files
+from livehist.events.files import describe_file, expand_url, list_files
 from livehist.events.sources import join_location
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
 from livehist.model.files import FilePattern, FileRecord, is_url
+from livehist.model.urls import strip_credentials
 
 DEFAULT_DATASET = "local"
 
@@ -38,10 +40,11 @@ def _expand_local_glob(pattern: str) -> list[str]:
 
 def _expand_pattern(pattern: str, root: str | None) -> list[str]:
     if root is not None and is_url(root):
-        pattern = pattern.removeprefix(f"{root.rstrip('/')}/")
-        return [pattern] if is_url(pattern) else list_files(root, pattern)
+        relative_patterns = make_relative(pattern, root) if is_url(pattern) else [pattern]
+        if (names := [name for item in relative_patterns for name in list_files(root, item)]) or not is_url(pattern):
+            return names
     if is_url(pattern):
-        return [pattern]
+        return expand_url(pattern)
     pattern = os.path.normpath(os.path.expanduser(pattern))
     if root is not None and not pattern.startswith(("/", "../")) and (names := list_files(root, pattern)):
         return names
@@ -57,8 +60,8 @@ def _find_files(patterns: list[FilePattern], root: str | None) -> dict[str, str]
     name_by_location: dict[str, str] = {}
     matches = []
     for index, item in enumerate(patterns):
-        if not (names := _expand_pattern(item.pattern, root)):
-            raise RegistrationError(f"pattern {item.pattern!r} matches no file")
+        if not (names := prefer_literal_names(item.pattern, _expand_pattern(item.pattern, root))):
+            raise RegistrationError(f"pattern {strip_credentials(item.pattern)!r} matches no file")
         matches += [(index, name_by_location.setdefault(locate_file(name, root), name)) for name in names]
     return assign_trees(patterns, matches)
 

@@ -1,6 +1,6 @@
 """Calls that scan storage roots and read their files."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -25,8 +25,16 @@ class Listing(Struct):
     supports_globs: bool = True
 
 
+class FileRequest(NamedTuple):
+    """`known_file` is an earlier record of a URL, which remains valid while the URL has that record's stamp."""
+
+    name: str
+    tree: str
+    known_file: FileRecord | None = None
+
+
 class DescribeFiles(Message):
-    """To a file service. The payload is an encoded list of (logical name, tree); the response's is `Descriptions`.
+    """To a file service. The payload is an encoded `list[FileRequest]`; the response's is `Descriptions`.
 
     With `refresh`, each file is read again even if its stored basket index seems valid.
     """

@@ -36,6 +36,7 @@ class RefreshDataset(Message):
 
     name: str
     request_id: str | None = None
+    allow_missing: bool = False
 
 
 class DeleteDataset(Message):

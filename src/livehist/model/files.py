@@ -27,7 +27,7 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     `cluster_boundaries` ascends from 0 to `entry_count`. Each item of `replicas` is the name of a storage root that
     holds the file under `name`, or a complete URL that every worker can read. `revisions` identify the
     registered content of the replicas; see `events.identity`. `index_digest` names the artifact that holds the basket
-    index of a complete URL. Such a URL may have credentials; `name` has none.
+    index of a complete URL, as of its `stamp`. Such a URL may have credentials; `name` has none.
     """
 
     name: str
@@ -39,6 +39,7 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     replicas: tuple[str, ...] = ()
     revisions: tuple[bytes, ...] = ()
     index_digest: str = ""
+    stamp: bytes = b""
 
 
 class ColumnPrediction(Struct, frozen=True, array_like=True):

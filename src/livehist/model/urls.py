@@ -1,5 +1,6 @@
-"""The parts of a URL that can hold credentials: its user information and its parameters."""
+"""The syntax of storage URLs. Their user information and their parameters can hold credentials."""
 
+import glob
 import re
 
 _USER_INFORMATION = re.compile(r"(?<=://)[^/]*@")
@@ -20,6 +21,12 @@ def split_parameters(location: str) -> tuple[str, str]:
     """Return a URL without its parameters, and the parameters with their "?". A path has none."""
     match = (_XROOTD_PARAMETERS if is_xrootd_url(location) else _PARAMETERS).search(location)
     return (location[: match.start()], match[0]) if match and "://" in location else (location, "")
+
+
+def has_wildcards(url: str) -> bool:
+    """Only the path counts: the host may be an IPv6 address in brackets."""
+    path = "".join(split_parameters(url)[0].split("/", 3)[3:])
+    return "*" in path if is_http_url(url) else glob.has_magic(path)
 
 
 def strip_credentials(location: str) -> str:

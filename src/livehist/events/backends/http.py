@@ -1,6 +1,7 @@
 """Files at http:// and https:// URLs, read with range requests."""
 
 import bisect
+import contextlib
 import email.utils
 import functools
 import math
@@ -16,14 +17,16 @@ import urllib3
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
-from livehist.events.backends.retries import TransientError, call_with_retries, compute_timeout
+from livehist.events.backends.retries import ThrottledError, TransientError, call_with_retries, compute_timeout
 from livehist.model.codec import Buffer
+from livehist.model.urls import strip_credentials
 
 MAX_CONNECTION_COUNT = 8
 MAX_GAP_BYTES = 32 << 10
 MAX_COALESCED_BYTES = 8 << 20
 
 _READ_SIZE = 1 << 20
+_MIRROR_PROBE_COUNT = 32
 _CONTENT_RANGE = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _REDIRECTS_ONLY = urllib3.Retry(total=None, connect=False, read=False, other=0, redirect=10, status=0)
 
@@ -36,6 +39,8 @@ class _RangeResponse(NamedTuple):
     content: bytearray
     file_size: int
     stamp: bytes
+    full_stamp: bytes
+    has_etag: bool
     stamp_valid_from: float
 
 
@@ -45,15 +50,36 @@ def _get_pool(process_id: int) -> urllib3.PoolManager:
     return urllib3.PoolManager(maxsize=MAX_CONNECTION_COUNT)
 
 
-def _check_status(url: str, status: int) -> None:
+def _check_status(url: str, response: urllib3.BaseHTTPResponse) -> None:
+    status = response.status
+    if status in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
+        return
     if status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
-        raise _NotFoundError(f"cannot open {url}: HTTP status {status}")
-    if status >= 500 or status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
+        raise _NotFoundError(f"cannot open {strip_credentials(url)}: HTTP status {status}")
+    if status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
+        with contextlib.suppress(urllib3.exceptions.InvalidHeader):
+            if (delay_seconds := _REDIRECTS_ONLY.get_retry_after(response)) is not None:
+                raise ThrottledError(f"HTTP status {status} with Retry-After {delay_seconds:.0f} s", delay_seconds)
+    if status == HTTPStatus.TOO_MANY_REQUESTS:
+        raise ThrottledError(f"HTTP status {status}", 0.0)
+    if status >= 500 or status == HTTPStatus.REQUEST_TIMEOUT:
         raise TransientError(f"HTTP status {status}")
-    if status == HTTPStatus.OK:
-        raise ReadError(f"cannot read {url}: the server does not support range requests")
-    if status != HTTPStatus.PARTIAL_CONTENT:
-        raise ReadError(f"cannot read {url}: HTTP status {status}")
+    raise ReadError(f"cannot read {strip_credentials(url)}: HTTP status {status}")
+
+
+def _parse_file_size(url: str, response: urllib3.BaseHTTPResponse, offset: int, size: int) -> int:
+    """Raise unless `response` is for the requested range. Status 200 is valid for a range that is the whole file."""
+    content_range = response.headers.get("Content-Range", "")
+    if (match := _CONTENT_RANGE.fullmatch(content_range)) and match.group(1, 2) == (
+        str(offset),
+        str(offset + size - 1),
+    ):
+        return int(match[3])
+    if response.status != HTTPStatus.OK:
+        raise TransientError(f"expected {size} bytes at offset {offset}, got {content_range!r}")
+    if offset != 0 or response.length_remaining not in (size, None):
+        raise ReadError(f"cannot read {strip_credentials(url)}: the server does not support range requests")
+    return size
 
 
 def _compute_stamp_valid_from(headers: urllib3.HTTPHeaderDict) -> float:
@@ -76,11 +102,8 @@ def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
             retries=_REDIRECTS_ONLY,
             preload_content=False,
         ) as response:
-            _check_status(url, response.status)
-            headers = response.headers
-            match = _CONTENT_RANGE.fullmatch(headers.get("Content-Range", ""))
-            if match is None or (int(match[1]), int(match[2])) != (offset, last_offset):
-                raise TransientError(f"expected bytes {offset}-{last_offset}, got {headers.get('Content-Range')!r}")
+            _check_status(url, response)
+            headers, file_size = response.headers, _parse_file_size(url, response, offset, size)
             content = bytearray()
             while len(content) <= size and time.monotonic() < deadline and (data := response.read1(_READ_SIZE)):
                 content += data
@@ -88,8 +111,10 @@ def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
         raise TransientError(str(error)) from error
     if len(content) != size:
         raise TransientError(f"received {len(content)} bytes, expected {size}")
-    stamp = f"{match[3]} {headers.get('ETag')} {headers.get('Last-Modified')}".encode()
-    return _RangeResponse(content, int(match[3]), stamp, _compute_stamp_valid_from(headers))
+    etag = headers.get("ETag")
+    full_stamp = f"{file_size} {etag} {headers.get('Last-Modified')}".encode()
+    stamp = f"{file_size} {etag}".encode() if etag else full_stamp  # RFC 9110 gives the ETag precedence.
+    return _RangeResponse(content, file_size, stamp, full_stamp, bool(etag), _compute_stamp_valid_from(headers))
 
 
 def _fetch_range(url: str, byte_range: ByteRange) -> _RangeResponse:
@@ -115,12 +140,20 @@ class HttpFile:
 
     def __init__(self, url: str) -> None:
         self._url = url
-        _, self.size, self.stamp, self.stamp_valid_from = _fetch_range(url, (0, 1))
+        _, self.size, self.stamp, self.full_stamp, _, self.stamp_valid_from = _fetch_range(url, (0, 1))
+        self._mirror_stamps = {self.stamp}
+
+    def _is_from_mirror(self, response: _RangeResponse) -> bool:
+        """A modification replaces the old Last-Modified value permanently, whereas mirrors alternate theirs."""
+        if response.has_etag or response.file_size != self.size:
+            return False
+        return any(_fetch_range(self._url, (0, 1)).stamp == self.stamp for _ in range(_MIRROR_PROBE_COUNT))
 
     def _read_range(self, byte_range: ByteRange) -> memoryview:
         response = _fetch_range(self._url, byte_range)
-        if response.stamp != self.stamp:
-            raise StaleHandleError(f"{self._url} changed while it was being read")
+        if response.stamp not in self._mirror_stamps and not self._is_from_mirror(response):
+            raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
+        self._mirror_stamps.add(response.stamp)
         return memoryview(response.content)
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
@@ -152,4 +185,6 @@ def is_file(location: str) -> bool:
 
 
 def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:
-    raise InvalidRequestError(f"cannot expand a glob under {location}: HTTP has no directory listing; name each file")
+    raise InvalidRequestError(
+        f"cannot expand a glob under {strip_credentials(location)}: HTTP has no directory listing; name each file"
+    )

@@ -7,6 +7,7 @@ from typing import NamedTuple, Protocol, cast
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.model.codec import Buffer
 from livehist.model.files import is_url
+from livehist.model.urls import strip_credentials
 
 ByteRange = tuple[int, int]  # (offset, size)
 
@@ -19,18 +20,20 @@ class StaleHandleError(ReadError):
 
 class DirectoryEntry(NamedTuple):
     name: str
-    is_directory: bool
+    is_directory: bool | None  # None if the storage cannot stat the entry, as for a broken symbolic link.
 
 
 class FileHandle(Protocol):
     """An open file. `stamp` encodes its size and modification times.
 
     Timestamps have a finite resolution, so only a write after the Unix time `stamp_valid_from` is certain to change
-    the stamp. It is infinite if the storage reports no modification time.
+    the stamp. It is infinite if the storage reports no modification time. `full_stamp` includes the fields in which
+    mirrors of one file may differ.
     """
 
     size: int
     stamp: bytes
+    full_stamp: bytes
     stamp_valid_from: float
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
@@ -53,8 +56,10 @@ class Backend(Protocol):
 def get_backend(location: str) -> Backend:
     module_name = _MODULE_BY_SCHEME.get(location.partition("://")[0]) if is_url(location) else "local"
     if module_name is None:
-        raise InvalidRequestError(f"{location}: the URL scheme is not one of {', '.join(_MODULE_BY_SCHEME)}")
+        raise InvalidRequestError(
+            f"{strip_credentials(location)}: the scheme is not one of {', '.join(_MODULE_BY_SCHEME)}"
+        )
     try:
         return cast(Backend, importlib.import_module(f"livehist.events.backends.{module_name}"))
     except ModuleNotFoundError as error:
-        raise ReadError(f"{location}: {error}; install livehist[{module_name}]") from error
+        raise ReadError(f"{strip_credentials(location)}: {error}; install livehist[{module_name}]") from error

@@ -31,7 +31,7 @@ class LocalFile:
             self.close()
             raise ReadError(f"{path} is not a regular file")
         self.size = status.st_size
-        self.stamp = _encode_stamp(status)
+        self.stamp = self.full_stamp = _encode_stamp(status)
         has_whole_seconds = status.st_ctime_ns % 1_000_000_000 == 0
         self.stamp_valid_from = status.st_ctime + (1.0 if has_whole_seconds else 0.0)
 
@@ -61,11 +61,21 @@ def open_file(location: str) -> LocalFile:
     return LocalFile(location)
 
 
+def _check_ancestors(missing_path: str) -> None:
+    """Raise if `missing_path` is behind a broken symbolic link, whose target may be an unmounted file system."""
+    path = os.path.abspath(missing_path)
+    while not os.path.lexists(path):
+        path = os.path.dirname(path)
+    if not os.path.exists(path):
+        raise ReadError(f"cannot access {missing_path}: {path} is a broken symbolic link")
+
+
 def is_file(location: str) -> bool:
     """A broken symbolic link counts as a file, so that its registration fails instead of omitting it."""
     try:
         os.lstat(location)
     except (FileNotFoundError, NotADirectoryError):
+        _check_ancestors(location)
         return False
     except OSError as error:
         raise ReadError(f"cannot access {location}: {error.strerror}") from error
@@ -73,17 +83,23 @@ def is_file(location: str) -> bool:
 
 
 def _links_to_ancestor(entry: os.DirEntry[str]) -> bool:
-    if not (entry.is_symlink() and entry.is_dir()):
+    if not (entry.is_symlink() and os.path.isdir(entry.path)):
         return False
     target = os.path.realpath(entry.path)
     return os.path.commonpath([target, os.path.realpath(os.path.dirname(entry.path))]) == target
 
 
+def _build_entry(entry: os.DirEntry[str]) -> DirectoryEntry:
+    is_broken_link = entry.is_symlink() and not os.path.exists(entry.path)
+    return DirectoryEntry(entry.name, None if is_broken_link else entry.is_dir())
+
+
 def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:
     try:
         with os.scandir(location) as entries:
-            return [DirectoryEntry(entry.name, entry.is_dir()) for entry in entries if not _links_to_ancestor(entry)]
+            return [_build_entry(entry) for entry in entries if not _links_to_ancestor(entry)]
     except (FileNotFoundError, NotADirectoryError):
+        _check_ancestors(location)
         return []
     except OSError as error:
         raise ReadError(f"cannot list {location}: {error.strerror}") from error

@@ -1,5 +1,6 @@
 """Deadlines and retries for requests to storage servers."""
 
+import random
 import threading
 import time
 from collections.abc import Callable
@@ -8,6 +9,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from livehist.errors import ReadError
+from livehist.model.urls import redact_message, strip_credentials
 
 T = TypeVar("T")
 
@@ -16,12 +18,21 @@ class TransientError(Exception):
     """A request failed, and may succeed if it is repeated."""
 
 
+class ThrottledError(Exception):
+    """The server is working, and asks for at least `delay_seconds` before the next request."""
+
+    def __init__(self, reason: str, delay_seconds: float) -> None:
+        super().__init__(reason)
+        self.delay_seconds = delay_seconds
+
+
 @dataclass(frozen=True)
 class RetryPolicy:
     attempt_count: int = 3
     base_timeout_seconds: float = 15.0
     min_bytes_per_second: float = 500_000.0
     backoff_seconds: float = 0.2
+    max_throttled_seconds: float = 120.0
 
 
 POLICY = RetryPolicy()
@@ -45,18 +56,27 @@ def start_call(function: Callable[[], T]) -> Future[T]:
     return future
 
 
-def call_with_retries(request: Callable[[], T], location: str, byte_count: int = 0) -> T:
-    """Call `request` until it neither raises `TransientError` nor misses its deadline.
+def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -> T:
+    """Call `request` until it succeeds within its deadline. A `ThrottledError` does not count as an attempt.
 
     An attempt that misses its deadline is abandoned in its thread, so the deadline holds wherever a library blocks.
     """
-    timeout = compute_timeout(byte_count)
-    for attempt in range(POLICY.attempt_count):
-        time.sleep(POLICY.backoff_seconds * (2**attempt - 1))
+    timeout, failure_count, throttled_seconds = compute_timeout(byte_count), 0, 0.0
+    while True:
         try:
             return start_call(request).result(timeout)
-        except TimeoutError:
-            reason = f"timed out after {timeout:.1f} s"
-        except TransientError as error:
-            reason = str(error)
-    raise ReadError(f"cannot read {location} in {POLICY.attempt_count} attempts: {reason}")
+        except ThrottledError as error:
+            # The jitter separates the executors that were throttled together, whose global generators are seeded.
+            backoff_seconds = (POLICY.backoff_seconds + throttled_seconds / 4) * random.SystemRandom().uniform(1, 2)
+            delay_seconds = max(error.delay_seconds, backoff_seconds)
+            if (throttled_seconds := throttled_seconds + delay_seconds) > POLICY.max_throttled_seconds:
+                problem = f"within {POLICY.max_throttled_seconds:g} s: {error}"
+                break
+        except (TimeoutError, TransientError) as error:
+            if (failure_count := failure_count + 1) == POLICY.attempt_count:
+                reason = str(error) if isinstance(error, TransientError) else f"timed out after {timeout:.1f} s"
+                problem = f"in {failure_count} attempts: {reason}"
+                break
+            delay_seconds = POLICY.backoff_seconds * (2**failure_count - 1)
+        time.sleep(delay_seconds)
+    raise ReadError(f"cannot read {strip_credentials(url)} {redact_message(problem, url)}")

@@ -1,9 +1,11 @@
 """Files at root:// URLs, read with XRootD's vector reads."""
 
+import contextlib
 import functools
 import itertools
 import math
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from XRootD.client.env import EnvPutInt
@@ -16,10 +18,12 @@ from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
 from livehist.events.backends.retries import TransientError, call_with_retries, compute_timeout, start_call
 from livehist.model.codec import Buffer
+from livehist.model.urls import redact_message, split_parameters, strip_credentials
 
 # A server's default limits are 1024 segments per vector read and 2 MiB - 16 bytes per segment.
 MAX_SEGMENT_COUNT = 1024
 MAX_SEGMENT_BYTES = 1 << 20
+MAX_CONCURRENT_STAT_COUNT = 16
 
 _NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
 _NOT_FOUND = 3011  # kXR_NotFound
@@ -44,11 +48,11 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_
         raise TransientError("the response is incomplete")
     if status.ok:
         return response
-    message = status.message.strip()
+    message = redact_message(status.message.strip(), url)
     if status.errno == _NOT_FOUND:
-        raise _NotFoundError(f"cannot open {url}: {message}")
+        raise _NotFoundError(f"cannot open {strip_credentials(url)}: {message}")
     if status.errno == _NOT_AUTHORIZED:
-        raise ReadError(f"cannot read {url}: {message}")
+        raise ReadError(f"cannot read {strip_credentials(url)}: {message}")
     raise TransientError(message)
 
 
@@ -62,7 +66,7 @@ class XrootdFile:
         self._idle_files: list[Any] = []
         status = call_with_retries(lambda: self._use_file(self._read_status), url)
         self.size: int = status.size
-        self.stamp = _encode_stamp(status)
+        self.stamp = self.full_stamp = _encode_stamp(status)
         self.stamp_valid_from: float = status.modtime + 1.0
 
     def _use_file(self, operation: Callable[[Any], Any]) -> Any:
@@ -82,7 +86,7 @@ class XrootdFile:
     def _read_segments(self, segments: list[ByteRange], byte_count: int, file: Any) -> list[bytes]:
         response = _call_server(self._url, file.vector_read, segments, byte_count=byte_count)
         if _encode_stamp(self._read_status(file)) != self.stamp:
-            raise StaleHandleError(f"{self._url} changed while it was being read")
+            raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
         if [(chunk.offset, len(chunk.buffer)) for chunk in response.chunks] != segments:
             raise TransientError("the server returned other ranges than those requested")
         return [chunk.buffer for chunk in response.chunks]
@@ -146,7 +150,10 @@ def _locate_directory(location: str, data_server_count: int | None) -> list[str]
     servers = _query_file_system(location, "deeplocate", _PREFER_HOST_NAMES, prefix="*")
     addresses = sorted({server.address for server in servers or ()})
     if not addresses or len(addresses) != data_server_count:  # A redirector forgets a server that has disconnected.
-        problem = f"cannot expand a glob at {location}: the redirector has {len(addresses)} connected data servers"
+        problem = (
+            f"cannot expand a glob at {strip_credentials(location)}: "
+            f"the redirector has {len(addresses)} connected data servers"
+        )
         if data_server_count is not None:
             raise ReadError(f"{problem}, but the storage root's data_server_count is {data_server_count}")
         raise ReadError(
@@ -156,7 +163,24 @@ def _locate_directory(location: str, data_server_count: int | None) -> list[str]
     return [f"{url.protocol}://{address}/{url.path_with_params}" for address in addresses]
 
 
+def _list_server_directory(url: str) -> list[DirectoryEntry]:
+    """Only a listing of names is complete: one with statuses omits an entry that cannot be stat'ed, or ends at it."""
+    names = [entry.name for entry in _query_file_system(url, "dirlist") or ()]
+    statuses = {}
+    with contextlib.suppress(ReadError):
+        statuses = {entry.name: entry.statinfo for entry in _query_file_system(url, "dirlist", DirListFlags.STAT) or ()}
+    directory, parameters = split_parameters(url)
+
+    def build_entry(name: str) -> DirectoryEntry:
+        if (status := statuses.get(name)) is None:
+            with contextlib.suppress(ReadError):
+                status = _query_file_system(f"{directory.removesuffix('/')}/{name}{parameters}", "stat")
+        return DirectoryEntry(name, None if status is None else _is_directory(status))
+
+    with ThreadPoolExecutor(MAX_CONCURRENT_STAT_COUNT) as pool:
+        return list(pool.map(build_entry, names))
+
+
 def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:
-    urls = _locate_directory(location, data_server_count)
-    listings = (_query_file_system(url, "dirlist", DirListFlags.STAT) or () for url in urls)
-    return sorted({DirectoryEntry(entry.name, _is_directory(entry.statinfo)) for entry in itertools.chain(*listings)})
+    listings = map(_list_server_directory, _locate_directory(location, data_server_count))
+    return list(dict.fromkeys(itertools.chain.from_iterable(listings)))

@@ -1,0 +1,112 @@
+"""The identity and the credentials of files at URLs, inside and outside the storage roots."""
+
+import os
+import shutil
+
+import numpy as np
+import pytest
+import uproot
+
+import livehist
+from livehist.errors import IncompleteResultError, LivehistError, RegistrationError
+from livehist.events.identity import END_BYTES, SAMPLE_BYTES
+from tests.event_files import invert_byte
+from tests.storage_servers import start_https_server
+
+VALUES = np.arange(400_000)
+PARAMETERS = "?authz=SECRET"
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("urls")
+
+
+@pytest.fixture(scope="module")
+def server(directory, require_program):
+    with pytest.MonkeyPatch.context() as patch, start_https_server(directory, patch, require_program) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def cluster(directory, server):
+    (directory / "disk").mkdir()
+    sites = {"disk": directory / "disk", "web": f"{server.url}/root/{PARAMETERS}"}
+    with livehist.LocalCluster(sites, workers_per_site=1, wan_rtt_ms=0, directory=directory / "cluster") as cluster:
+        yield cluster
+
+
+def write_file(path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with uproot.recreate(path, compression=None) as file:
+        file.mktree("Events", {"x": VALUES, "unused": np.zeros((len(VALUES), 3))})
+    os.utime(path, (1e9, 1e9))
+    return path
+
+
+def corrupt_file(path):
+    """Change one byte of the branch x that the fingerprint does not sample, and keep the modification time."""
+    invert_byte(path, END_BYTES + SAMPLE_BYTES + 100)
+    os.utime(path, (1e9, 1e9))
+
+
+def compute_sum(client, dataset):
+    query = client.submit(lambda events: int(np.sum(events.x)), dataset, chunk_size=len(VALUES), unavailable_timeout=1)
+    return query.result(timeout=120).outputs
+
+
+def test_glob_finds_and_compares_the_replicas_under_an_http_root(directory, server, cluster):
+    path, client = write_file(server.directory / "root/two words.root"), cluster.connect()
+    shutil.copy(path, directory / "disk")
+    for pattern in ["two*.root", f"{server.url}/root/two%20words.root"]:
+        client.register_dataset("replicas", pattern)
+        assert [(file.name, file.replicas) for file in client.list_files("replicas")] == [(path.name, ("disk", "web"))]
+    corrupt_file(directory / "disk" / path.name)
+    with pytest.raises(RegistrationError, match="differs between storage roots"):
+        client.refresh_dataset("replicas")
+    with pytest.raises(RegistrationError, match="HTTP has no directory listing"):
+        client.register_dataset("replicas", "absent/*.root")
+
+
+@pytest.mark.parametrize("name", ["root/corrupt.root", "external/corrupt.root"])
+def test_corruption_is_reported_without_credentials(directory, server, cluster, name):
+    path, client = write_file(server.directory / name), cluster.connect("other")
+    cluster.connect("owner").register_dataset(name, f"{server.url}/{name}{PARAMETERS}")
+    assert (compute_sum(client, name), client.verify_dataset(name)) == (VALUES.sum(), [])
+    corrupt_file(path)
+    with pytest.raises(IncompleteResultError, match="checksum") as raised:
+        compute_sum(client, name)
+    [problem] = client.verify_dataset(name)
+    assert "has changed" in problem
+    livehist.export_view(raised.value.view, export_path := directory / f"{path.parent.name}.json")
+    logs = [log.read_text() for log in (directory / "cluster").rglob("*.log")]
+    assert logs and "SECRET" not in str([raised.value.view.missing, problem, client.list_files(name), export_path.read_text(), logs])
+
+
+@pytest.mark.parametrize("pattern", ["{url}/absent.root", "{url}/*.root", "{url}/files.txt", "ftp://host.invalid/a"])
+def test_registration_errors_have_no_credentials(server, cluster, pattern):
+    with pytest.raises(LivehistError) as raised:
+        cluster.connect().register_dataset("absent", pattern.format(url=server.url) + PARAMETERS)
+    assert "://" in str(raised.value) and "SECRET" not in str(raised.value)
+
+
+def test_urls_that_differ_only_in_parameters_get_distinct_names(server, cluster):
+    def list_names(events):
+        return [events.metadata["filename"]]
+
+    write_file(server.directory / "download")
+    urls, client = [f"{server.url}/download?file={index}" for index in "ab"], cluster.connect()
+    client.register_dataset("numbered", urls, allow_duplicates=True)
+    expected = [f"{server.url}/download#1", f"{server.url}/download#2"]
+    assert client.submit(list_names, "numbered", chunk_size=len(VALUES)).result(timeout=120).outputs == expected
+    assert livehist.run_local(list_names, urls, chunk_size=len(VALUES), allow_duplicates=True).outputs == expected
+
+
+def test_unchanged_url_is_downloaded_once_even_across_a_master_restart(server, cluster):
+    path, client = write_file(server.directory / "once.root"), cluster.connect()
+    client.register_dataset("once", f"{server.url}/once.root")
+    cluster.restart_node(next(node.name for node in cluster.nodes if node.role == "master"))
+    server.response_sizes.clear()
+    client.refresh_dataset("once")
+    assert compute_sum(client, "once") == VALUES.sum()
+    assert VALUES.nbytes < sum(server.response_sizes) < path.stat().st_size
