@@ -23,7 +23,7 @@ class _RangeHandler(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         fault = self.server.faults.pop(0) if self.server.faults else None
-        path = self.server.directory / urllib.parse.unquote(self.path[1:])
+        path = self.server.directory / urllib.parse.unquote(self.path[1:].partition("?")[0])
         if fault == "hang":
             self.server.stopped.wait()
             self.close_connection = True
@@ -41,7 +41,7 @@ class _RangeHandler(http.server.BaseHTTPRequestHandler):
         if self.server.sends_modification_time:
             headers["Last-Modified"] = self.date_time_string(path.stat().st_mtime)
         self.server.response_sizes.append(last + 1 - first)
-        self.send_content(206, headers, content[first : last + 1], is_truncated)
+        self.send_content(*self.server.edit_response(206, headers, content[first : last + 1]), is_truncated)
 
     def send_content(self, status, headers, content, is_truncated=False):
         self.send_response_only(status)
@@ -65,6 +65,7 @@ class HttpsServer(http.server.ThreadingHTTPServer):
         self.url = f"https://127.0.0.1:{self.server_port}"
         self.directory = directory
         self.faults = []
+        self.edit_response = lambda status, headers, body: (status, headers, body)
         self.response_sizes = []
         self.sends_modification_time = True
         self.stopped = threading.Event()

@@ -32,7 +32,9 @@ def server(directory, require_program):
 def cluster(directory, server):
     (directory / "disk").mkdir()
     sites = {"disk": directory / "disk", "web": f"{server.url}/root/{PARAMETERS}"}
-    with livehist.LocalCluster(sites, workers_per_site=1, wan_rtt_ms=0, directory=directory / "cluster") as cluster:
+    with livehist.LocalCluster(
+        sites, workers_per_site=1, wan_rtt_ms=0, state_directory=directory / "cluster"
+    ) as cluster:
         yield cluster
 
 
@@ -80,7 +82,9 @@ def test_corruption_is_reported_without_credentials(directory, server, cluster, 
     assert "has changed" in problem
     livehist.export_view(raised.value.view, export_path := directory / f"{path.parent.name}.json")
     logs = [log.read_text() for log in (directory / "cluster").rglob("*.log")]
-    assert logs and "SECRET" not in str([raised.value.view.missing, problem, client.list_files(name), export_path.read_text(), logs])
+    assert logs and "SECRET" not in str(
+        [raised.value.view.missing, problem, client.list_files(name), export_path.read_text(), logs]
+    )
 
 
 @pytest.mark.parametrize("pattern", ["{url}/absent.root", "{url}/*.root", "{url}/files.txt", "ftp://host.invalid/a"])

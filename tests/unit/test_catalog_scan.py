@@ -10,7 +10,15 @@ from livehist.catalog import request_results
 from livehist.catalog.catalog import Catalog, SiteLocation
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
-from livehist.model.catalog_messages import AwaitScan, DescribeFiles, Descriptions, ListFiles, Listing, ScanProgress
+from livehist.model.catalog_messages import (
+    AwaitScan,
+    DescribeFiles,
+    Descriptions,
+    FileRequest,
+    ListFiles,
+    Listing,
+    ScanProgress,
+)
 from livehist.model.client_messages import (
     DeleteDataset,
     ForgetStorageRoot,
@@ -19,7 +27,6 @@ from livehist.model.client_messages import (
     RegisterDataset,
     VerifyDataset,
 )
-from livehist.model.catalog_messages import FileRequest
 from livehist.model.codec import decode, encode
 from livehist.model.files import FilePattern, FileRecord
 from livehist.model.message import Done
@@ -85,7 +92,7 @@ class SimulatedCluster:
             names = self.names_by_root[message.root] if decode(payload, list[str]) else []
             content = encode(Listing([(0, name) for name in names], 1))
         elif isinstance(message, DescribeFiles):
-            files = [build_record(name) for name, _ in decode(payload, list[FileRequest])]
+            files = [build_record(name) for name, *_ in decode(payload, list[FileRequest])]
             async with self.server_locks[address]:
                 await asyncio.sleep(len(files) * self.seconds_per_file)
             self.described_counts[address] += len(files)

@@ -1,8 +1,8 @@
 import contextlib
 import itertools
 import os
-import types
 import signal
+import types
 
 import awkward as ak
 import numpy as np
@@ -225,7 +225,9 @@ def test_https_mirrors_may_differ_in_their_modification_times(https_server, vali
     path, url = publish_file(https_server)
     dates = itertools.cycle([f"Wed, 01 Jan 2025 00:0{minute}:00 GMT" for minute in range(3)])
     https_server.edit_response = lambda status, headers, body: (
-        status, headers | validators | {"Last-Modified": next(dates)}, body
+        status,
+        headers | validators | {"Last-Modified": next(dates)},
+        body,
     )
     assert register_file(url) == register_file(path)
     assert ak.array_equal(read_column(url, register_file(path), "Muon_pt"), COLUMNS.Muon_pt)

@@ -226,8 +226,8 @@ class Catalog:
             await self._store.commit(dict.fromkeys(keys, encode(ENTRY_FORMAT_VERSION)))
 
     def list_blobs(self) -> set[str]:
-        entries = self._entries.values()
-        return self._superseded_blobs.union(*((entry.info.manifest_blob, entry.patterns_blob) for entry in entries))
+        entry_blobs = ((entry.info.manifest_blob, entry.patterns_blob) for entry in self._entries.values())
+        return self._superseded_blobs.union(self.url_indexes.list_blobs(), *entry_blobs)
 
     def _get_entry(self, name: str) -> _Entry:
         if name not in self._entries:
@@ -317,7 +317,7 @@ class Catalog:
             url_cache = UrlCache(known_files, functools.partial(self.url_indexes.add_index, table))
             files = await scan.find_files(patterns, self._known_roots, allow_duplicates, url_cache)
             if not allow_missing:
-                raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files))
+                raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files, scan.list_roots()))
             async with self._get_lock(DATASET_PREFIX + name):
                 if expected is not None and self._entries.get(name) is not expected:
                     raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")

@@ -91,6 +91,10 @@ class ClusterScan:
         self.described_count = 0
         self.total_count = 0
 
+    def list_roots(self) -> set[str]:
+        """Return the storage roots that were scanned. One that the administrator has forgotten is not among them."""
+        return set(self._site_by_root)
+
     async def find_files(
         self,
         patterns: Sequence[FilePattern],

@@ -3,7 +3,7 @@
 import glob
 import posixpath
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -136,7 +136,9 @@ def list_replicas(file: FileRecord) -> list[tuple[str, str]]:
     return [(EXTERNAL_ROOT, replica) if is_url(replica) else (replica, file.name) for replica in file.replicas]
 
 
-def find_vanished_directories(previous_files: Sequence[FileRecord], files: Sequence[FileRecord]) -> list[str]:
+def find_vanished_directories(
+    previous_files: Sequence[FileRecord], files: Sequence[FileRecord], scanned_roots: Collection[str]
+) -> list[str]:
     """Return a message for each directory that held a file that `files` lacks, and now holds none of `files`.
 
     An unmounted file system has this effect, whether its mount point is a storage root or is inside one.
@@ -156,7 +158,7 @@ def find_vanished_directories(previous_files: Sequence[FileRecord], files: Seque
         f"{name} and all other files of its directory have disappeared{f' from storage root {root}' if root else ''}; "
         "mount the storage, or refresh the data set with allow_missing to drop them"
         for (root, directory), name in sorted(lost_names.items())
-        if (root, directory) not in directories
+        if root in scanned_roots and (root, directory) not in directories
     ]
 
 

@@ -1,7 +1,8 @@
 """Calls to the file service or sub-master on another node."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 
 from livehist.errors import LivehistError, ReadError
 from livehist.model.catalog_messages import ReadIndex, ReadIndexAndBlocks, ReadRanges
@@ -81,3 +82,13 @@ async def call_with_probes(network: Network, address: str, message: Message, pay
         call.cancel()
         probes.cancel()
         await asyncio.gather(call, probes, return_exceptions=True)
+
+
+async def fetch_url_index(
+    fetch_artifacts: Callable[[list[str]], Awaitable[Mapping[str, bytes]]], file: FileRecord
+) -> bytes:
+    """Return the index that the masters store for `file`, or no bytes if they have none or are unreachable."""
+    if file.index_digest:
+        with contextlib.suppress(LivehistError):
+            return (await fetch_artifacts([file.index_digest]))[file.index_digest]
+    return b""

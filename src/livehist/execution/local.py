@@ -107,7 +107,7 @@ class _LocalRun:
             self._add_result(self._pool.run_packet(RunPacket(self._job, chunks, list(map(self._locate_chunk, chunks)))))
 
     def _locate_chunk(self, chunk: Chunk) -> FileLocation | None:
-        return FileLocation(locate_file(chunk.file.name, self._root), self._pool.index_directory)
+        return FileLocation(locate_file(chunk.file.replicas[0], self._root), self._pool.index_directory)
 
     def _add_result(self, result: PacketResult) -> None:
         if result.partial is None and not result.failures:

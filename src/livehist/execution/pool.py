@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from pyroaring import BitMap
 
-from livehist.catalog.remote import read_remote_index, read_remote_ranges
+from livehist.catalog.remote import fetch_url_index, read_remote_index, read_remote_ranges
 from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
 from livehist.events.sources import join_location
 from livehist.execution import failures
@@ -82,6 +82,7 @@ class ExecutorPool:
         self._slot_count = slot_count
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
         self._network = network
+        self._fetch_artifacts = fetch_artifacts
         code_root = Path(scratch_directory).resolve() / "code"
         self._code_store = CodeStore(code_root, fetch_artifacts)
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
@@ -240,6 +241,8 @@ class ExecutorPool:
         self, chunks: Mapping[int, Chunk], servers: Mapping[str, str], request: ReadRemote
     ) -> Buffer | None:
         chunk = chunks.get(request.chunk_index)
+        if chunk is not None and chunk.file.index_digest:
+            return await fetch_url_index(self._fetch_artifacts, chunk.file)
         if chunk is None or self._network is None or (root := chunk.file.replicas[0]) not in servers:
             raise ReadError(f"chunk {request.chunk_index} is not a remote chunk of this packet")
         if request.ranges is None:

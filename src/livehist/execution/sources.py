@@ -172,9 +172,12 @@ class PacketSources:
         if location is None:
             return _DeferredSource(lambda: RemoteSource(self._channels, chunk.index), tracker)
         if is_url(location.location):
-            open_url = functools.partial(open_source, location.location, chunk.file, location.index_directory)
-            return _DeferredSource(open_url, tracker)
+            return _DeferredSource(functools.partial(self._open_url, chunk, location), tracker)
         return _TrackedFileSource(location, chunk.file, tracker)
+
+    def _open_url(self, chunk: Chunk, location: FileLocation) -> Source:
+        stored_index = RemoteSource(self._channels, chunk.index).read_index() if chunk.file.index_digest else None
+        return open_source(location.location, chunk.file, location.index_directory, stored_index or b"")
 
     def _publish_position(self) -> None:
         is_reading = self._trackers[self._packet.chunks[self._position].file.name].read_count > 0

@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
+from livehist.model.urls import strip_credentials
 from livehist.scheduling.parent import Child
 
 MAX_CRASH_COUNT = 3
@@ -106,7 +107,7 @@ class Availability:
     def explain_missing(self, chunks: BitMap) -> dict[str, BitMap]:
         chunks_by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
         for chunk in self._plan.build_chunks(chunks):
-            index, replicas = chunk.index, ", ".join(chunk.file.replicas)
+            index, replicas = chunk.index, ", ".join(map(strip_credentials, chunk.file.replicas))
             default = f"no replica is reachable ({replicas})" if self.local_by_site else "no worker is reachable"
             reason = self._messages.get(index, default)
             if reason not in chunks_by_reason and len(chunks_by_reason) >= MAX_REASON_COUNT:

@@ -99,9 +99,12 @@ class Leader:
                     Receipt(self._machine.incarnation, await self._receive_batch(job_id, sender, request.payload))
                 )
             case GetArtifacts(digests):
-                artifacts = await asyncio.gather(*map(self._table.get_artifact, digests))
+                artifacts = await asyncio.gather(*map(self._get_artifact, digests))
                 return Reply(payload=[encode(dict(zip(digests, artifacts, strict=True)))])
         raise InvalidRequestError(f"a master does not serve {type(request.message).__name__} to nodes")
+
+    async def _get_artifact(self, digest: str) -> Buffer:
+        return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
 
     async def _handle_user_request(self, request: Request, user: str) -> Reply:
         match message := request.message:
