@@ -1,32 +1,45 @@
 import json
+import os
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from livehist.system.isolation import MECHANISMS
+from livehist.system.isolation import LANDLOCK, MOUNT_NAMESPACE
 
+NOBODY_ID = 65534
 SCRIPT = """
-import json, os, sys
+import contextlib, encodings.unicode_escape, json, os, sys
 from livehist.system import isolation
+from livehist.system.access_rules import Rules
+from livehist.system.linux import call_libc, set_process_option
 
-mechanism, directory = sys.argv[1:]
-if not isolation.is_mechanism_available(mechanism):
-    sys.exit(77)
+directory, user_id, *mechanisms = sys.argv[1:]
 os.chdir(directory)
-rules = isolation.build_rules(["state", "node.toml", "data/private"], ["data", "state/index"], ["state/code/own"])
-isolation.isolate_process(mechanism, rules)
+with contextlib.suppress(PermissionError):  # Makes "data/second disk" a nested mount.
+    call_libc("unshare", 0x20000)
+    call_libc("mount", None, b"/", None, 0x44000, None)
+    call_libc("mount", b"data/second disk", b"data/second disk", None, 0x1000, None)
+if int(user_id) != os.geteuid():
+    os.setuid(int(user_id))
+    set_process_option(4, 1)  # PR_SET_DUMPABLE, as in a process that the account started.
+if not set(mechanisms) <= set(isolation.list_available_mechanisms()):
+    sys.exit(77)
+if os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+hidden_paths = ["state", "node.toml", "data/private", "home"]
+isolation.isolate_process(mechanisms, Rules(hidden_paths, ["state/index", "home/python"], ["state/code/own"]))
 
 def get_access(name):
     access = ""
     for mode in "ra":
-        try:
-            with open(f"{directory}/{name}", mode) as file:
-                access += mode if os.fstat(file.fileno()).st_size else ""
-        except OSError:
-            pass
+        with contextlib.suppress(OSError), open(os.path.join(directory, name.format(os.getppid())), mode) as file:
+            access += mode if (file.read() if mode == "r" else os.path.isfile(file.name)) else ""
     return access
 
+print(flush=True)
 print(json.dumps({name: get_access(name) for name in json.load(sys.stdin)}))
 """
 
@@ -37,19 +50,72 @@ EXPECTED_ACCESS = {
     "state/code/own/analysis": "ra",
     "state/index/entry": "r",
     "data/events.root": "r",
+    "data/second disk/events.root": "r",
     "data/private/key": "",
+    "other_site/events.root": "r",
+    "home/notes.txt": "",
+    "home/python-3.11/module.py": "r",
+}
+TARGET_BY_LINK = {
+    "data/key": "state/key",
+    "data/linked.root": "other_site/events.root",
+    "home/python": "home/python-3.11",
 }
 
 
-@pytest.mark.parametrize("mechanism", MECHANISMS)
-def test_confined_process_has_only_the_granted_access(tmp_path, mechanism):
-    for name in EXPECTED_ACCESS:
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text("content")
-    (tmp_path / "data/link").symlink_to(tmp_path / "state/key")
-    expected = EXPECTED_ACCESS | {"data/link": ""}
-    command = [sys.executable, "-c", SCRIPT, mechanism, str(tmp_path)]
-    process = subprocess.run(command, input=json.dumps(list(expected)), stdout=subprocess.PIPE, text=True)
+@pytest.fixture(name="user_id", params=["current", "unprivileged"])
+def select_user_id(request):
+    if request.param == "unprivileged" and os.geteuid() != 0:
+        pytest.skip("the current account is unprivileged")
+    return os.geteuid() if request.param == "current" else NOBODY_ID
+
+
+@pytest.fixture(name="directory")
+def create_files(user_id):
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory_name:
+        directory = Path(directory_name)
+        for name in EXPECTED_ACCESS:
+            (directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (directory / name).write_text("content")
+        for name, target in TARGET_BY_LINK.items():
+            (directory / name).symlink_to(directory / target)
+        for path in (directory, *directory.rglob("*")):
+            os.chown(path, user_id, -1)
+        yield directory
+
+
+def measure_access(directory, user_id, mechanisms, names, after_confinement=lambda: None):
+    command = [sys.executable, "-c", SCRIPT, directory, str(user_id), *mechanisms]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        process.stdout.readline()
+        after_confinement()
+        output = process.communicate(json.dumps(list(names)))[0]
     if process.returncode == 77:
-        pytest.skip(f"{mechanism} is unavailable on this kernel")
-    assert json.loads(process.stdout) == expected
+        pytest.skip(f"this kernel does not permit {mechanisms}")
+    return json.loads(output)
+
+
+@pytest.mark.parametrize("mechanisms", [[MOUNT_NAMESPACE], [LANDLOCK], [MOUNT_NAMESPACE, LANDLOCK]], ids="+".join)
+def test_confined_process_has_only_the_granted_access(directory, user_id, mechanisms):
+    with tempfile.NamedTemporaryFile(dir="/dev/shm", buffering=0) as shared_file:
+        shared_file.write(b"content")
+        os.chown(shared_file.name, user_id, -1)
+        expected = EXPECTED_ACCESS | {
+            "data/key": "",
+            "data/linked.root": "r",
+            "data/new.root": "",
+            "home/python/module.py": "r",
+            "/proc/{}/environ": "",
+            f"/proc/{{}}/root{directory}/state/key": "",
+            shared_file.name: "a" if MOUNT_NAMESPACE in mechanisms else "",
+        }
+        assert measure_access(directory, user_id, mechanisms, expected) == expected
+
+
+def test_hidden_file_stays_hidden_when_it_is_replaced(directory, user_id):
+    def replace_file():
+        (directory / "renewed").write_text("content")
+        (directory / "renewed").replace(directory / "node.toml")
+
+    access = measure_access(directory, user_id, [MOUNT_NAMESPACE, LANDLOCK], ["node.toml"], replace_file)
+    assert access == {"node.toml": ""}

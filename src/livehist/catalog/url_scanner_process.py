@@ -9,6 +9,7 @@ import msgspec
 from livehist.catalog.scanner_pool import TaskResult
 from livehist.catalog.url_scanner import UrlScan
 from livehist.system import isolation
+from livehist.system.access_rules import Rules
 from livehist.system.linux import set_parent_death_signal
 
 _REFUSAL = TaskResult(
@@ -18,9 +19,8 @@ _REFUSAL = TaskResult(
 
 def main() -> None:
     scan = msgspec.json.decode(sys.stdin.buffer.read(), type=UrlScan)
-    mechanism = next(filter(isolation.is_mechanism_available, isolation.MECHANISMS), None)
-    readable_paths = [*scan.readable_paths, *isolation.list_account_paths()]
-    isolation.isolate_process(mechanism, isolation.build_rules(scan.hidden_paths, readable_paths, []))
+    mechanisms = isolation.list_available_mechanisms()
+    isolation.isolate_process(mechanisms, Rules(scan.hidden_paths, scan.readable_paths, []))
     set_parent_death_signal(signal.SIGKILL, scan.parent_pid)
     results = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
@@ -28,7 +28,7 @@ def main() -> None:
     from livehist.catalog.scanner import run_task
 
     for task in scan.tasks:
-        result = _REFUSAL if mechanism is None and scan.requires_isolation else run_task(task)
+        result = _REFUSAL if scan.requires_isolation and not mechanisms else run_task(task)
         results.write(msgspec.json.encode(result) + b"\n")
         results.flush()
 

@@ -21,6 +21,7 @@ from livehist.master.server import MasterServer
 from livehist.storage.blobs import DirectoryBlobStore
 from livehist.storage.sqlite import SqliteStore
 from livehist.submaster.server import SubmasterServer
+from livehist.system.access_rules import list_credential_paths
 from livehist.transport.interface import Handler, Network
 from livehist.worker.server import WorkerServer
 
@@ -112,7 +113,9 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             storage_roots=config.storage_roots,
             network=network,
             scratch_directory=Path(config.state_directory) / "scratch",
-            hidden_paths=_list_hidden_paths(config),
+            hidden_paths=_list_hidden_paths(config) + list_credential_paths(),
+            readable_paths=config.readable_paths,
+            account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,
             trusted_users=None if _trusts_all_users(config) else [ADMIN_USER],
             execution_log=Path(config.execution_log) if config.execution_log else None,

@@ -148,6 +148,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     # it on only if all users are trusted like the administrator. See journal/review.md.
     allow_unconfined_executors: bool = False
     execution_log: str | None = None
+    readable_paths: list[str] = msgspec.field(default_factory=list)
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -156,6 +157,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)
         self.execution_log = self.execution_log and resolve(self.execution_log)
+        self.readable_paths = list(map(resolve, self.readable_paths))
 
 
 def check_unique(description: str, values: list[str]) -> None:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError
 from livehist.execution import protocol
 from livehist.execution.interface import FetchArtifacts
-from livehist.model.codec import Buffer, decode
+from livehist.model.codec import Buffer, decode, encode
 from livehist.model.queries import Code
 
 CodeKey = tuple[str, Code]
@@ -77,6 +77,8 @@ class CodeStore:
             for name in (protocol.FILES_DIRECTORY, protocol.NUMBA_DIRECTORY, protocol.TEMPORARY_DIRECTORY):
                 (directory / name).mkdir()
             byte_count = (directory / protocol.ANALYSIS_FILE).write_bytes(artifacts[code.function_digest])
+            environment = artifacts[code.environment_digest] if code.environment_digest else encode({})
+            byte_count += (directory / protocol.ENVIRONMENT_FILE).write_bytes(environment)
             files = [(directory.joinpath(protocol.FILES_DIRECTORY, name), digest) for name, digest in code.files]
             for parent in {os.path.dirname(path) for path, _ in files}:
                 os.makedirs(parent, exist_ok=True)

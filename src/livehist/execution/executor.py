@@ -20,9 +20,11 @@ from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReade
 from livehist.events.sources import is_local
 from livehist.execution import failures
 from livehist.execution.channel import BlockingChannel
+from livehist.execution.environment import EnvironmentGuard, QueryEnvironment
 from livehist.execution.global_generators import compute_seed, seed_global_generators
 from livehist.execution.loader import AnalysisLoader
 from livehist.execution.protocol import (
+    ENVIRONMENT_FILE,
     FILES_DIRECTORY,
     AssignCode,
     PacketReport,
@@ -35,7 +37,7 @@ from livehist.execution.snapshot import LibraryObjects
 from livehist.execution.sources import PacketSources
 from livehist.execution.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, decode
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.partial import Partial
@@ -83,6 +85,8 @@ class Executor:
         self._working_directory = WorkingDirectory(Path(assignment.scratch_directory, "work"), self._files_directory)
         self._status = status
         self._log_descriptor = log_descriptor
+        environment = decode((code_directory / ENVIRONMENT_FILE).read_bytes(), QueryEnvironment)
+        self._environment_guard = EnvironmentGuard(environment)
         self._loader = AnalysisLoader(code_directory, library_objects)
         self._read_channels: queue.SimpleQueue[BlockingChannel] = queue.SimpleQueue()
         for channel in read_channels:
@@ -181,12 +185,14 @@ class Executor:
     def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: _PacketSum, usage: Usage) -> None:
         load_start = time.monotonic()
         self._working_directory.enter_directory()
-        analysis = self._loader.load_analysis()
+        with self._environment_guard.check_reads(is_loading=True):
+            analysis = self._loader.load_analysis()
         self._working_directory.accept_files()
         seed_global_generators(seed := compute_seed(chunk))
         self._loader.seed_generators(int.from_bytes(seed))
         usage.startup_seconds += time.monotonic() - load_start
-        value = analysis(columns.build_events(_build_metadata(job, chunk)))
+        with self._environment_guard.check_reads():
+            value = analysis(columns.build_events(_build_metadata(job, chunk)))
         if columns.read_error is not None:
             return
         if self._loader.has_unseeded_generators():  # A warm executor would have drawn other numbers.

@@ -1,5 +1,6 @@
 """The classification and text of a chunk's failure."""
 
+import errno
 import os
 import traceback
 
@@ -58,6 +59,9 @@ def build_user_failure(chunk: Chunk, error: BaseException, files_directory: str)
         )
     if isinstance(error, FileNotFoundError) and error.filename:
         text += "To ship a data file of the client, submit with files=[path] and open it by its relative path."
+        text += " The home directory of a worker's account is hidden, except for the worker's readable_paths."
+    if isinstance(error, OSError) and error.errno in (errno.EACCES, errno.EROFS):
+        text += "An analysis can write only under tempfile.gettempdir(), and cannot read its worker's private files."
     return _build_failure(chunk, FailureKind.USER, "the analysis raised an exception", f"\n{text.rstrip()}")
 
 

@@ -21,6 +21,7 @@ from pyroaring import BitMap
 from livehist.catalog.file_lists import DatasetSpec, check_metadata
 from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
 from livehist.execution.bundle import PathArgument, build_bundle
+from livehist.execution.environment import Variables, attach_environment
 from livehist.execution.interface import PacketResult
 from livehist.execution.local_files import Patterns, describe_datasets, locate_file, parse_paths
 from livehist.execution.pool import ExecutorPool
@@ -56,6 +57,7 @@ class _LocalPool:
             network=None,
             scratch_directory=self._directory.name,
             hidden_paths=[],
+            account_owner=LOCAL_NAME,
             memory_limit_bytes=psutil.virtual_memory().total,
             idle_executors_per_slot=2,
         )
@@ -150,6 +152,7 @@ def run_local(
     fraction: float | None = None,
     files: Iterable[PathArgument] = (),
     modules: Iterable[str | ModuleType] = (),
+    environment: Variables | None = None,
     chunk_timeout: float = QueryOptions().chunk_timeout,
     allow_duplicates: bool = False,
 ) -> View:
@@ -162,7 +165,7 @@ def run_local(
     submitted_at = time.time()
     event_limit = None if max_events is None else int(max_events)
     options = QueryOptions(int(chunk_size), event_limit, fraction and float(fraction), chunk_timeout=chunk_timeout)
-    code, artifacts = build_bundle(analysis, files, modules)
+    code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
     location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))
     with _POOL_LOCK:
         pool = _get_local_pool(os.getpid())

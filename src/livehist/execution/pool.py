@@ -32,7 +32,6 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
-from livehist.system.isolation import list_account_paths
 from livehist.tasks import run_all
 from livehist.transport.interface import Network
 
@@ -74,6 +73,8 @@ class ExecutorPool:
         execution_log: Path | None = None,
         idle_executors_per_slot: int = 64,
         trusted_users: Container[str] | None = None,
+        readable_paths: Sequence[str] = (),
+        account_owner: str | None = None,
     ) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known after `start`.
         self._trusted_users = trusted_users
@@ -86,14 +87,13 @@ class ExecutorPool:
         code_root = Path(scratch_directory).resolve() / "code"
         self._code_store = CodeStore(code_root, fetch_artifacts)
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
-        if hidden_paths:
-            root_paths += list_account_paths()
         self._settings = TemplateSettings(
             node_name,
             hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root)],
-            readable_paths=[path for path in root_paths if path is not None and not is_url(path)],
+            readable_paths=[path for path in (*root_paths, *readable_paths) if path is not None and not is_url(path)],
             memory_limit_bytes=memory_limit_bytes,
             execution_log=None if execution_log is None else os.path.abspath(execution_log),
+            account_owner=account_owner,
         )
         self._template: TemplateProcess | None = None
         self._template_lock = asyncio.Lock()
@@ -282,7 +282,7 @@ class ExecutorPool:
         keys_in_use = (key, *self._running_keys, *self._idle.values())
         await self._code_store.evict_directories({item.code_key for item in keys_in_use})
         executor = await self._spares.take_executor(await self._get_template(), directory.libraries)
-        await executor.assign_code(directory.path)
+        await executor.assign_code(directory.path, user)
         self._idle[executor] = key
         return executor
 

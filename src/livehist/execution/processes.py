@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import logging
 import mmap
 import os
 import secrets
@@ -13,16 +14,24 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
 
 from livehist.errors import LivehistError, ProtocolError, ReadError
 from livehist.execution import protocol
 from livehist.execution.channel import AsyncChannel
-from livehist.execution.profile import build_profile_environment
+from livehist.execution.environment import build_template_environment
+from livehist.execution.reader_processes import ReaderForkServer, ReaderProcess
 from livehist.model.codec import Buffer
+from livehist.model.files import is_url
+from livehist.model.urls import strip_credentials
 from livehist.system.linux import create_memory_file
 
+logger = logging.getLogger(__name__)
+
 MAX_PRINTED_BYTES = 16 << 10
-_READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
+_READ_REQUEST_TYPES: Any = protocol.ReadRemote | protocol.ConnectReader
 # Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
 ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 
@@ -36,11 +45,12 @@ class TemplateProcess:
         self.libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that it has imported.
         self._channel = AsyncChannel()
         self._lock = asyncio.Lock()
+        self.reader_fork_server = ReaderForkServer()
         tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
         with self._channel.peer_socket as peer:
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", "livehist.execution", str(peer.fileno()), str(os.getpid())],
-                env=build_profile_environment() | {"GLIBC_TUNABLES": tunables},
+                env=build_template_environment() | {"GLIBC_TUNABLES": tunables},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[peer.fileno()],
@@ -68,6 +78,7 @@ class TemplateProcess:
         """Stop the template, which kills its executors."""
         self._process.terminate()
         self._process.send_signal(signal.SIGCONT)
+        self.reader_fork_server.close()
         self._channel.close()
         while self.is_alive:  # Not in a thread: `run_local` calls this at exit, when no thread can be started.
             await asyncio.sleep(0.005)
@@ -117,12 +128,14 @@ class ExecutorProcess:
         self.last_used_at = time.monotonic()
         self.grown_bytes = self.packet_count = 0
         self._template = template
+        self._reader = ReaderProcess(template.reader_fork_server)
+        self._file_by_chunk_index: dict[int, protocol.OpenFile] = {}
         self._pid: int | None = None
         self._initial_resident_bytes = 0
         self._status_descriptor = create_memory_file("livehist-status")
         os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
         self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
-        self._read_channels = [AsyncChannel() for _ in range(_READ_CHANNEL_COUNT)]
+        self._read_channels = [AsyncChannel() for _ in range(protocol.READ_CHANNEL_COUNT)]
         self._read_tasks = [asyncio.create_task(self._serve_reads(channel)) for channel in self._read_channels]
 
     @property
@@ -143,10 +156,24 @@ class ExecutorProcess:
         if is_spare:
             await self.channel.receive(protocol.SpareReady)
 
-    async def assign_code(self, code_directory: Path) -> None:
+    async def assign_code(self, code_directory: Path, user: str) -> None:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
         with suppress(ConnectionError):  # The first packet reports the exit.
-            await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory)))
+            await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
+
+    async def send_packet(self, packet: protocol.RunPacket) -> None:
+        """Send `packet` without the credentials in its URLs, which only the reader process receives."""
+        self._file_by_chunk_index = {
+            chunk.index: protocol.OpenFile(location, chunk.file)
+            for chunk, location in zip(packet.chunks, packet.locations, strict=True)
+            if location is not None
+        }
+        chunks = [
+            replace(chunk, file=replace(chunk.file, replicas=tuple(map(strip_credentials, chunk.file.replicas))))
+            for chunk in packet.chunks
+        ]
+        locations = [item and replace(item, location=strip_credentials(item.location)) for item in packet.locations]
+        await self.channel.send(replace(packet, chunks=chunks, locations=locations))
 
     def trim_heap(self) -> None:
         """Only allowed between packets."""
@@ -181,14 +208,30 @@ class ExecutorProcess:
         for channel in (self.channel, *self._read_channels):
             channel.close()
         self.output.close()
+        self._reader.close()
 
     async def _serve_reads(self, channel: AsyncChannel) -> None:
         try:
             with suppress(ConnectionError, ProtocolError):
                 while True:
-                    await self._serve_read(channel, (await channel.receive(protocol.ReadRemote))[0])
+                    if isinstance(request := (await channel.receive(_READ_REQUEST_TYPES))[0], protocol.ReadRemote):
+                        await self._serve_read(channel, request)
+                    else:
+                        await self._connect_reader(channel, request.chunk_index)
         finally:
             channel.close()
+
+    async def _connect_reader(self, channel: AsyncChannel, chunk_index: int) -> None:
+        if (request := self._file_by_chunk_index.get(chunk_index)) is None:
+            raise ProtocolError(f"chunk {chunk_index} has no location in this packet")
+        try:
+            if request.file.index_digest and is_url(request.location.location) and self.read_handler is not None:
+                stored_index = await self.read_handler(protocol.ReadRemote(chunk_index, None))
+                request = replace(request, stored_index=bytes(stored_index or b""))
+            await self._reader.open_file(request, channel.socket)
+        except (LivehistError, OSError) as error:
+            logger.warning("cannot open a file in a reader process: %s", error)
+            channel.socket.send(b"\0")
 
     async def _serve_read(self, channel: AsyncChannel, request: protocol.ReadRemote) -> None:
         try:

@@ -2,7 +2,6 @@
 
 import functools
 import importlib.metadata
-import os
 import platform
 import sys
 from collections.abc import Iterable, Mapping
@@ -29,8 +28,6 @@ _PLATFORM_KEYS = ("instruction set", "libc")
 _X86_64_V3 = "x86-64-v3"
 _X86_64_V3_FLAGS = frozenset({"abm", "avx", "avx2", "bmi1", "bmi2", "f16c", "fma", "movbe"})
 
-# Inherited variables with these prefixes could select other kernels, or hold credentials.
-_DROPPED_VARIABLE_PREFIXES = ("GLIBC_TUNABLES", "LIVEHIST_", "MALLOC_", "NPY_", "NUMBA_", "OPENBLAS_")
 _THREAD_COUNT_VARIABLES = ("MKL_NUM_THREADS", "NUMBA_NUM_THREADS", "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS")
 
 
@@ -84,9 +81,8 @@ def _check_keys(keys: Iterable[str], local: Mapping[str, str], remote: Mapping[s
 
 
 def build_profile_environment() -> dict[str, str]:
-    """Return this process's environment with the profile applied. Libraries read it when they are imported."""
-    environment = {name: value for name, value in os.environ.items() if not name.startswith(_DROPPED_VARIABLE_PREFIXES)}
-    environment |= dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
+    """Return the environment variables that select the profile. Libraries read them when they are imported."""
+    environment = dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
     environment |= {"PYTHONHASHSEED": "0", "NUMBA_CPU_FEATURES": ""}
     # awkward imports pyarrow, whose allocator would start a thread in the template before it forks.
     environment["JE_ARROW_MALLOC_CONF"] = "background_thread:false"

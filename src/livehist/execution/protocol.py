@@ -5,13 +5,15 @@ import ctypes
 from msgspec import Struct
 
 from livehist.model.chunks import Chunk
-from livehist.model.files import ColumnPrediction
+from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.queries import ChunkFailure, Job, Usage
 
 ANALYSIS_FORMAT_VERSION = 1
+READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
 
 # The contents of an executor's code directory, which belongs to one (user, code version).
 ANALYSIS_FILE = "analysis"
+ENVIRONMENT_FILE = "environment"
 FILES_DIRECTORY = "files"
 NUMBA_DIRECTORY = "numba"
 TEMPORARY_DIRECTORY = "tmp"
@@ -49,10 +51,11 @@ class TemplateSettings(Struct, frozen=True):
     readable_paths: list[str]
     memory_limit_bytes: int
     execution_log: str | None
+    account_owner: str | None  # The user whose analyses may read the home directory.
 
 
 class TemplateReady(Struct, frozen=True):
-    """`isolation` names the mechanism that hides paths from executors, or is None if the kernel has none."""
+    """`isolation` names the mechanisms that hide paths from executors, or is None if the kernel has none."""
 
     isolation: str | None
 
@@ -90,6 +93,7 @@ class AssignCode(Struct, frozen=True):
 
     code_directory: str
     scratch_directory: str
+    user: str
 
 
 class TrimHeap(Struct, frozen=True, array_like=True, tag=True):
@@ -97,7 +101,7 @@ class TrimHeap(Struct, frozen=True, array_like=True, tag=True):
 
 
 class FileLocation(Struct, frozen=True, array_like=True):
-    """A path or URL that an executor opens itself."""
+    """A path that an executor opens itself, or a URL that its reader process opens."""
 
     location: str
     index_directory: str | None
@@ -118,7 +122,24 @@ class PacketReport(Struct, frozen=True, array_like=True):
     usage: Usage
 
 
-class ReadRemote(Struct, frozen=True, array_like=True):
+class ConnectReader(Struct, frozen=True, array_like=True, tag=True):
+    """From an executor: have the reader process serve `ReadRemote` for the file of a chunk in its packet.
+
+    The reply is one byte, with the descriptors of `READ_CHANNEL_COUNT` new channels, or with none after a failure.
+    """
+
+    chunk_index: int
+
+
+class OpenFile(Struct, frozen=True, array_like=True):
+    """From the daemon to a reader process."""
+
+    location: FileLocation
+    file: FileRecord
+    stored_index: bytes = b""  # The artifact that `file.index_digest` names.
+
+
+class ReadRemote(Struct, frozen=True, array_like=True, tag=True):
     """From an executor: read `ranges`, or the basket index if None, of the file of a chunk in its packet."""
 
     chunk_index: int

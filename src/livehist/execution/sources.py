@@ -1,15 +1,24 @@
-"""An executor's access to files: directly or through its daemon, and with a record of reads that are under way."""
+"""An executor's access to files: directly, through its daemon or through its reader process."""
 
-import functools
+import os
 import queue
+import socket
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 from livehist.errors import ReadError
-from livehist.events.sources import FileSource, Payloads, Source, decode_index_and_blocks, open_source, split_content
+from livehist.events.sources import FileSource, Payloads, Source, decode_index_and_blocks, split_content
 from livehist.execution.channel import BlockingChannel
-from livehist.execution.protocol import FileLocation, ReadRemote, ReadReply, RunPacket, SharedStatus
+from livehist.execution.protocol import (
+    READ_CHANNEL_COUNT,
+    ConnectReader,
+    FileLocation,
+    ReadRemote,
+    ReadReply,
+    RunPacket,
+    SharedStatus,
+)
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord, is_url
@@ -43,18 +52,18 @@ class RemoteSource:
 
     def read_ranges(self, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
         plain_ranges = [(int(offset), int(size)) for offset, size in ranges]
-        return split_content(self._call_daemon(ReadRemote(self._chunk_index, plain_ranges)), plain_ranges)
+        return split_content(self._call_server(ReadRemote(self._chunk_index, plain_ranges)), plain_ranges)
 
     def read_index(self) -> Buffer | None:
-        return self._call_daemon(ReadRemote(self._chunk_index, None)) or None
+        return self._call_server(ReadRemote(self._chunk_index, None)) or None
 
     def read_index_and_blocks(self, prediction: ColumnPrediction) -> tuple[Buffer, Payloads]:
-        return decode_index_and_blocks(self._call_daemon(ReadRemote(self._chunk_index, None, prediction)))
+        return decode_index_and_blocks(self._call_server(ReadRemote(self._chunk_index, None, prediction)))
 
     def close(self) -> None:
         """The channels belong to the executor."""
 
-    def _call_daemon(self, request: ReadRemote) -> memoryview:
+    def _call_server(self, request: ReadRemote) -> memoryview:
         channel = self._channels.get()
         try:
             channel.send(request)
@@ -67,6 +76,37 @@ class RemoteSource:
         if reply.error is not None:
             raise ReadError(reply.error)
         return data
+
+
+class _ReaderSource(RemoteSource):
+    """The file of `chunk_index`, which the reader process reads. It has channels of its own."""
+
+    def __init__(self, daemon_channels: "queue.SimpleQueue[BlockingChannel]", chunk_index: int) -> None:
+        super().__init__(queue.SimpleQueue(), chunk_index)
+        daemon_channel = daemon_channels.get()
+        try:
+            daemon_channel.send(ConnectReader(chunk_index))
+            descriptors = socket.recv_fds(daemon_channel.socket, 1, READ_CHANNEL_COUNT)[1]
+        except BaseException:
+            daemon_channel.socket.close()  # These descriptors must not be taken for those of another file.
+            raise
+        finally:
+            daemon_channels.put(daemon_channel)
+        if not descriptors:
+            raise ReadError("the worker could not fetch the file's index or start a reader process; see its log")
+        for descriptor in descriptors:
+            os.set_blocking(descriptor, True)
+            self._channels.put(BlockingChannel(descriptor))
+
+    def close(self) -> None:
+        while not self._channels.empty():
+            self._channels.get().socket.close()
+
+    def _call_server(self, request: ReadRemote) -> memoryview:
+        try:
+            return super()._call_server(request)
+        except OSError as error:
+            raise ReadError(f"the reader process failed: {error}") from error
 
 
 class _TrackedFileSource(FileSource):
@@ -86,12 +126,12 @@ class _TrackedFileSource(FileSource):
             super().start_readahead(ranges)
 
 
-class _DeferredSource:
+class DeferredSource:
     """A file on the network. It opens on first use, which may be in the reader's prefetch thread."""
 
-    def __init__(self, open_inner: Callable[[], Source], tracker: _ReadTracker) -> None:
+    def __init__(self, open_inner: Callable[[], Source], tracker: _ReadTracker | None = None) -> None:
         self._open_inner = open_inner
-        self._tracker = tracker
+        self._tracker = tracker or nullcontext()
         self._inner: Source | None = None
         self._reading_threads: set[int] = set()
         self._lock = threading.Lock()
@@ -170,14 +210,12 @@ class PacketSources:
     def _open_source(self, chunk: Chunk, location: FileLocation | None) -> Source:
         tracker = self._trackers[chunk.file.name]
         if location is None:
-            return _DeferredSource(lambda: RemoteSource(self._channels, chunk.index), tracker)
-        if is_url(location.location):
-            return _DeferredSource(functools.partial(self._open_url, chunk, location), tracker)
-        return _TrackedFileSource(location, chunk.file, tracker)
-
-    def _open_url(self, chunk: Chunk, location: FileLocation) -> Source:
-        stored_index = RemoteSource(self._channels, chunk.index).read_index() if chunk.file.index_digest else None
-        return open_source(location.location, chunk.file, location.index_directory, stored_index or b"")
+            return DeferredSource(lambda: RemoteSource(self._channels, chunk.index), tracker)
+        if not is_url(location.location):
+            # A symbolic link may lead to a path that is hidden from executors. The reader reports any other error.
+            with suppress(ReadError):
+                return _TrackedFileSource(location, chunk.file, tracker)
+        return DeferredSource(lambda: _ReaderSource(self._channels, chunk.index), tracker)
 
     def _publish_position(self) -> None:
         is_reading = self._trackers[self._packet.chunks[self._position].file.name].read_count > 0

@@ -14,6 +14,7 @@ from livehist.execution.protocol import PacketReport, RunPacket
 from livehist.execution.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
+from livehist.model.urls import strip_credentials
 from livehist.outputs.partial import Partial
 from livehist.tasks import run_sized
 
@@ -62,7 +63,7 @@ class PacketSupervisor:
     async def _call_executor(self) -> tuple[PacketReport, memoryview]:
         self._schedule_check()
         try:
-            await self._executor.channel.send(self._packet)
+            await self._executor.send_packet(self._packet)
             report, size = await self._executor.channel.receive(PacketReport, self._memory_limit_bytes)
             if size < MIN_LIMITED_BYTES:
                 return report, await self._executor.channel.receive_bytes(size)
@@ -109,13 +110,15 @@ class PacketSupervisor:
         coverage = BitMap() if partial is None else partial.coverage
         if not coverage.issubset(BitMap(replicas)) or (partial is not None and not coverage):
             raise ProtocolError("the partial's coverage is empty or has chunks outside the packet")
-        for failure in report.failures:
+        for index, failure in enumerate(report.failures):
             replica = replicas.pop(failure.chunk_index, None)
             if replica is None or failure.chunk_index in coverage:
                 raise ProtocolError(f"chunk {failure.chunk_index} cannot have failed")
             expected_replica = replica if failure.kind is FailureKind.READ else ""
-            if failure.replica != expected_replica or len(failure.message) > 8 * failures.MAX_MESSAGE_LENGTH:
+            is_too_long = len(failure.message) > 8 * failures.MAX_MESSAGE_LENGTH
+            if failure.replica != strip_credentials(expected_replica) or is_too_long:
                 raise ProtocolError(f"the failure of chunk {failure.chunk_index} is malformed")
+            report.failures[index] = msgspec.structs.replace(failure, replica=expected_replica)
         if not all(0 <= value < 2**48 for value in msgspec.structs.astuple(report.usage)):
             raise ProtocolError(f"{report.usage} is out of range")
         return PacketResult(partial, report.failures, report.usage)

@@ -23,7 +23,7 @@ from livehist.execution import numba_cache, protocol, warm_up
 from livehist.execution.channel import BlockingChannel
 from livehist.execution.executor import Executor
 from livehist.execution.snapshot import LibraryObjects
-from livehist.system import isolation
+from livehist.system import access_rules, isolation
 from livehist.system.linux import libc, set_parent_death_signal
 
 _NICE_INCREMENT = 10
@@ -63,7 +63,7 @@ class Template:
         self._channel = channel
         self._settings = channel.receive(protocol.TemplateSettings)[0]
         self._pid = os.getpid()
-        self._isolation = next(filter(isolation.is_mechanism_available, isolation.MECHANISMS), None)
+        self._mechanisms = isolation.list_available_mechanisms()
         self._library_objects = LibraryObjects()
         # A child is reaped only after the daemon has released it, so that its process ID cannot be reused before.
         self._children: set[int] = set()
@@ -76,7 +76,7 @@ class Template:
 
     def serve_requests(self) -> None:
         signal.signal(signal.SIGTERM, lambda *_: self._exit())
-        self._channel.send(protocol.TemplateReady(self._isolation))
+        self._channel.send(protocol.TemplateReady(" and ".join(self._mechanisms) or None))
         try:
             while True:
                 while self._killed_children and not self._channel.wait_until_readable(0.1):
@@ -138,7 +138,7 @@ class Template:
                 warm_up.prefault_memory()
                 packet_channel.send(protocol.SpareReady())
             assignment = packet_channel.receive(protocol.AssignCode)[0]
-            self._enter_code_directory(Path(assignment.code_directory), Path(assignment.scratch_directory))
+            self._confine_executor(assignment)
             Executor(
                 self._settings, assignment, status, read_channels, self._library_objects, self._log_descriptor
             ).serve_packets(packet_channel)
@@ -147,15 +147,21 @@ class Template:
         finally:
             os._exit(1)
 
-    def _enter_code_directory(self, code_directory: Path, scratch_directory: Path) -> None:
+    def _confine_executor(self, assignment: protocol.AssignCode) -> None:
         settings = self._settings
         _limit_resources(settings.memory_limit_bytes)
-        rules = isolation.build_rules(settings.hidden_paths, settings.readable_paths, [str(code_directory)])
-        isolation.isolate_process(self._isolation, rules)
-        set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
-        os.environ["TMPDIR"] = tempfile.tempdir = str(scratch_directory / protocol.TEMPORARY_DIRECTORY)
+        numba_directory = Path(assignment.code_directory, protocol.NUMBA_DIRECTORY)
+        tempfile.tempdir = os.path.join(assignment.scratch_directory, protocol.TEMPORARY_DIRECTORY)
         os.makedirs(tempfile.tempdir)
-        numba_cache.set_cache_directory(code_directory / protocol.NUMBA_DIRECTORY)
+        home_directories = [] if assignment.user == settings.account_owner else access_rules.list_home_directories()
+        rules = access_rules.Rules(
+            hidden_paths=settings.hidden_paths + home_directories,
+            readable_paths=[*settings.readable_paths, assignment.code_directory],
+            writable_paths=[assignment.scratch_directory, str(numba_directory)],
+        )
+        isolation.isolate_process(self._mechanisms, rules)
+        set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
+        numba_cache.set_cache_directory(numba_directory)
 
     def _kill_executor(self, pid: int, wait_seconds: float) -> int | None:
         # The kernel keeps the exit status of a process that is exiting already.

@@ -32,10 +32,12 @@ class Code(Struct, frozen=True):
 
     function_digest: str
     files: tuple[tuple[str, str], ...] = ()
+    environment_digest: str | None = None
 
     @property
     def digests(self) -> list[str]:
-        return sorted({self.function_digest, *(digest for _, digest in self.files)})
+        environment_digests = [] if self.environment_digest is None else [self.environment_digest]
+        return sorted({self.function_digest, *environment_digests, *(digest for _, digest in self.files)})
 
 
 class QueryOptions(Struct, frozen=True):

@@ -1,0 +1,109 @@
+"""Which paths a confined process may read and write. A path without a rule is read-only."""
+
+import os
+import pwd
+import sys
+from collections.abc import Iterable
+from contextlib import suppress
+from enum import Enum, auto
+from pathlib import Path
+
+import livehist
+
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+
+_PLACEHOLDER_HOME_DIRECTORIES = {"/", "/bin", "/dev", "/sbin", "/usr/bin", "/usr/sbin", os.devnull}
+# They name files, directories or sockets that authenticate their reader as this account.
+_CREDENTIAL_VARIABLES = (
+    "AWS_SHARED_CREDENTIALS_FILE",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "BEARER_TOKEN_FILE",
+    "CREDENTIALS_DIRECTORY",
+    "GOOGLE_APPLICATION_CREDENTIALS",
+    "KRB5CCNAME",
+    "KRB5_CLIENT_KTNAME",
+    "KRB5_KTNAME",
+    "OIDC_SOCK",
+    "SSH_AUTH_SOCK",
+    "X509_USER_KEY",
+    "X509_USER_PROXY",
+    "XDG_RUNTIME_DIR",
+    "XrdSecGSIUSERKEY",
+    "XrdSecGSIUSERPROXY",
+    "XrdSecSSSKT",
+    "XrdSecsssKT",
+    "_CONDOR_CREDS",
+)
+_DEFAULT_CREDENTIAL_PATHS = (
+    "/etc/grid-security/hostkey.pem",
+    "/etc/krb5.keytab",
+    "/run/.heim_org.h5l.kcm-socket",
+    "/run/docker.sock",
+    "/run/screen",
+    "/run/secrets",
+    "/run/user/{user_id}",
+    "/tmp/bt_u{user_id}",
+    "/tmp/krb5cc_{user_id}",
+    "/tmp/tmux-{user_id}",
+    "/tmp/vt_u{user_id}",
+    "/tmp/x509up_u{user_id}",
+)
+
+
+class Access(Enum):
+    HIDDEN = auto()
+    READ_ONLY = auto()
+    WRITABLE = auto()
+
+
+class Rules:
+    """A path has its nearest ancestor's rule. The Python installation is readable, and /dev/shm hidden."""
+
+    def __init__(
+        self, hidden_paths: Iterable[str], readable_paths: Iterable[str], writable_paths: Iterable[str]
+    ) -> None:
+        rules = [
+            (Path(os.path.abspath(path)), Path(os.path.realpath(path)), access)
+            for access, paths in (
+                (Access.READ_ONLY, [*_list_installation_paths(), *readable_paths]),
+                (Access.HIDDEN, [str(SHARED_MEMORY_DIRECTORY), *hidden_paths]),
+                (Access.WRITABLE, writable_paths),
+            )
+            for path in dict.fromkeys(paths)
+            if os.path.exists(path)
+        ]
+        self.real_path_by_alias = {
+            path: real_path for path, real_path, access in rules if path != real_path and access is not Access.HIDDEN
+        }
+        # Real paths, ancestors first, whose access differs from their parent directory's.
+        self.access_by_path: dict[Path, Access] = {}
+        for path, access in sorted({real_path: access for _, real_path, access in rules}.items()):
+            if access is not self._get_access(path):
+                self.access_by_path[path] = access
+
+    def list_paths(self, access: Access) -> list[Path]:
+        return [path for path, path_access in self.access_by_path.items() if path_access is access]
+
+    def _get_access(self, path: Path) -> Access:
+        ancestors = [ancestor for ancestor in self.access_by_path if path.is_relative_to(ancestor)]
+        return self.access_by_path[ancestors[-1]] if ancestors else Access.READ_ONLY
+
+
+def _list_installation_paths() -> list[str]:
+    library_paths = os.environ.get("LD_LIBRARY_PATH", "").split(os.pathsep)
+    return [sys.prefix, sys.base_prefix, *livehist.__path__, *sys.path, *library_paths]
+
+
+def list_home_directories() -> list[str]:
+    paths = {os.path.expanduser("~")}
+    with suppress(KeyError):
+        paths.add(pwd.getpwuid(os.geteuid()).pw_dir)
+    return sorted(set(map(os.path.realpath, paths)) - _PLACEHOLDER_HOME_DIRECTORIES)
+
+
+def list_credential_paths() -> list[str]:
+    """Return where storage clients look for this account's credentials, apart from its home directory."""
+    values = [os.environ.get(name, "").removeprefix("FILE:").removeprefix("DIR:") for name in _CREDENTIAL_VARIABLES]
+    defaults = [path.format(user_id=os.geteuid()) for path in _DEFAULT_CREDENTIAL_PATHS]
+    # Containers often set XDG_RUNTIME_DIR to /tmp, and disable a credential with /dev/null.
+    return sorted({os.path.abspath(value) for value in values if value}.union(defaults) - {"/tmp", os.devnull})

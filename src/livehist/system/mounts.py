@@ -1,0 +1,84 @@
+"""Enforcement of access rules in a new mount namespace."""
+
+import glob
+import os
+from pathlib import Path
+
+from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
+from livehist.system.linux import call_libc
+
+_CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER = 0x20000, 0x8000000, 0x10000000
+_MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC, _MS_SLAVE = 1, 32, 1 << 12, 1 << 14, 1 << 19
+_LOCKED_FLAG_BY_OPTION = {b"nosuid": 2, b"nodev": 4, b"noexec": 8}  # A user namespace may not clear these.
+_DEVICE_PATTERNS = ("full", "null", "nvidia*", "random", "urandom", "zero")
+_TARGET_BY_DEVICE_LINK = {"fd": "/proc/self/fd", "stdin": "fd/0", "stdout": "fd/1", "stderr": "fd/2"}
+
+
+def list_devices() -> list[Path]:
+    """Return the devices that a confined process may use. They exclude disks and terminals."""
+    return [Path(path) for pattern in _DEVICE_PATTERNS for path in glob.glob(f"/dev/{pattern}")]
+
+
+def _mount(source: str, target: Path, flags: int, file_system: str = "none") -> None:
+    call_libc("mount", os.fsencode(source), bytes(target), file_system.encode(), flags, None)
+
+
+def _enter_namespaces() -> None:
+    user_id, group_id = os.geteuid(), os.getegid()
+    try:
+        call_libc("unshare", _CLONE_NEWNS | _CLONE_NEWIPC)
+    except PermissionError:
+        call_libc("unshare", _CLONE_NEWUSER | _CLONE_NEWNS | _CLONE_NEWIPC)
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"{user_id} {user_id} 1")
+        Path("/proc/self/gid_map").write_text(f"{group_id} {group_id} 1")
+    _mount("none", Path("/"), _MS_REC | _MS_SLAVE)
+
+
+def _bind_descriptor(descriptor: int, target: Path) -> None:
+    source = f"/proc/self/fd/{descriptor}"
+    if not target.exists():
+        target.parent.mkdir(parents=True, exist_ok=True)
+        (target.mkdir if os.path.isdir(source) else target.touch)()
+    _mount(source, target, _MS_BIND | _MS_REC)
+    os.close(descriptor)
+
+
+def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
+    rows = [line.split() for line in Path("/proc/self/mounts").read_bytes().splitlines()]
+    for escaped_path, options in {row[1]: row[3] for row in rows}.items():
+        path = Path(os.fsdecode(escaped_path.decode("unicode_escape").encode("latin-1")))
+        if path not in excluded_paths:
+            locked_flags = sum(_LOCKED_FLAG_BY_OPTION.get(option, 0) for option in options.split(b","))
+            try:
+                _mount("none", path, _MS_REMOUNT | _MS_BIND | _MS_RDONLY | locked_flags)
+            except OSError:
+                if os.path.ismount(path):  # Otherwise it is inaccessible, or another mount covers it.
+                    raise
+
+
+def apply_mount_rules(rules: Rules) -> None:
+    """Enforce `rules`, and replace /dev with one that has only `list_devices` and private shared memory."""
+    _enter_namespaces()
+    access_by_path = (
+        {Path("/dev"): Access.HIDDEN} | dict.fromkeys(list_devices(), Access.READ_ONLY) | rules.access_by_path
+    )
+    # Opened first, because a path inside a hidden directory cannot be resolved afterwards.
+    descriptors = {path: os.open(path, os.O_PATH) for path in access_by_path if access_by_path[path] != Access.HIDDEN}
+    for path, access in sorted(access_by_path.items()):
+        if path == SHARED_MEMORY_DIRECTORY:
+            path.mkdir()
+        if access is not Access.HIDDEN:
+            _bind_descriptor(descriptors[path], path)
+        elif path.is_dir():
+            _mount("tmpfs", path, 0, "tmpfs")
+        elif path.exists():
+            _mount(os.devnull, path, _MS_BIND)
+    for name, target in _TARGET_BY_DEVICE_LINK.items():
+        Path("/dev", name).symlink_to(target)
+    for alias, real_path in sorted(rules.real_path_by_alias.items()):
+        if not os.path.exists(alias) and real_path.exists():  # It passed through a link in a hidden directory.
+            link = alias.resolve()
+            link.parent.mkdir(parents=True, exist_ok=True)
+            link.symlink_to(real_path)
+    _make_mounts_read_only({SHARED_MEMORY_DIRECTORY, *rules.list_paths(Access.WRITABLE)})
