@@ -60,6 +60,7 @@ class EtcdMember:
         names = [member.name for member in members]
         if name not in names or len(set(names)) != len(names) or len(names) != 3:
             raise InvalidRequestError(f"members must be three distinct names that include {name!r}; received {names}")
+        program = find_etcd()
         self._members = list(members)
         self._member = members[names.index(name)]
         self._peers = [member for member in members if member.name != name]
@@ -67,7 +68,7 @@ class EtcdMember:
         self._discarded_directory = self._directory / "discarded"
         self._state_file = MemberStateFile(self._directory, name)
         self._configuration = EtcdConfiguration(
-            find_etcd(), self._member, self._state_file.data_directory, tls, quota_bytes, listen_peer_port
+            program, self._member, self._state_file.data_directory, tls, quota_bytes, listen_peer_port
         )
         self._client_context = tls.create_context(is_server=False) if tls else None
         self._server_context = tls.create_context(is_server=True) if tls else None
