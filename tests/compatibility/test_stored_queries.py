@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 import livehist
-from livehist.coffea.accumulators import add_accumulators
 from livehist.execution.profile import get_profile
 from tests.compatibility import pickled_analyses  # noqa: F401  It defines the stored accumulator class.
 from tests.compatibility.stored_values import convert_to_json, replace_library_versions
@@ -64,7 +63,7 @@ def test_archived_query_keeps_its_result(client, expected, name):
     stored = expected["complete"][name]
     view = client.get_query(stored["id"]).result(timeout=120)
     assert (view.status, view.sequence, view.event_count) == ("complete", stored["sequence"], EVENT_COUNT)
-    assert convert_to_json(add_accumulators(view.outputs)) == stored["outputs"]
+    assert convert_to_json(view.outputs) == stored["outputs"]
 
 
 @pytest.mark.parametrize("name", ANALYSIS_NAMES)
@@ -78,5 +77,5 @@ def test_stopped_query_resumes_to_the_stored_result(client, store, expected, nam
     assert view.status == "stopped"
     assert 0 < view.event_count == stored["event_count"] < EVENT_COUNT
     query.resume()
-    outputs = convert_to_json(add_accumulators(query.result(timeout=120).outputs))
+    outputs = convert_to_json(query.result(timeout=120).outputs)
     assert outputs == expected["complete"][name]["outputs"] | {"stored_event_count": stored["event_count"]}

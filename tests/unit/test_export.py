@@ -13,7 +13,7 @@ import uproot
 from PIL import Image
 from pyroaring import BitMap
 
-from livehist import Column, export_view
+from livehist import Column, Max, Min, TopK, export_view
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import QueryInfo, QueryOptions, Status
@@ -185,3 +185,31 @@ def test_non_finite_numbers_give_valid_json(tmp_path):
     for name, expected in outputs.items():
         np.testing.assert_equal(read_uhi_histogram(path, name).view().tolist(), expected.view().tolist())
     assert read_uhi_histogram(path, "open").axes[0].edges.tolist() == [-np.inf, 0, np.inf]
+
+
+class Summary:
+    def __init__(self, histogram):
+        self.histogram, self.label = histogram, "text"
+
+    def __add__(self, other):
+        return Summary(self.histogram + other.histogram)
+
+
+def test_extrema_accumulators_and_containers_are_exported(tmp_path):
+    histogram = hist.Hist.new.Reg(1, 0, 1).Weight().fill([0.5], weight=3)
+    outputs = {
+        "range": {"low": Min([1, 2]), "high": Max([])},
+        "top": TopK({"pt": [1.0, 3.0, 2.0]}, key="pt", count=2),
+        "yield": histogram.sum(),
+        "list": [histogram, 2 * histogram],
+        "summary": Summary(histogram),
+    }
+    export_view(create_view(lambda: outputs), tmp_path / "result.root")
+    with uproot.open(tmp_path / "result.root") as file:
+        assert [json.loads(file[name]) for name in ("range/low", "range/high", "summary/label")] == [1, None, "text"]
+        assert json.loads(file["yield"]) == {"value": 3, "variance": 9}
+        assert file["top"].arrays().pt.tolist() == [3, 2]
+        assert [file[name].values().item() for name in ("list/0", "list/1", "summary/histogram")] == [3, 6, 3]
+    export_view(create_view(lambda: outputs), path := tmp_path / "result.json")
+    assert read_uhi_histogram(path, "list/1").values().tolist() == [6]
+    assert json.loads(read_uhi_histogram(path, "livehist/coverage").other_outputs)["top"] == [{"pt": 3}, {"pt": 2}]

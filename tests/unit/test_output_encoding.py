@@ -44,8 +44,8 @@ def test_format_version_1_is_readable():
 
 
 def test_other_format_versions_are_named():
-    with pytest.raises(ProtocolError, match=r"version 2.*version 1"):
-        Partial.decode(build_message(None, version=2))
+    with pytest.raises(ProtocolError, match=r"version 3.*version 2"):
+        Partial.decode(build_message(None, version=3))
 
 
 @pytest.mark.parametrize("compress", [False, True])

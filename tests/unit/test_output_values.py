@@ -1,7 +1,9 @@
 import random
 from collections import Counter, OrderedDict, defaultdict
+from decimal import Decimal
 
 import awkward as ak
+import boost_histogram as bh
 import hist
 import numpy as np
 import pytest
@@ -71,6 +73,54 @@ def test_awkward_columns(merge_values):
     assert (result.tolist(), result.type) == (array.tolist(), array.type)
 
 
+@pytest.mark.parametrize(
+    ("parts", "expected_dtype"),
+    [
+        ([np.int64([-(2**53) - 1]), np.uint64([2**53 + 1])], np.int64),
+        ([np.int8([1]), np.uint64([2**64 - 1])], np.uint64),
+        ([np.int64([2**53 + 1]), np.float64([])], np.int64),
+        ([np.int32([2**24 + 1]), np.float32([0.5])], np.float64),
+        ([np.uint8([255]), np.int8([-1])], np.int16),
+    ],
+)
+def test_columns_of_different_dtypes_keep_their_values(merge_values, parts, expected_dtype):
+    expected = [value for part in parts for value in part.tolist()]
+    flat = merge_values(*map(Column, parts)).value
+    nested = merge_values(*(Column(ak.unflatten(ak.zip({"id": part}), [len(part)])) for part in parts)).value
+    for result in (flat, ak.flatten(nested.id).to_numpy()):
+        assert (result.tolist(), result.dtype) == (expected, expected_dtype)
+
+
+def test_regular_awkward_arrays_are_summed(merge_values):
+    result = merge_values(ak.Array([[1e16, 1]]), np.ones((1, 2)), ak.Array([[-1e16, 1]]))
+    assert (type(result), result.tolist()) == (ak.Array, [[1, 3]])
+
+
+def test_boost_accumulators_merge_exactly(merge_values):
+    accumulators = bh.accumulators
+    assert merge_values(accumulators.Sum().fill([1e16, 1]), accumulators.Sum(-1e16)) == accumulators.Sum(1)
+    sums = [accumulators.WeightedSum(value, 2) for value in (1e16, 1, -1e16)]
+    assert merge_values(*sums) == accumulators.WeightedSum(1, 6)
+    for accumulator_class in (accumulators.Mean, accumulators.WeightedMean):
+        parts = [accumulator_class().fill([1, 2]), accumulator_class(), accumulator_class().fill([3, 4, 5])]
+        assert merge_values(*parts) == accumulator_class().fill([1, 2, 3, 4, 5])
+
+
+def fill_histogram(*values):
+    return hist.Hist.new.Reg(3, 0, 3).Double().fill(values)
+
+
+def test_lists_of_histograms_merge_by_index(merge_values):
+    result = merge_values(*(([fill_histogram(index), fill_histogram(0)], 1) for index in range(3)))
+    assert result == ([fill_histogram(0, 1, 2), fill_histogram(0, 0, 0)], 3)
+
+
+def test_list_accumulator_concatenates_histograms(merge_values):
+    list_accumulator = pytest.importorskip("coffea.processor").list_accumulator
+    items = [("first", fill_histogram(0)), fill_histogram(1), fill_histogram(2)]
+    assert merge_values([], list_accumulator(items[:2]), [], list_accumulator(items[2:])) == items
+
+
 def test_coffea_accumulators_keep_their_classes(merge_values):
     processor = pytest.importorskip("coffea.processor")
     chunks = [
@@ -89,11 +139,6 @@ def test_coffea_accumulators_keep_their_classes(merge_values):
     assert (result["items"], result["runs"], result["cutflow"]) == ([0, 1, 2], {0, 1}, {"all": 3})
 
 
-class MaximumDict(dict):
-    def __add__(self, other):
-        return MaximumDict({key: max(value, other[key]) for key, value in self.items()})
-
-
 def create_cycle(container):
     container[0] = container
     return container
@@ -109,13 +154,15 @@ def create_cycle(container):
         np.array(["a"]),
         np.ma.masked_array([1.0], [True]),
         np.broadcast_to(np.int8(0), 2**28),
-        ak.Array([1]),
-        [hist.Hist.new.Reg(1, 0, 1).Double()],
+        ak.Array([[1], []]),
+        ak.Array([1, None]),
+        ak.Array([{"pt": 1}]),
+        [hist.Hist.new.Reg(1, 0, 1).Double(), "label"],
         ["\ud800"],
         Column([1]),
         Column(np.array([object()])),
         {float("nan"): 1},
-        MaximumDict(a=1),
+        Decimal(1),
         create_cycle({}),
         create_cycle([0]),
     ],
@@ -132,6 +179,14 @@ def test_unsupported_values_are_named(value):
         (1, [1]),
         ({"a": 1}, 1),
         (np.zeros(2), np.zeros(3)),
+        (ak.Array([1]), ak.Array([1, 2])),
+        ([bh.Histogram()], [bh.Histogram()] * 2),
+        ([bh.Histogram()], {0: bh.Histogram()}),
+        ([bh.Histogram()], []),
+        (bh.accumulators.Mean(), bh.accumulators.WeightedSum()),
+        (Column(np.array([-1])), Column(np.array([2**63], np.uint64))),
+        (Column(np.array([2**53 + 1])), Column(np.array([0.5], np.float32))),
+        (Column(ak.Array([[{"id": 2**53 + 1}]])), Column(ak.Array([None, [{"id": 0.5}]]))),
         (Column(np.zeros((1, 2))), Column(np.zeros(1))),
         (Column(np.zeros(1)), Column(ak.Array([1]))),
         (hist.Hist.new.Reg(2, 0, 1).Double(), hist.Hist.new.Reg(2, 0, 2).Double()),

@@ -75,8 +75,8 @@ class LiveDisplay:
                 return self._fetch_view(after_sequence)
         if self._selection is not None:
             histogram = view.outputs
-            while isinstance(histogram, dict):
-                histogram = next(iter(histogram.values()), None)
+            while isinstance(histogram, dict | list | tuple):  # The selected item is the last of each.
+                histogram = next(reversed(histogram.values() if isinstance(histogram, dict) else histogram), None)
             self._histogram = histogram
         self._history.append(view.info)
         self._updated_at = time.monotonic()

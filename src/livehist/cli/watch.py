@@ -20,6 +20,11 @@ from livehist.model.view import View
 
 EXIT_STATUS_INTERRUPTED = 130
 MAX_SUMMARY_ROWS = 20
+_MODULES_WITH_BRIEF_REPR = (
+    "livehist.outputs.extrema",
+    "livehist.outputs.user_instances",
+    "boost_histogram.accumulators",
+)
 
 
 def check_output_paths(paths: Sequence[Path]) -> None:
@@ -59,13 +64,17 @@ def _watch_query(query: Query, display: LiveDisplay) -> None:
 
 
 def _summarize_outputs(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[str, object]]:
-    if isinstance(value, Mapping):
+    from livehist.outputs.user_values import index_histogram_list  # It loads numpy, which other commands do not need.
+
+    if isinstance(value := index_histogram_list(value), Mapping):
         for key, item in value.items():
             yield from _summarize_outputs(item, (*path, key))
     elif isinstance(value, numbers.Number):
         yield format_key(path), int(value) if isinstance(value, numbers.Integral) else value
     elif hasattr(value, "axes"):
         yield format_key(path), f"histogram of {' x '.join(str(len(axis)) for axis in value.axes)} bins"
+    elif type(value).__module__ in _MODULES_WITH_BRIEF_REPR:
+        yield format_key(path), repr(value)
     else:
         yield format_key(path), type(value).__name__
 

@@ -9,7 +9,7 @@ from typing import Any
 from coffea.nanoevents import NanoAODSchema
 from coffea.nanoevents.util import key_to_tuple
 
-from livehist.coffea.accumulators import pack_accumulators
+from livehist.coffea.accumulators import mark_concatenated_lists
 from livehist.coffea.nanoevents import build_nanoevents
 from livehist.errors import InvalidRequestError
 from livehist.events.reader import get_chunk_columns
@@ -93,8 +93,7 @@ class ProcessorAnalysis:
         nanoevents = build_nanoevents(columns, self._schema, metadata, access_log)
         if (output := getattr(self._processor, "process", self._processor)(nanoevents)) is None:
             raise ValueError("the processor returned None instead of an accumulator")
-        if entry is not None:  # Only `Runner` has entries, and only it adds the packed accumulators.
-            output = pack_accumulators(output, (entry.name, columns.file.name, columns.start))
+        output = mark_concatenated_lists(output)
         if not self._lists_columns:
             return output
         return {

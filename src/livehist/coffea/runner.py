@@ -11,7 +11,6 @@ from coffea.nanoevents import NanoAODSchema
 
 from livehist.catalog.file_lists import DatasetSpec, parse_fileset
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
-from livehist.coffea.accumulators import add_accumulators
 from livehist.coffea.adapter import FilesetEntry, ProcessorAnalysis
 from livehist.errors import AuthenticationError, IncompleteResultError, RegistrationError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
@@ -67,7 +66,6 @@ class ProcessorQuery:
         if self._lists_columns:
             self._columns |= view.outputs["columns"]
             view.outputs = view.outputs["output"]
-        view.outputs = add_accumulators(view.outputs)
         # Each view has its own outputs, which `postprocess` may edit in place.
         postprocess = getattr(self._processor, "postprocess", None)
         if postprocess is not None and (outputs := postprocess(view.outputs)) is not None:

@@ -11,11 +11,18 @@ import boost_histogram as bh
 import hist
 from hist.chunked import ChunkedHist
 
+from livehist.errors import OutputError
 from livehist.model.queries import Status
 from livehist.model.view import View
+from livehist.outputs.column import Column
+from livehist.outputs.extrema import Extremum, TopK
+from livehist.outputs.user_histograms import ACCUMULATOR_CLASSES
+from livehist.outputs.user_instances import UnmergedInstances, get_state, has_own_addition
+from livehist.outputs.user_values import index_histogram_list
 
 METADATA_DIRECTORY = "livehist"
-_WRAPPER_CLASS_NAMES = ("Column", "column_accumulator", "value_accumulator")
+_WRAPPER_CLASS_NAMES = ("column_accumulator", "value_accumulator")
+_ACCUMULATOR_FIELDS = ("value", "variance", "count", "sum_of_weights", "sum_of_weights_squared")
 _JSON_BY_NON_FINITE = {"NaN": "null", "Infinity": "1e999"}
 _STRING_OR_NON_FINITE = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|Infinity')
 
@@ -50,7 +57,23 @@ def summarize_view(view: View) -> dict[str, str | int]:
     }
 
 
+def _unwrap_value(value: Any) -> Any:
+    if isinstance(value, UnmergedInstances):
+        raise OutputError(f"cannot export a sum of {value.undefined_class}; define or import that class first")
+    if has_own_addition(type(value)):
+        contents, attributes = get_state(value)
+        if contents is None:
+            return attributes
+        if attributes and not is_histogram(value):
+            return {"contents": contents, "attributes": attributes}
+    is_wrapper = isinstance(value, Column | Extremum | TopK) or type(value).__name__ in _WRAPPER_CLASS_NAMES
+    return value.value if is_wrapper else value
+
+
 def _convert_for_json(value: Any) -> Any:
+    value = _unwrap_value(value)
+    if isinstance(value, ACCUMULATOR_CLASSES):
+        return {name: getattr(value, name) for name in _ACCUMULATOR_FIELDS if hasattr(value, name)}
     if isinstance(value, Mapping):
         return dict(zip(_deduplicate_names(map(str, value)), map(_convert_for_json, value.values()), strict=True))
     if isinstance(value, list | tuple):
@@ -102,8 +125,7 @@ def _is_exact_float(value: Any) -> bool:
 
 def iter_named_outputs(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
     """Yield each leaf under its slash-separated path. A nested dict of numbers, a cut flow, becomes one histogram."""
-    if type(value).__name__ in _WRAPPER_CLASS_NAMES:
-        value = value.value
+    value = index_histogram_list(_unwrap_value(value))
     if isinstance(value, ChunkedHist):
         value = value.to_hist()
     if not isinstance(value, Mapping):

@@ -97,7 +97,7 @@ def _update_buffers(value: Any, rank: int, buffers: _BufferTree, node: Any) -> _
             if type(key) is str and isinstance(child, dict | bh.Histogram):
                 children[key] = _update_buffers(child, rank, children.get(key), node.entries[encode_plain(key)].node)
         return children
-    if isinstance(value, bh.Histogram) and _can_buffer(node):
+    if isinstance(value, bh.Histogram) and isinstance(node, HistogramNode) and _can_buffer(node):
         _flush_buffers(buffers)
         return _BinBuffer(node, _split_state(value)[0], rank)
     return buffers

@@ -28,10 +28,11 @@ from livehist.outputs.exact import MIN_PACKED_LENGTH, ExactArray, ExactScalar, d
 from livehist.outputs.kernels import Bytes, Floats, compute_max_packed_size, join_buffers, pack_pairs, unpack_pairs
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.mapping import AnyNode
+from livehist.outputs.migration import migrate_version_1
 from livehist.outputs.nodes import Segment, check_format
 from livehist.outputs.plain import decode_integer, encode_integer
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _MAGIC = b"LHPT"
 _PREFIX = struct.Struct("<4sHHQQ")  # Magic, version, is_compressed, header size, uncompressed body size.
 _MAX_JOINED_BYTES = 2**16  # Smaller sections are copied into one buffer, to save system calls.
@@ -252,7 +253,8 @@ def decode_partial(buffer: Buffer) -> tuple[BitMap, AnyNode | None]:
 def _decode_partial(data: memoryview) -> tuple[BitMap, AnyNode | None]:
     magic, version, is_compressed, header_size, body_size = _PREFIX.unpack_from(data)
     check_format(magic == _MAGIC, "magic number")
-    check_format_version("the partial", version, FORMAT_VERSION)
+    if version != 1:
+        check_format_version("the partial", version, FORMAT_VERSION)
     body_start = _PREFIX.size + _pad_size(header_size)
     check_format(is_compressed <= 1 and body_start <= len(data), "prefix")
     reader = _BodyReader()
@@ -269,5 +271,7 @@ def _decode_partial(data: memoryview) -> tuple[BitMap, AnyNode | None]:
     check_format(not coverage or coverage.max() < MAX_CHUNK_COUNT, "chunk index")
     if header.root is not None:
         header.root.validate(0)
+        if version == 1:
+            header.root = migrate_version_1(header.root)
         check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
     return coverage, header.root

@@ -43,10 +43,11 @@ class HistogramNode(Node):
 
     A row has the storage fields and the other axes, flow bins included, in boost-histogram's order. For each axis,
     `category_orders` maps a grown category to the sort key of its first appearance. `container` and `attributes`
-    (name, label, metadata) are those of the chunk with the lowest rank, `first_rank`.
+    (name, label, metadata) are those of the chunk with the lowest rank, `first_rank`. An accumulator of
+    boost-histogram is the only bin of a histogram without axes.
     """
 
-    container: Literal["Histogram", "Hist", "NamedHist", "ChunkedHist"]
+    container: Literal["Histogram", "Hist", "NamedHist", "ChunkedHist", "accumulator"]
     attributes: bytes
     first_rank: int
     is_variance_known: bool
@@ -172,6 +173,8 @@ class HistogramNode(Node):
         return combine_offsets(kept), combine_offsets(summed)
 
     def describe(self) -> dict[str, Any]:
+        if self.container == "accumulator":
+            return {"kind": "accumulator", "storage": self.storage}
         attributes = decode_plain(self.attributes)
         return {
             "kind": "histogram",

@@ -22,10 +22,17 @@ from livehist.outputs.nodes import (
     check_format,
 )
 from livehist.outputs.plain import decode_plain, encode_plain
+from livehist.outputs.ranking import ExtremumNode, TopKNode
 
 KeyPath = tuple[Any, ...]
 _ROOT_NAME = "output"
 _ENTRY_HEADER_BYTES = 16
+_KIND_BY_CONTAINER = {
+    "list": "histogram_list",
+    "tuple": "histogram_list",
+    "list_accumulator": "concatenated_histograms",
+    "instances": "instance",
+}
 
 
 def format_path(path: KeyPath) -> str:
@@ -61,7 +68,11 @@ class Entry(Struct, array_like=True):
 
 
 class DictNode(Node):
-    """A dict, indexed by `encode_lookup_key`. `container` and `factory` are those of the chunk with `first_rank`."""
+    """A dict, indexed by `encode_lookup_key`. `container` and `factory` are those of the chunk with `first_rank`.
+
+    Other containers are stored as dicts too. A list or tuple of histograms is keyed by index, so its items merge.
+    Concatenated histograms, and instances with their own addition, have the rank in their keys, so they stay apart.
+    """
 
     container: Literal[
         "dict",
@@ -71,10 +82,22 @@ class DictNode(Node):
         "dict_accumulator",
         "defaultdict_accumulator",
         "value_accumulator",
+        "list",
+        "tuple",
+        "list_accumulator",
+        "instances",
     ]
     factory: str
     first_rank: int
     entries: dict[bytes, Entry]
+
+    @property
+    def kind(self) -> str:
+        return _KIND_BY_CONTAINER.get(self.container, "dict")
+
+    @property
+    def has_selectable_items(self) -> bool:
+        return self.container not in ("list_accumulator", "instances")
 
     def list_items(self) -> list[tuple[Any, "AnyNode"]]:
         entries = sorted(self.entries.values(), key=lambda entry: (entry.order, entry.key))
@@ -90,6 +113,9 @@ class DictNode(Node):
         )
 
     def check_merge(self, other: Self) -> int:
+        check_equal("type", self.kind, other.kind)
+        if self.kind == "histogram_list":
+            check_equal("length of a list of histograms", len(self.entries), len(other.entries))
         added_size = 0
         for key, added in other.entries.items():
             if (entry := self.entries.get(key)) is None:
@@ -121,7 +147,7 @@ class DictNode(Node):
         return replace(self, entries=entries)
 
     def describe(self) -> dict[str, Any]:
-        return {"kind": "dict"}
+        return {"kind": self.kind}
 
     def validate(self, depth: int) -> None:
         check_format(depth < MAX_NESTING_DEPTH, "nesting depth")
@@ -130,29 +156,40 @@ class DictNode(Node):
             entry.node.validate(depth + 1)
 
 
-AnyNode = NoneNode | NumberNode | ArrayNode | SetNode | SequenceNode | HistogramNode | DictNode
+AnyNode = (
+    NoneNode | NumberNode | ArrayNode | SetNode | SequenceNode | HistogramNode | ExtremumNode | TopKNode | DictNode
+)
+
+
+def _is_identity(node: Node, other: Node) -> bool:
+    """Return whether `node` is None, or an empty list that `other` shows to be one of concatenated histograms."""
+    if isinstance(node, SequenceNode) and isinstance(other, DictNode):
+        return other.container == "list_accumulator" and not node.length and not node.is_column
+    return isinstance(node, NoneNode)
 
 
 def check_nodes(target: Node, source: Node) -> int:
     """Apply `Node.check_merge` to nodes of any two types."""
     if isinstance(source, type(target)):
         return target.check_merge(source)
-    if not isinstance(target, NoneNode) and not isinstance(source, NoneNode):
+    if _is_identity(target, source):
+        return source.get_size() - target.get_size()
+    if not _is_identity(source, target):
         check_equal("type", target.describe()["kind"], source.describe()["kind"])
-    return source.get_size()
+    return 0
 
 
 def merge_nodes(target: AnyNode, source: Any) -> AnyNode:
     """Merge nodes that have passed `check_nodes`, and return the node that replaces `target`."""
-    if isinstance(target, NoneNode):
+    if _is_identity(target, source):
         target = source.copy()
-    elif not isinstance(source, NoneNode):
+    elif not _is_identity(source, target):
         target.merge(source)
     return target
 
 
 def iter_leaves(node: AnyNode, path: KeyPath = ()) -> Iterator[tuple[KeyPath, AnyNode]]:
-    if isinstance(node, DictNode):
+    if isinstance(node, DictNode) and node.has_selectable_items:
         for key, child in node.list_items():
             yield from iter_leaves(child, (*path, key))
     else:
@@ -161,7 +198,7 @@ def iter_leaves(node: AnyNode, path: KeyPath = ()) -> Iterator[tuple[KeyPath, An
 
 def select_nodes(node: AnyNode, selections: Sequence[OutputSelection], depth: int = 0) -> AnyNode | None:
     """Return a copy of the selected parts of `node`, to which the first `depth` keys of each selection lead."""
-    if not isinstance(node, DictNode):
+    if not isinstance(node, DictNode) or not node.has_selectable_items:
         return _select_leaf(node, [selection for selection in selections if len(selection.path) == depth])
     if any(len(selection.path) == depth for selection in selections):
         return node.copy()

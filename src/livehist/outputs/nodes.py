@@ -8,19 +8,21 @@ import math
 from collections.abc import Iterator
 from typing import Annotated, Any, Literal, Self
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from livehist.errors import OutputError, ProtocolError
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
+from livehist.outputs.number_types import FlagsByField, merge_flags
 
 NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
 _SEGMENT_HEADER_BYTES = 12
 _SET_ITEM_HEADER_BYTES = 3
 
 Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
-SequenceContainer = Literal["list", "tuple", "list_accumulator", "Column", "column_accumulator"]
+# A "constant" is one plain value, and a "class" is the name of a known class. Neither is ever merged.
+SequenceContainer = Literal["list", "tuple", "list_accumulator", "Column", "column_accumulator", "constant", "class"]
 
 
 def iter_orders(rank: int) -> Iterator[int]:
@@ -97,11 +99,12 @@ class NumberNode(Node):
 
 
 class ArrayNode(Node):
-    """A numpy array that is summed element by element."""
+    """A numpy or regular awkward array that is summed element by element."""
 
     shape: Annotated[tuple[Count, ...], Meta(max_length=64)]
     total: ExactArray
     is_integer: bool
+    is_awkward: bool = False
 
     def get_size(self) -> int:
         return 8 * self.total.length
@@ -115,6 +118,7 @@ class ArrayNode(Node):
 
     def merge(self, other: Self) -> None:
         self.total.add(other.total)
+        self.is_awkward |= other.is_awkward
         self.is_integer &= other.is_integer
 
     def copy(self) -> Self:
@@ -179,6 +183,7 @@ class SequenceNode(Node):
     segments: list[Segment]
     length: int
     size: int
+    number_flags: FlagsByField = field(default_factory=dict)
 
     @property
     def is_column(self) -> bool:
@@ -192,10 +197,12 @@ class SequenceNode(Node):
 
     def check_merge(self, other: Self) -> int:
         check_equal("item type", self.item_type, other.item_type)
+        merge_flags(self.number_flags, other.number_flags)
         return other.size
 
     def merge(self, other: Self) -> None:
         self.container = max(self.container, other.container)
+        self.number_flags = merge_flags(self.number_flags, other.number_flags)
         self.segments += other.segments
         self.length += other.length
         self.size += other.size

@@ -45,7 +45,7 @@ def _to_tagged(value: Any, depth: int) -> Any:
         return ["array", _to_tagged(dtype_to_descr(value.dtype), depth + 1), value.shape, value.tobytes()]
     raise OutputError(
         f"an item of type {value_type.__name__} is not plain data (None, numbers, strings, bytes, numpy arrays "
-        "without objects, and containers of these); put histograms in a dict and awkward arrays in livehist.Column"
+        "without objects, and containers of these); put awkward arrays in livehist.Column"
     )
 
 

@@ -8,6 +8,7 @@ import boost_histogram as bh
 import hist
 import numpy as np
 from hist.chunked import ChunkedHist
+from msgspec.structs import replace
 
 from livehist.errors import OutputError
 from livehist.outputs.axes import Axis, combine_offsets, list_axis_offsets
@@ -33,6 +34,13 @@ _CLASS_BY_CONTAINER: dict[Any, Any] = {
     "Histogram": bh.Histogram,
 }
 HISTOGRAM_CLASSES = tuple(_CLASS_BY_CONTAINER.values())
+_STORAGE_BY_ACCUMULATOR: dict[Any, Any] = {
+    bh.accumulators.Sum: bh.storage.Double,
+    bh.accumulators.WeightedSum: bh.storage.Weight,
+    bh.accumulators.Mean: bh.storage.Mean,
+    bh.accumulators.WeightedMean: bh.storage.WeightedMean,
+}
+ACCUMULATOR_CLASSES = tuple(_STORAGE_BY_ACCUMULATOR)
 _TRANSFORM_BY_NAME = {"log": bh.axis.transform.log, "sqrt": bh.axis.transform.sqrt}
 # `Histogram.storage_type` takes longer than merging a small histogram, so the wrapped C++ type is looked up instead.
 _STORAGE_NAME_BY_TYPE = {
@@ -158,6 +166,24 @@ def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
         return HistogramNode(*header, {(): 0}, total)
     row_by_key, rows = _locate_filled_rows(axes, orders, field_count, total)
     return StridedHistogramNode(*header, row_by_key, total, rows)
+
+
+def convert_accumulator(accumulator: Any, rank: int) -> HistogramNode:
+    histogram: Any = bh.Histogram(storage=_STORAGE_BY_ACCUMULATOR[type(accumulator)]())
+    _version, *fields = accumulator.__getstate__()
+    is_sum = isinstance(accumulator, bh.accumulators.Sum)
+    if not is_sum:
+        np.asarray(histogram.view())[()] = tuple(fields)
+    node = convert_histogram(histogram, rank)
+    node.container = "accumulator"
+    if is_sum:  # Its fields are a value and its rounding error.
+        node.total.add(ExactArray(1, [np.array([field]) for field in fields]))
+    return node
+
+
+def build_accumulator(node: HistogramNode) -> Any:
+    accumulator = build_histogram(replace(node, container="Histogram"))._hist.at()
+    return bh.accumulators.Sum(accumulator) if node.storage == "Double" else accumulator
 
 
 def _round_contents(node: HistogramNode) -> Any:

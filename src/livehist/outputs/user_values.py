@@ -4,16 +4,18 @@ import functools
 import importlib
 import itertools
 import sys
-from collections.abc import Callable, Mapping
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, cast
 
 import numpy as np
+from msgspec.structs import replace
 
 from livehist.errors import OutputError
 from livehist.outputs.exact import ExactArray, ExactScalar
+from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.histogram import HistogramNode
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
-from livehist.outputs.mapping import AnyNode, DictNode, Entry, encode_lookup_key, prefix_error
+from livehist.outputs.mapping import AnyNode, DictNode, Entry, encode_lookup_key, format_path, prefix_error
 from livehist.outputs.nodes import (
     ArrayNode,
     NoneNode,
@@ -25,7 +27,10 @@ from livehist.outputs.nodes import (
     iter_orders,
 )
 from livehist.outputs.plain import decode_plain, encode_plain
+from livehist.outputs.ranking import ExtremumNode, TopKNode
 from livehist.outputs.user_columns import build_column, convert_column
+from livehist.outputs.user_instances import get_state, has_own_addition, sum_instances
+from livehist.outputs.user_rankings import build_top_k, convert_top_k
 
 # The only classes that a node can name, as a container or as a default factory.
 _CLASS_NAMES_BY_MODULE = {
@@ -33,11 +38,16 @@ _CLASS_NAMES_BY_MODULE = {
     "collections": ("defaultdict", "OrderedDict", "Counter"),
     "numpy": ("int32", "int64", "float32", "float64"),
     "livehist.outputs.column": ("Column",),
+    "livehist.outputs.extrema": ("Min", "Max"),
     "coffea.processor.accumulator": tuple(
         f"{prefix}_accumulator" for prefix in ("value", "list", "set", "dict", "defaultdict", "column")
     ),
 }
 _MODULE_BY_CLASS_NAME = {name: module for module, names in _CLASS_NAMES_BY_MODULE.items() for name in names}
+_LIST_CLASS_NAMES = ("list", "tuple", "list_accumulator")
+_SCALAR_CLASSES = {type(None), bool, int, float, str, bytes}
+
+_Converter = Callable[[Any, int, int], AnyNode]  # Takes the value, the chunk's rank and the nesting depth.
 
 
 def _get_class_name(value_class: Any) -> Any:
@@ -70,23 +80,36 @@ def _convert_array(array: Any, rank: int) -> AnyNode:
     return ArrayNode(array.shape, ExactArray.from_numpy(array.ravel()), array.dtype.kind != "f")
 
 
+def _convert_awkward_array(array: Any, rank: int) -> AnyNode:
+    try:
+        values = array.to_numpy(allow_missing=False)
+    except (ValueError, TypeError):
+        raise OutputError(
+            f"an awkward array of type {array.type!s:.200} is not regular, so it cannot be summed; "
+            "livehist.Column(array) concatenates instead"
+        ) from None
+    return replace(cast(ArrayNode, _convert_array(values, rank)), is_awkward=True)
+
+
 def _convert_set(value: Any, rank: int) -> SetNode:
     items = dict.fromkeys(sorted(map(encode_plain, value)))
     return SetNode(_get_class_name(type(value)), items, sum(map(len, items)))
 
 
-def _convert_sequence(value: Any, rank: int) -> SequenceNode:
-    if isinstance(value, list | tuple):
-        item_type, contents, length = "plain values", value, len(value)
-    else:
-        item_type, contents, length = *convert_column(value.value), len(value.value)
+def _convert_plain_items(container: Any, items: Any, rank: int) -> SequenceNode:
+    data = encode_plain(items)
+    return SequenceNode(container, "plain values", [Segment(rank, data)], len(items), len(data))
+
+
+def _convert_column(column: Any, rank: int) -> SequenceNode:
+    item_type, contents, flags = convert_column(column.value)
     data = encode_plain(contents)
-    return SequenceNode(_get_class_name(type(value)), item_type, [Segment(rank, data)], length, len(data))
+    return SequenceNode(
+        _get_class_name(type(column)), item_type, [Segment(rank, data)], len(column.value), len(data), flags
+    )
 
 
-@functools.lru_cache(maxsize=256)
 def _find_leaf_converter(value_class: type) -> Callable[[Any, int], AnyNode] | None:
-    """Return the function that converts instances of `value_class`, or None if they become a `DictNode`."""
     name = _get_class_name(value_class)
     if value_class is type(None):
         return lambda value, rank: NoneNode()
@@ -98,34 +121,29 @@ def _find_leaf_converter(value_class: type) -> Callable[[Any, int], AnyNode] | N
         return _convert_array
     if name in ("set", "frozenset", "set_accumulator"):
         return _convert_set
-    if name in ("list", "tuple", "list_accumulator", "Column", "column_accumulator"):
-        return _convert_sequence
-    # An unknown mapping class that defines addition has a merge rule of its own, which is user code.
-    if name == "value_accumulator" or (
-        issubclass(value_class, Mapping) and (name or not hasattr(value_class, "__add__"))
-    ):
-        return None
+    if name in ("Column", "column_accumulator"):
+        return _convert_column
+    if value_class in (Min, Max):
+        return lambda extremum, rank: ExtremumNode(name, value_class(extremum.value).value)
+    if value_class is TopK:
+        return convert_top_k
+    if "awkward" in sys.modules and value_class is sys.modules["awkward"].Array:
+        return _convert_awkward_array
     if "boost_histogram" in sys.modules:
-        from livehist.outputs.user_histograms import HISTOGRAM_CLASSES, convert_histogram
+        from livehist.outputs import user_histograms
 
-        if issubclass(value_class, HISTOGRAM_CLASSES):
-            return convert_histogram
-    raise OutputError(
-        f"a value of type {value_class.__module__}.{value_class.__qualname__} cannot be merged; return histograms, "
-        "numbers, numpy arrays, livehist.Column(array) for per-event values, sets or lists for strings, "
-        "or dicts of these"
-    )
+        if issubclass(value_class, user_histograms.HISTOGRAM_CLASSES):
+            return user_histograms.convert_histogram
+        if value_class in user_histograms.ACCUMULATOR_CLASSES:
+            return user_histograms.convert_accumulator
+    return None
 
 
-def convert_value(value: Any, rank: int, depth: int = 0) -> AnyNode:
-    """Return a node that may share memory with `value`, and so must be copied or merged before `value` changes."""
-    value_class: type = type(value)
-    if converter := _find_leaf_converter(value_class):
-        return converter(value, rank)
+def _convert_items(
+    container: Any, items: Iterable[tuple[Any, Any]], convert_child: _Converter, rank: int, depth: int
+) -> DictNode:
     if depth >= MAX_NESTING_DEPTH:
         raise OutputError(f"dicts are nested more than {MAX_NESTING_DEPTH} levels deep")
-    container: Any = _get_class_name(value_class) or "dict"
-    items = [("value", value.value)] if container == "value_accumulator" else value.items()
     entries = {}
     for (key, child), order in zip(items, iter_orders(rank), strict=False):
         try:
@@ -133,10 +151,101 @@ def convert_value(value: Any, rank: int, depth: int = 0) -> AnyNode:
             lookup_key = encoded_key if type(key) is str else encode_lookup_key(key)
             if lookup_key in entries:
                 raise OutputError("another key of the same dict converts to the same plain value")
-            entries[lookup_key] = Entry(encoded_key, order, convert_value(child, rank, depth + 1))
+            entries[lookup_key] = Entry(encoded_key, order, convert_child(child, rank, depth + 1))
         except OutputError as error:
             raise prefix_error(error, (key,)) from None
-    return DictNode(container, _get_class_name(getattr(value, "default_factory", None)), rank, entries)
+    return DictNode(container, "", rank, entries)
+
+
+def _convert_mapping(mapping: Any, rank: int, depth: int, convert_child: _Converter | None = None) -> DictNode:
+    container = _get_class_name(type(mapping)) or "dict"
+    items = [("value", mapping.value)] if container == "value_accumulator" else mapping.items()
+    node = _convert_items(container, items, convert_child or convert_value, rank, depth)
+    node.factory = _get_class_name(getattr(mapping, "default_factory", None))
+    return node
+
+
+def contains_histogram(value: Any, depth: int = 0) -> bool:
+    """Return whether `value` is a histogram, or a list, tuple or dict that has one at any depth."""
+    if isinstance(value, list | tuple | dict):
+        if depth > MAX_NESTING_DEPTH:
+            raise OutputError(f"values are nested more than {MAX_NESTING_DEPTH} levels deep")
+        items = value.values() if isinstance(value, dict) else value
+        return any(contains_histogram(item, depth + 1) for item in items if type(item) not in _SCALAR_CLASSES)
+    return hasattr(value, "axes")
+
+
+def index_histogram_list(value: Any) -> Any:
+    """Return a list or tuple of histograms as a dict by index, without its None items, and any other value as it is."""
+    if isinstance(value, list | tuple) and contains_histogram(value):
+        return {index: item for index, item in enumerate(value) if item is not None}
+    return value
+
+
+def _convert_list(items: Any, rank: int, depth: int) -> AnyNode:
+    container = _get_class_name(type(items))
+    if not contains_histogram(items):
+        return _convert_plain_items(container, items, rank)
+    if container == "list_accumulator":
+        ranked_items = (((rank, index), item) for index, item in enumerate(items))
+        return _convert_items(container, ranked_items, _convert_constant, rank, depth)
+    return _convert_items(container, enumerate(items), convert_value, rank, depth)
+
+
+def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
+    module_name, name = type(instance).__module__, type(instance).__name__
+    try:
+        items = [((module_name, name, rank), get_state(instance))]
+        return _convert_items("instances", items, _convert_constant, rank, depth)
+    except OutputError as error:
+        reason = str(error).replace(format_path(((module_name, name, rank), 1)), "attribute ")
+        raise OutputError(f"{module_name}.{name} has its own addition, but cannot be sent as data: {reason}") from None
+
+
+def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
+    """Convert a value that is never merged, so that strings are valid and arrays keep their dtype."""
+    value_class: type = type(value)
+    converter = _find_converter(value_class)
+    if converter is _convert_mapping:
+        return _convert_mapping(value, rank, depth, _convert_constant)
+    if value_class in (list, tuple) and not _SCALAR_CLASSES.issuperset(map(type, value)):
+        return _convert_items(value_class.__name__, enumerate(value), _convert_constant, rank, depth)
+    if isinstance(value, type) and (name := _get_class_name(value)):
+        return _convert_plain_items("class", [name], rank)
+    if (
+        converter is None
+        or value_class in _SCALAR_CLASSES
+        or value_class is np.ndarray
+        or isinstance(value, np.generic)
+    ):
+        return _convert_plain_items("constant", [value], rank)
+    return converter(value, rank, depth)
+
+
+@functools.lru_cache(maxsize=256)
+def _find_converter(value_class: type) -> _Converter | None:
+    name = _get_class_name(value_class)
+    if has_own_addition(value_class):
+        return _convert_instance
+    if name in _LIST_CLASS_NAMES:
+        return _convert_list
+    if name == "value_accumulator" or issubclass(value_class, Mapping):
+        return _convert_mapping
+    if convert_leaf := _find_leaf_converter(value_class):
+        return lambda value, rank, depth: convert_leaf(value, rank)
+    return None
+
+
+def convert_value(value: Any, rank: int, depth: int = 0) -> AnyNode:
+    """Return a node that may share memory with `value`, and so must be copied or merged before `value` changes."""
+    value_class: type = type(value)
+    if (converter := _find_converter(value_class)) is None:
+        raise OutputError(
+            f"a value of type {value_class.__module__}.{value_class.__qualname__} cannot be merged; return histograms, "
+            "numbers, numpy arrays, livehist.Column(array) for per-event values, sets or lists for strings, "
+            "or dicts of these"
+        )
+    return converter(value, rank, depth)
 
 
 def _build_dict(node: DictNode) -> Any:
@@ -146,12 +255,26 @@ def _build_dict(node: DictNode) -> Any:
             items[key] = build_value(child)
         except OutputError as error:
             raise prefix_error(error, (key,)) from None
+    if node.container == "instances":
+        return sum_instances([key[:2] for key in items], list(items.values()))
     container_class = _load_class(node.container)
+    if node.container == "list_accumulator":
+        return container_class(items.values())
+    if node.container in ("list", "tuple"):  # None keeps the indexes of a selection.
+        return container_class(map(items.get, range(max(items, default=-1) + 1)))
     if node.container == "value_accumulator":
         return container_class(_load_class(node.factory) or type(items["value"]), items["value"])
     if node.container in ("defaultdict", "defaultdict_accumulator"):
         return container_class(_load_class(node.factory), items)
     return container_class(items)
+
+
+def _build_sequence(node: SequenceNode) -> Any:
+    parts = [decode_plain(segment.data) for segment in sorted(node.segments, key=lambda segment: segment.rank)]
+    if node.container in ("constant", "class"):
+        return parts[0][0] if node.container == "constant" else _load_class(parts[0][0])
+    contents = build_column(node.item_type, parts) if node.is_column else itertools.chain.from_iterable(parts)
+    return _load_class(node.container)(contents)
 
 
 def build_value(node: AnyNode) -> Any:
@@ -162,16 +285,20 @@ def build_value(node: AnyNode) -> Any:
         case NumberNode():
             return node.total.numerator if node.is_integer else node.total.to_float()
         case ArrayNode():
-            return (node.total.to_integers() if node.is_integer else node.total.to_floats()).reshape(node.shape)
+            array = (node.total.to_integers() if node.is_integer else node.total.to_floats()).reshape(node.shape)
+            is_awkward = node.is_awkward and not array.dtype.hasobject
+            return importlib.import_module("awkward").Array(array) if is_awkward else array
         case SetNode():
             return _load_class(node.container)(map(decode_plain, sorted(node.items)))
         case SequenceNode():
-            parts = [decode_plain(segment.data) for segment in sorted(node.segments, key=lambda segment: segment.rank)]
-            contents = build_column(node.item_type, parts) if node.is_column else itertools.chain.from_iterable(parts)
-            return _load_class(node.container)(contents)
+            return _build_sequence(node)
         case HistogramNode():
-            from livehist.outputs.user_histograms import build_histogram
+            from livehist.outputs.user_histograms import build_accumulator, build_histogram
 
-            return build_histogram(node)
+            return build_accumulator(node) if node.container == "accumulator" else build_histogram(node)
+        case ExtremumNode():
+            return _load_class(node.container)(node.value)
+        case TopKNode():
+            return build_top_k(node)
         case DictNode():
             return _build_dict(node)

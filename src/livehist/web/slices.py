@@ -26,6 +26,8 @@ def flatten_outputs(outputs: Any, path: tuple[str | int, ...] = ()) -> OutputsBy
     """Index the leaves of nested dicts by the paths that descriptions use."""
     if type(outputs).__name__ == "value_accumulator":  # coffea's class is described as a dict with one entry.
         outputs = {"value": outputs.value}
+    if isinstance(outputs, list | tuple):  # Only lists of histograms are selected.
+        outputs = dict(enumerate(outputs))
     if not isinstance(outputs, dict):
         return {path: outputs}
     leaves: OutputsByPath = {}

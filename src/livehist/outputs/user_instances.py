@@ -1,0 +1,157 @@
+"""Instances of classes with their own addition.
+
+Daemons run no user code, so they cannot add these. Each chunk's instance travels as its class name and state, and the
+client rebuilds the instances and adds them in sequential order. See journal/output-types.md.
+"""
+
+import functools
+import operator
+import sys
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterator, Set
+from dataclasses import dataclass, field
+from types import MemberDescriptorType
+from typing import Any
+
+import numpy as np
+
+from livehist.errors import OutputError
+
+ClassName = tuple[str, str]  # Module and name. Shipping a class by value does not preserve its qualified name.
+
+# The addition of these libraries' classes is either implemented by a node, or refused.
+_LIBRARY_PREFIXES = (
+    *("builtins.", "collections.Counter", "collections.abc.", "numpy.", "awkward."),
+    *("hist.", "boost_histogram.", "coffea.processor.accumulator."),
+)
+_IMMUTABLE_BASES = (int, float, str, bytes, tuple, frozenset)
+_MUTABLE_BASES = (list, set, OrderedDict, dict)
+
+
+@dataclass
+class UnmergedInstances:
+    """Stands for a sum in a process that lacks its class. `states` has (contents, attributes) for each chunk."""
+
+    undefined_class: str
+    states: list[Any] = field(repr=False)
+
+
+def _list_user_bases(value_class: type) -> list[type]:
+    return [
+        base for base in value_class.__mro__ if not f"{base.__module__}.{base.__name__}".startswith(_LIBRARY_PREFIXES)
+    ]
+
+
+def has_own_addition(value_class: type) -> bool:
+    method_names = ["__add__", "__iadd__"]
+    if any(base.__name__ == "AccumulatorABC" for base in value_class.__mro__):
+        method_names.append("add")
+    if issubclass(value_class, Set):
+        method_names += ["__or__", "__ior__"]
+    if issubclass(value_class, np.ndarray):
+        method_names.append("__array_ufunc__")
+    return any(name in vars(base) for base in _list_user_bases(value_class) for name in method_names)
+
+
+def _is_histogram_class(value_class: type) -> bool:
+    return "boost_histogram" in sys.modules and issubclass(value_class, sys.modules["boost_histogram"].Histogram)
+
+
+def _wrap_histogram(histogram_class: Any, histogram: Any) -> Any:
+    """Return a `histogram_class` without attributes that shares the axes and bins of `histogram`."""
+    instance = object.__new__(histogram_class)
+    sys.modules["boost_histogram"].Histogram.__setstate__(instance, (0, {"_hist": histogram._hist}))
+    return instance
+
+
+def _get_contents(instance: Any) -> Any:
+    """Return what `instance` holds as a value of its built-in base class, or None if it has only attributes."""
+    if _is_histogram_class(type(instance)):
+        return _wrap_histogram(sys.modules["boost_histogram"].Histogram, instance)
+    if isinstance(instance, np.ndarray):
+        return np.asarray(instance)
+    if isinstance(instance, defaultdict):
+        return defaultdict(instance.default_factory, instance)
+    bases: tuple[Any, ...] = (*_IMMUTABLE_BASES, *_MUTABLE_BASES)
+    return next((base(instance) for base in bases if isinstance(instance, base)), None)
+
+
+def _create_instance(value_class: Any, contents: Any) -> Any:
+    """Invert `_get_contents`, without calling a constructor of the user's."""
+    base: Any = type(contents)
+    if contents is None:
+        return object.__new__(value_class)
+    if _is_histogram_class(value_class):
+        return _wrap_histogram(value_class, contents)
+    if base is np.ndarray:
+        return contents.view(value_class)
+    if base in _IMMUTABLE_BASES:
+        return base.__new__(value_class, contents)
+    instance = base.__new__(value_class)
+    base.__init__(instance, *([contents.default_factory] if base is defaultdict else []), contents)
+    return instance
+
+
+def get_state(instance: Any) -> tuple[Any, Any]:
+    """Return the contents and the attributes of `instance`."""
+    contents = _get_contents(instance)
+    try:
+        _create_instance(type(instance), contents)
+    except TypeError:
+        raise OutputError("it keeps its state in an extension type") from None
+    if contents is None and hasattr(instance, "__setstate__"):
+        return None, instance.__getstate__()
+    attributes = dict(getattr(instance, "__dict__", {}))
+    if contents is None and isinstance(state := instance.__getstate__(), dict):
+        attributes = dict(state)
+    for base in _list_user_bases(type(instance)):
+        for name, member in vars(base).items():
+            if isinstance(member, MemberDescriptorType) and hasattr(instance, name):
+                attributes[name] = getattr(instance, name)
+    return contents, attributes
+
+
+def _restore_instance(value_class: type, contents: Any, attributes: Any) -> Any:
+    instance = _create_instance(value_class, contents)
+    if contents is None and hasattr(instance, "__setstate__"):
+        instance.__setstate__(attributes)
+    else:
+        for name, value in attributes.items():
+            object.__setattr__(instance, name, value)
+    return instance
+
+
+def _iter_subclasses(base: type) -> Iterator[type]:
+    subclasses: list[type] = type.__subclasses__(base)
+    for subclass in subclasses:
+        if subclass.__bases__[0] is base:  # Visits a class with several bases once.
+            yield subclass
+            yield from _iter_subclasses(subclass)
+
+
+def _find_class(module_name: str, name: str) -> type | None:
+    """Return the module's class, or else its only nested or local one. Names from the cluster cause no import."""
+    candidates = [getattr(sys.modules.get(module_name), "__dict__", {}).get(name)]
+    if not isinstance(candidates[0], type):
+        candidates = [
+            item for item in _iter_subclasses(object) if item.__name__ == name and item.__module__ == module_name
+        ]
+    return candidates[0] if len(candidates) == 1 and candidates[0] and has_own_addition(candidates[0]) else None
+
+
+def _add_instances(total: Any, instance: Any) -> Any:
+    is_addable = hasattr(total, "__add__") or hasattr(total, "__iadd__")
+    return (operator.iadd if is_addable else operator.ior)(total, instance)
+
+
+def sum_instances(class_names: list[ClassName], states: list[Any]) -> Any:
+    """Return the sum of the instances that `class_names` and `states` describe, from left to right."""
+    class_by_name = {}
+    for class_name in dict.fromkeys(class_names):
+        if (value_class := _find_class(*class_name)) is None:
+            return UnmergedInstances(".".join(class_name), states)
+        class_by_name[class_name] = value_class
+    instances = (
+        _restore_instance(class_by_name[name], *state) for name, state in zip(class_names, states, strict=True)
+    )
+    return functools.reduce(_add_instances, instances)

@@ -1,0 +1,69 @@
+"""Output types other than sums, through a cluster, the CLI, the dashboard's slices and the coffea Runner."""
+
+import awkward as ak
+import hist
+import numpy as np
+import pytest
+import uproot
+from coffea.nanoevents import BaseSchema
+
+import livehist
+from livehist.cli.watch import print_summary
+from livehist.web.slices import flatten_outputs
+
+
+class CountingHist(hist.Hist, family=hist):
+    def __iadd__(self, other):
+        self.raw_count += other.raw_count
+        return super().__iadd__(other)
+
+
+def fill_histogram(values):
+    return hist.Hist.new.Reg(4, 0, 40).Weight().fill(values)
+
+
+def process_events(events):
+    counting = CountingHist(fill_histogram(events.x))
+    counting.raw_count = len(events)
+    return {
+        "low": livehist.Min(events.x),
+        "high": livehist.Max(events.x),
+        "top": livehist.TopK({"x": events.x}, key=events.x % 10, count=5),
+        "yield": fill_histogram(events.x).sum(),
+        "array": ak.Array([len(events), ak.sum(events.x)]),
+        "list": [fill_histogram(events.x), fill_histogram(events.x / 2)],
+        "counting": counting,
+    }
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("data")
+    with uproot.recreate(directory / "events.root") as file:
+        file.mktree("Events", {"x": np.float64}).extend({"x": np.arange(40.0)})
+    with livehist.LocalCluster(sites={"cern": directory}, workers_per_site=2, slots_per_worker=1) as cluster:
+        yield cluster.connect()
+
+
+def test_output_types_merge_on_a_cluster(client, capsys):
+    client.register_dataset("sample", ["events.root"])
+    query = client.submit(process_events, "sample", chunk_size=7)
+    view = query.result(timeout=120)
+    outputs, histogram = view.outputs, fill_histogram(np.arange(40.0))
+    assert (outputs["low"].value, outputs["high"].value, outputs["array"].tolist()) == (0, 39, [40, 780])
+    assert outputs["top"].value.x.tolist() == [9, 19, 29, 39, 8]
+    assert (outputs["yield"], outputs["list"][0]) == (histogram.sum(), histogram)
+    assert (outputs["counting"].raw_count, outputs["counting"].values().tolist()) == (40, [10] * 4)
+    assert flatten_outputs(query.get_view(outputs=[("list", 1)]).outputs)["list", 1] == outputs["list"][1]
+    print_summary(view)
+    summary = capsys.readouterr().out
+    assert all(text in summary for text in ("Max(39.0)", "TopK(5 records", "WeightedSum(value=40"))
+    assert summary.count("histogram of 4 bins") == 3
+
+
+def test_runner_concatenates_lists_of_histograms_as_coffea_does(client):
+    outputs = livehist.coffea.Runner(client, chunksize=20, schema=BaseSchema)(
+        {"sample": {"files": {"events.root": "Events"}}}, process_events
+    )
+    assert [item.sum().value for item in outputs["list"]] == [20] * 4
+    assert outputs["counting"].raw_count == 40
