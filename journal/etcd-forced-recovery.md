@@ -32,3 +32,15 @@ kept. The code verifies the checksums of the last two segments first, and change
 
 The first test is restored. A new one adds 200 concurrent writes, runs with the leader and with a follower remaining,
 and checks that nothing is served before the operator acts.
+
+## Other etcd versions
+
+The log was amended whichever etcd was installed. A master now runs `etcd --version` first, and accepts 3.4 to 3.7, whose
+sources have the same record types. An offline command for the rewrite was not built: the `force-new-cluster` file is already
+an explicit step by the operator, and the master takes it while etcd is stopped.
+
+Running the etcd tests on 3.5.30 exposed a second fault. With eight bytes of its log overwritten, a member started and voted
+under its old ID. etcd 3.5 treats a frame that is larger than the file as a torn write and truncates the log there; 3.4
+exits. Both truncate if a wrong size ends in the preallocated zeros. A size is never torn, and each record repeats it, so
+`has_corrupt_frame` compares the two before each start, and the member rejoins. Verifying every checksum in Python was
+rejected: it cannot tell corruption from a torn write either. A sector that reads back as zeros still looks like a torn write.

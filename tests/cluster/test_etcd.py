@@ -18,7 +18,7 @@ from livehist.storage import etcd_admin, etcd_log, etcd_member, etcd_state_file
 from livehist.storage.election import Election
 from livehist.storage.etcd import EtcdGateway, EtcdStore
 from livehist.storage.etcd_announcements import receive_announcements
-from livehist.storage.etcd_log import commit_logged_entries, read_log_position
+from livehist.storage.etcd_log import commit_logged_entries, has_corrupt_frame, read_log_position
 from livehist.storage.etcd_member import FORCE_FILE_NAME
 from livehist.storage.etcd_process import EtcdConfiguration, find_etcd
 from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
@@ -85,6 +85,14 @@ def corrupt_log(directory):
     with min(directory.glob("data/member/wal/*.wal")).open("r+b") as file:
         file.seek(200)
         file.write(b"corrupt!")
+
+
+def corrupt_frame_size(directory):
+    """Add 1 MiB to the size of the tenth frame, which then ends in the zeros of the preallocated segment."""
+    with min(directory.glob("data/member/wal/*.wal")).open("r+b") as file:
+        start, _, _ = list(etcd_log._iterate_frames(file.read()))[9]
+        file.seek(start - 6)
+        file.write(b"\x10")
 
 
 def delete_log(directory):
@@ -178,7 +186,9 @@ async def test_stopped_cluster_can_be_copied(tmp_path):
         await cluster.check_saved_entries("abc")
 
 
-@pytest.mark.parametrize("inject_fault", [shutil.rmtree, corrupt_log, delete_log, corrupt_state_file])
+@pytest.mark.parametrize(
+    "inject_fault", [shutil.rmtree, corrupt_log, corrupt_frame_size, delete_log, corrupt_state_file]
+)
 @run_in_event_loop
 async def test_member_with_lost_data_rejoins(tmp_path, inject_fault):
     async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
@@ -477,6 +487,19 @@ async def test_no_connection_outlives_the_announcement_listener(tmp_path):
     writer.write(b"POST /v3/kv/range HTTP/1.1\r\nHost: a\r\n\r\n")
     assert b" 404 " in await asyncio.wait_for(reader.read(), 10)
     writer.close()
+
+
+@run_in_event_loop
+async def test_torn_write_is_not_a_corrupt_frame(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+    [segment] = (tmp_path / "a").glob("data/member/wal/*.wal")
+    content = segment.read_bytes().rstrip(b"\0")
+    torn_contents = [content[:size] + bytes(padding) for size in range(len(content)) for padding in (0, 4096)]
+    torn_contents += [content[:start] + bytes(512) + content[start + 512 :] for start in range(0, len(content), 512)]
+    for torn_content in torn_contents:
+        segment.write_bytes(torn_content)
+        assert not has_corrupt_frame(tmp_path / "a/data")
 
 
 @run_in_event_loop

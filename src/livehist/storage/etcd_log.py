@@ -5,6 +5,7 @@ import io
 import logging
 import mmap
 import os
+import re
 from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,6 +27,9 @@ _LENGTH_DELIMITED = 2
 _HEADER_BYTES, _SIZE_MASK, _PADDING_FLAG = 8, (1 << 56) - 1, 0x80
 # More than etcd flushes at once: a follower that lags by over 10,000 entries receives a snapshot instead.
 _MAX_TORN_RECORDS = 12_000
+_MAX_RECORD_BYTES = 16 << 20  # above etcd's `max-request-bytes`
+# The type and checksum of a record, and the size of its data. The zeros of a torn write never match.
+_RECORD_PREFIX = re.compile(rb"\x08[\x01-\x05]\x10[\x80-\xff]{0,4}[\x01-\x7f]\x1a([\x80-\xff]{0,3}[\x01-\x7f])")
 
 
 class _Record(NamedTuple):
@@ -100,6 +104,25 @@ def _append_state(segment: Path, previous: _Record, state: bytes) -> None:
     with segment.open("r+b", buffering=0) as file:
         os.pwrite(file.fileno(), header + record + bytes(padding_size), previous.end_offset)
         os.fsync(file)
+
+
+def has_corrupt_frame(data_directory: Path) -> bool:
+    """Return whether a frame of the last segment has a wrong size, which a torn write cannot cause.
+
+    etcd can mistake such a frame for a torn write, and truncate the acknowledged entries and votes after it.
+    """
+    segment = max(data_directory.glob("member/wal/*.wal"), default=None)
+    if segment is None or not segment.stat().st_size:
+        return False
+    with segment.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        # After a wrong size, the next header is zero or is arbitrary data, so the iteration ends at once.
+        for start, end, _ in deque(_iterate_frames(content), 2):
+            prefix = _RECORD_PREFIX.match(content, start)
+            if end - start > _MAX_RECORD_BYTES or (
+                prefix and prefix.end() + _read_varint(io.BytesIO(prefix[1])) != end
+            ):
+                return True
+    return False
 
 
 def read_log_position(data_directory: Path) -> tuple[int, int]:

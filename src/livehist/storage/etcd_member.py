@@ -13,7 +13,7 @@ from livehist.storage.etcd import EtcdGateway, EtcdStore
 from livehist.storage.etcd_admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
 from livehist.storage.etcd_admission import Admission, Announcement, Phase, decide_admission
 from livehist.storage.etcd_announcements import receive_announcements, send_announcements
-from livehist.storage.etcd_log import commit_logged_entries, read_log_position
+from livehist.storage.etcd_log import commit_logged_entries, has_corrupt_frame, read_log_position
 from livehist.storage.etcd_process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd_state_file import MemberStateFile
 from livehist.system.durable_files import sync_path, write_file
@@ -263,7 +263,11 @@ class EtcdMember:
         (self._directory / FORCE_FILE_NAME).unlink(missing_ok=True)
         sync_path(self._directory)
 
-    async def _run_process(self, arguments: list[str]) -> None:
+    async def _wait_for_exit(self, arguments: list[str]) -> int:
+        """Run etcd and return its exit code. A log that etcd must not start with counts as exit code 1."""
+        if await asyncio.to_thread(has_corrupt_frame, self._configuration.data_directory):
+            logger.error("the log of etcd member %s has a frame with a wrong size", self._member.name)
+            return 1
         async with run_etcd(self._configuration.program.path, arguments) as process, asyncio.TaskGroup() as tasks:
             monitor = tasks.create_task(self._monitor_process(process))
             promotion = tasks.create_task(self._promote_member())
@@ -275,6 +279,10 @@ class EtcdMember:
             exit_code = await process.wait()
             monitor.cancel()
             promotion.cancel()
+        return exit_code
+
+    async def _run_process(self, arguments: list[str]) -> None:
+        exit_code = await self._wait_for_exit(arguments)
         logger.warning("etcd member %s exited with code %d", self._member.name, exit_code)
         # Neither a signal from outside nor a disk that refuses writes indicates corrupt data.
         is_crash = exit_code >= 0 and await asyncio.to_thread(self._is_disk_writable)
