@@ -2,6 +2,7 @@
 
 import functools
 import importlib.util
+import os
 import sys
 import traceback
 from pathlib import Path
@@ -64,6 +65,16 @@ def load_analysis(target: str) -> Any:
     return analysis
 
 
+def _parse_environment(assignments: list[str], unset_names: list[str]) -> dict[str, str | None]:
+    environment: dict[str, str | None] = {}
+    for assignment in assignments:
+        name, separator, value = assignment.partition("=")
+        if not name or (not separator and name not in os.environ):
+            raise InvalidRequestError(f"--env {assignment} is neither NAME=VALUE nor a variable that is set")
+        environment[name] = value if separator else os.environ[name]
+    return environment | dict.fromkeys(unset_names)
+
+
 @pass_client
 def run_analysis(
     client: "Client",
@@ -83,6 +94,12 @@ def run_analysis(
     modules: Annotated[
         list[str] | None, Option("--module", metavar="NAME", help="A module or package to ship. Repeatable.")
     ] = None,
+    assignments: Annotated[
+        list[str] | None, Option("--env", metavar="NAME[=VALUE]", help="An environment variable to send. Repeatable.")
+    ] = None,
+    unset_names: Annotated[
+        list[str] | None, Option("--unset-env", metavar="NAME", help="A variable that stays unset. Repeatable.")
+    ] = None,
     name: Annotated[str | None, Option(help="The query's name in lists. Default: the file's name.")] = None,
     detach: Annotated[bool, Option("--detach", help="Print the query's ID and exit at once.")] = False,
     plot_key: options.PlotKey = None,
@@ -95,12 +112,19 @@ def run_analysis(
     if detach and output_paths:
         raise InvalidRequestError("--detach cannot write --output; use `livehist query attach ID -o FILE` later")
     check_output_paths(output_paths or [])
+    environment = _parse_environment(assignments or [], unset_names or [])
+    for variable, value in environment.items():  # The file's top-level code runs in this process.
+        if value is None:
+            os.environ.pop(variable, None)
+        else:
+            os.environ[variable] = value
     query = client.submit(
         load_analysis(analysis),
         datasets,
         name=name or Path(analysis).name,
         files=files or (),
         modules=modules or (),
+        environment=environment,
         **omit_unset(max_events=max_events, fraction=fraction, chunk_size=chunk_size),
         **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
     )

@@ -152,18 +152,21 @@ class Client:
         name: str | None = None,
         files: Iterable[str | os.PathLike[str]] = (),
         modules: Iterable[str | ModuleType] = (),
+        environment: Mapping[str, str | None] | None = None,
         **options: Any,
     ) -> Query:
         """Start `analysis(events)` on every chunk of `datasets`: one name, several, or {name: metadata}.
 
-        `files` and `modules` are shipped with the code. `options` are the fields of `QueryOptions`.
+        `files`, `modules` and the variables in `environment` are shipped with the code.
+        `options` are the fields of `QueryOptions`.
         """
         # Imported here because clients that only inspect the cluster should start quickly.
         from livehist.execution.bundle import build_bundle
+        from livehist.execution.environment import attach_environment
         from livehist.execution.profile import get_profile
 
         metadata_by_dataset, query_options = _build_metadata_by_dataset(datasets), _build_options(options)
-        code, artifacts = build_bundle(analysis, files, modules)
+        code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
         attached = _select_inline_artifacts(artifacts)
