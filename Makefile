@@ -1,8 +1,12 @@
 PYTHON ?= python3
+CONDA ?= micromamba
+CONDA_PYTHON_VERSION ?= 3.14
 VENV := .venv
 INSTALLED := $(VENV)/.installed
+UV := $(VENV)/bin/uv
+LOCK := requirements.lock
 
-.PHONY: demo test lint install
+.PHONY: demo test lint install lock demo-conda demo-lowest
 
 demo: $(INSTALLED)
 	$(VENV)/bin/livehist demo
@@ -17,8 +21,31 @@ lint: $(INSTALLED)
 
 install: $(INSTALLED)
 
-$(INSTALLED): pyproject.toml
+# Keeps the locked versions that pyproject.toml still allows. `make lock LOCK_ARGS=--upgrade` takes the newest.
+lock: $(UV)
+	$(UV) pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate --extra dev \
+		pyproject.toml -o $(LOCK) $(LOCK_ARGS)
+
+demo-conda: $(INSTALLED)
+	rm -rf build/conda
+	$(CONDA) create --quiet --yes --prefix ./build/conda --channel conda-forge python=$(CONDA_PYTHON_VERSION)
+	$(call run_demo,build/conda,--constraints $(LOCK))
+
+demo-lowest: $(INSTALLED)
+	$(UV) venv --quiet --clear --python $(VENV)/bin/python build/lowest
+	$(call run_demo,build/lowest,--resolution lowest-direct)
+
+# Installs the package, without extras, into the environment $(1) with the options $(2), and runs the demo.
+define run_demo
+	$(UV) pip install --quiet --compile-bytecode --python $(1)/bin/python --reinstall-package livehist $(2) .
+	$(1)/bin/livehist --help >/dev/null
+	timeout 300 $(1)/bin/livehist demo --duration 0 </dev/null
+endef
+
+$(UV):
 	$(PYTHON) -m venv $(VENV)
-	$(VENV)/bin/python -m pip install --quiet uv
-	$(VENV)/bin/uv pip install --quiet --compile-bytecode --python $(VENV)/bin/python --editable '.[dev]'
+	$(VENV)/bin/python -m pip install --quiet --constraint $(LOCK) uv
+
+$(INSTALLED): pyproject.toml $(LOCK) | $(UV)
+	$(UV) pip install --quiet --compile-bytecode --python $(VENV)/bin/python --constraints $(LOCK) --editable '.[dev]'
 	touch $@
