@@ -1,11 +1,12 @@
 """Finished queries behave the same after their records have moved to archive segments."""
 
 import time
+from datetime import timedelta
 
 import pytest
 
 import livehist
-from livehist.errors import AuthenticationError, NotFoundError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.events.generator import generate_dataset
 from livehist.master.query_table import SEGMENT_BYTES
 
@@ -77,6 +78,36 @@ def test_archived_queries_are_listed_read_resumed_and_expired(tmp_path):
         assert cluster.connect().list_queries() == []
 
 
+def test_archived_queries_count_towards_the_quota_until_they_are_deleted(tmp_path):
+    sites, state_directory = {"cern": tmp_path / "data"}, tmp_path / "state"
+    generate_dataset(sites, "dy", file_count=1, event_count=EVENT_COUNT)
+    with livehist.LocalCluster(sites, 1, state_directory=state_directory) as cluster:
+        cluster.connect().register_dataset("dy", "dy/*.root")
+        clients = [cluster.connect("alice"), cluster.connect("alice"), cluster.connect("bob")] * 2
+        queries = [item.submit(build_analysis(index, sites["cern"]), DATASETS) for index, item in enumerate(clients)]
+        infos = [query.result(timeout=120).info for query in queries]
+
+    byte_count = sum(info.stored_byte_count for info in infos if info.user == "alice")
+    settings = {"master": {"user_quota_bytes": 1, "retention_seconds": 3600}}
+    with livehist.LocalCluster(sites, 1, state_directory=state_directory, node_settings=settings) as cluster:
+        master = next(node for node in cluster.nodes if node.role == "master")
+        wait_for_blob_count(master, "archive.*", 2)
+        alice = cluster.connect("alice")  # The commit of its token follows that of the segment.
+        assert [info.expires_at - info.committed_at for info in alice.list_queries()] == pytest.approx([3600] * 4)
+        with pytest.raises(InvalidRequestError, match=f"stores {byte_count:,} bytes"):
+            alice.submit(len, "dy")
+        alice.get_query(infos[0].id).delete()
+        with pytest.raises(InvalidRequestError, match=f"stores {byte_count - infos[0].stored_byte_count:,} bytes"):
+            alice.submit(len, "dy")
+        cluster.restart_node(master.name)  # A new leader compacts at once.
+        wait_for_blob_count(master, f"{infos[0].id}.*", 0)
+        assert cluster.connect().delete_queries(older_than=timedelta(0), user="alice") == 3
+        for index in (1, 3, 4):
+            wait_for_blob_count(master, f"{infos[index].id}.*", 0)
+        assert alice.list_queries() == []
+        assert cluster.connect("bob").get_query(infos[2].id).result().outputs == {"count": 2 * EVENT_COUNT}
+
+
 def test_lost_segment_blobs_stop_neither_listings_nor_garbage_collection(tmp_path):
     sites = {"cern": tmp_path}
     generate_dataset(sites, "dy", file_count=1, event_count=EVENT_COUNT)
@@ -92,7 +123,8 @@ def test_lost_segment_blobs_stop_neither_listings_nor_garbage_collection(tmp_pat
         for path in content_by_path:
             path.unlink()
         cluster.restart_node(master.name)
-        assert [info.id for info in client.list_queries()] == query_ids[:2:-1]
+        with pytest.warns(RuntimeWarning, match="up to 3 archived queries were not listed"):
+            assert [info.id for info in client.list_queries()] == query_ids[:2:-1]
         query = client.submit(lambda events: time.sleep(0.2), "dy", chunk_size=4, view_interval=0.1)
         assert query.result(timeout=120).sequence > 1
         wait_for_blob_count(master, f"{query.id}.*", 2)  # Its code and its last checkpoint.

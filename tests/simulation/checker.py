@@ -47,7 +47,7 @@ class QueryHistory:
         self.logged_chunks = BitMap()
         self.saved_times = {}
         self.shown_sequence = -1
-        self.actions = set()
+        self.actions = set()  # Requested, and not yet answered.
         self.started_at = None  # Of the current attempt.
         self.crash_counts = Counter()  # By (job ID, chunk index).
         self.chunk_start_count = 0
@@ -79,12 +79,17 @@ class Checker:
         self._lease_window = compute_lease_window(world.scenario.max_clock_drift)
         self._blob_contents = {}
         self._blobs_by_key = {}
+        self._uncompacted_keys = set()  # Of segments that a query has left. Only these may be rewritten.
 
     def list_referenced_blobs(self):
         return {name for names in self._blobs_by_key.values() for name in names}
 
     def record_action(self, query_id, action):
         self.histories[query_id].actions.add(action)
+
+    def record_answer(self, query_id, action):
+        """From now on, no delayed copy of the request may take effect."""
+        self.histories[query_id].actions.remove(action)
 
     def record_failure(self, job, failure):
         history, self.progressed_at = self.histories[job.query_id], self._world.kernel.now
@@ -214,7 +219,8 @@ class Checker:
         self._world.counts[f"status {status}"] += 1
         if previous_status and previous_status.is_final:
             self._world.counts[f"resumed after {previous_status}"] += 1
-            if "resume" not in history.actions or previous_status is Status.COMPLETE or status.is_final:
+            is_resumable = previous_status not in (Status.COMPLETE, Status.CANCELLED)
+            if "resume" not in history.actions or not is_resumable or status.is_final:
                 raise Violation("P3", f"{subject} changes the final status {previous_status} to {status}")
         if status in ACTION_BY_STATUS and ACTION_BY_STATUS[status] not in history.actions:
             raise Violation("P4", f"{subject} has the status {status}, which no client requested")
@@ -229,10 +235,13 @@ class Checker:
 
     def _record_segment(self, key, segment):
         names = [segment.records_blob, segment.names_blob]
+        if key in self._blobs_by_key:
+            self._uncompacted_keys.add(key)
         for query_id, history in self.histories.items():
             if query_id in segment.query_ids.split():
-                if not history.has_ended or history.segment_key not in (None, key):
+                if not history.has_ended or history.segment_key not in (None, key, *self._uncompacted_keys):
                     raise Violation("P2", f"query {query_id} was archived twice or before its end")
+                self._world.counts["archived query compacted"] += history.segment_key not in (None, key)
                 history.segment_key = key
                 for prefix in (DEFINITION_PREFIX, STATE_PREFIX):
                     names += self._blobs_by_key.get(prefix + query_id, [])

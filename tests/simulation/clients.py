@@ -4,8 +4,18 @@ import asyncio
 import contextlib
 import itertools
 
-from livehist.errors import UnavailableError
-from livehist.model.client_messages import ControlQuery, CreateToken, GetView, MissingArtifacts, Submit, ViewHeader
+from msgspec.structs import replace
+
+from livehist.errors import InvalidRequestError, UnavailableError
+from livehist.model.client_messages import (
+    ControlQuery,
+    CreateToken,
+    GetView,
+    MissingArtifacts,
+    Mutation,
+    Submit,
+    ViewHeader,
+)
 from livehist.model.codec import encode
 from livehist.model.queries import Code, Status
 from tests.simulation.cluster import ADMIN_TOKEN, CLIENT_PROFILE
@@ -30,6 +40,7 @@ class QueryClient:
         self._addresses = itertools.cycle([host.name for host in world.list_hosts("master")])
         self._address = next(self._addresses)
         self._info = None
+        self._request_ids = (f"{query.id}-{index}" for index in itertools.count())
 
     async def run(self):
         query = self._query
@@ -55,8 +66,10 @@ class QueryClient:
         for delay, action in actions:
             await asyncio.sleep(delay)
             self._checker.record_action(self._query.id, action)
-            response = await self._call_leader(ControlQuery(self._query.id, action))
-            self._record_info(response.message.queries[0])
+            with contextlib.suppress(InvalidRequestError):
+                response = await self._call_leader(ControlQuery(self._query.id, action))
+                self._record_info(response.message.queries[0])
+            self._checker.record_answer(self._query.id, action)
 
     async def _watch_query(self, tasks, control_task):
         sequence, attached_at = -1, self._world.kernel.now
@@ -82,6 +95,8 @@ class QueryClient:
             self._info = info
 
     async def _call_leader(self, request, payload=(), network=None):
+        if isinstance(request, Mutation):
+            request = replace(request, request_id=next(self._request_ids))
         while True:
             address = self._address
             with contextlib.suppress(UnavailableError):
@@ -98,6 +113,8 @@ class QueryClient:
         except UnavailableError:
             raise
         except Exception as error:
+            if getattr(request, "action", None) == "resume" and self._info.status is Status.CANCELLED:
+                raise
             raise Violation("P3", f"{address} refused a valid {type(request).__name__}: {error!r}") from error
         if isinstance(response.message, ViewHeader):
             self._checker.check_view(response.message, response.payload, min_sequence)

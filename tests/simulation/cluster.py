@@ -57,6 +57,7 @@ class Cluster:
             blobs=host.disk,
             memory_limit_bytes=self._world.scenario.memory_limit_bytes,
             retention_seconds=RETENTION_SECONDS,
+            user_quota_bytes=10**12,
         )
 
     def _build_submaster(self, host, network):

@@ -99,15 +99,9 @@ class Simulation:
         world, checker = self._world, self._checker
         deadline = max(world.kernel.now, world.faults_end_at) + CLEANUP_TIMEOUT_SECONDS
         while leaks := list_leaks(world, checker.list_referenced_blobs()):
-            if not self._have_queries_ended():  # A delayed copy of a request has resumed a query.
-                await self._wait_until(self._have_queries_ended, COMPLETION_TIMEOUT_SECONDS, "a query has not ended")
-                deadline = max(deadline, world.kernel.now + CLEANUP_TIMEOUT_SECONDS)
             if world.kernel.now > deadline:
                 raise Violation("leak", "; ".join(leaks))
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-
-    def _have_queries_ended(self):
-        return all(history.has_ended for history in self._checker.histories.values())
 
     async def _expire_queries(self):
         world, histories = self._world, self._checker.histories.values()

@@ -1,12 +1,12 @@
 """The catalog and the sites' part of a scan in virtual time, against simulated file services."""
 
 import asyncio
+import secrets
 from collections import Counter, defaultdict
 
 import pytest
 
 from livehist.catalog import catalog as catalog_module
-from livehist.catalog import request_results
 from livehist.catalog.catalog import Catalog, SiteLocation
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
@@ -30,6 +30,7 @@ from livehist.model.client_messages import (
 from livehist.model.codec import decode, encode
 from livehist.model.files import FilePattern, FileRecord
 from livehist.model.message import Done
+from livehist.storage import request_log
 from livehist.storage.election import Election
 from livehist.storage.replication import ReplicatedBlobStore
 from livehist.transport.interface import Request, Response
@@ -62,7 +63,9 @@ class SimulatedCluster:
     async def start_leader(self):
         store = await Election(self.metadata, "master", "master", is_sole_master=True).acquire()
         self.blobs = ReplicatedBlobStore(self.blob_store, self, "master", ["master"], store.term)
-        self.catalog = Catalog(store, self.blobs, self, self.get_sites)
+        requests = request_log.RequestLog(store)
+        await requests.load()
+        self.catalog = Catalog(store, requests, self.blobs, self, self.get_sites)
         await self.catalog.load()
 
     async def send_request(self, message):
@@ -74,7 +77,9 @@ class SimulatedCluster:
             message = AwaitScan(answer.scan_id)
 
     async def register_dataset(self, request_id=None):
-        return (await self.send_request(RegisterDataset("dy", request_id=request_id))).datasets[0]
+        return (await self.send_request(RegisterDataset("dy", request_id=request_id or secrets.token_hex()))).datasets[
+            0
+        ]
 
     async def call(self, address, message, payload=(), *, timeout):
         try:
@@ -171,7 +176,7 @@ async def test_repeated_registration_undoes_no_later_change():
     first, second = await cluster.register_dataset("first"), await cluster.register_dataset("second")
     assert await cluster.register_dataset("first") == first
     assert cluster.catalog.get_dataset("dy") == second != first
-    await cluster.send_request(DeleteDataset("dy", second.manifest_blob))
+    await cluster.send_request(DeleteDataset("dy"))
     await cluster.start_leader()
     assert await cluster.register_dataset("first") == first
     with pytest.raises(NotFoundError):
@@ -179,14 +184,34 @@ async def test_repeated_registration_undoes_no_later_change():
 
 
 @run_with_virtual_clock
-async def test_only_the_newest_request_results_are_stored(monkeypatch):
-    monkeypatch.setattr(request_results, "MAX_RESULT_COUNT", 3)
+async def test_registration_that_joined_a_scan_has_the_same_result_after_a_failover():
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=10)
+    await cluster.start_leader()
+    first, joined = await asyncio.gather(cluster.register_dataset("first"), cluster.register_dataset("joined"))
+    assert first == joined
+    assert cluster.described_counts.total() == 10
+    cluster.servers_by_site["cern"] = None
+    await cluster.start_leader()
+    assert await cluster.register_dataset("joined") == first
+
+
+@run_with_virtual_clock
+async def test_repeated_deletion_spares_a_later_registration_whether_or_not_it_was_refused():
     cluster = SimulatedCluster()
     cluster.add_root("cern", "eos", file_count=1)
     await cluster.start_leader()
-    results = [await cluster.register_dataset(request_id) for request_id in "abcde"]
-    stored = await cluster.metadata.get_prefix(request_results.RESULT_PREFIX)
-    assert set(stored.values()) == set(map(encode, results[-3:]))
+    refused, applied = DeleteDataset("dy"), DeleteDataset("dy")
+    with pytest.raises(NotFoundError):
+        await cluster.send_request(refused)
+    await cluster.register_dataset()
+    await cluster.send_request(applied)
+    expected = await cluster.register_dataset()
+    await cluster.start_leader()
+    await cluster.send_request(applied)
+    with pytest.raises(NotFoundError, match="no data set is called 'dy'"):
+        await cluster.send_request(refused)
+    assert cluster.catalog.get_dataset("dy") == expected
 
 
 @run_with_virtual_clock

@@ -10,7 +10,6 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 from msgspec import Raw, Struct
-from msgspec.structs import replace
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation, UrlCache
 from livehist.catalog.manifests import (
@@ -21,7 +20,6 @@ from livehist.catalog.manifests import (
     truncate_problems,
 )
 from livehist.catalog.patterns import normalize_pattern
-from livehist.catalog.request_results import RequestResults
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.catalog.url_indexes import UrlIndexes
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError
@@ -43,6 +41,7 @@ from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.files import MANIFEST_FORMAT_VERSION, DatasetInfo, FilePattern, FileRecord, Manifest
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
+from livehist.storage.request_log import Commit, RequestLog
 from livehist.tasks import run_gil_bound
 from livehist.transport.interface import Network, Reply, Request
 
@@ -128,21 +127,27 @@ def _decode_patterns(content: Buffer) -> list[FilePattern]:
 class Catalog:
     """The catalog during one leader term. `get_sites` gives each site's location, or None if it is unreachable."""
 
-    def __init__(self, store: FencedStore, blobs: ReplicatedBlobStore, network: Network, get_sites: GetSites) -> None:
+    def __init__(
+        self,
+        store: FencedStore,
+        requests: RequestLog,
+        blobs: ReplicatedBlobStore,
+        network: Network,
+        get_sites: GetSites,
+    ) -> None:
         self._store = store
         self._blobs = blobs
-        self._scans = ScanTable(store.term, lambda: ClusterScan(network, get_sites))
+        self._scans = ScanTable(store.term, requests, lambda: ClusterScan(network, get_sites))
         self.url_indexes = UrlIndexes(blobs)
         self._entries: dict[str, _Entry] = {}
-        self._results = RequestResults(store)
+        self._requests = requests
         self._known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
         self._manifests = LRUCache[str, _LoadedManifest](MANIFEST_CACHE_BYTES, lambda loaded: len(loaded.content))
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
-        entries, _ = await asyncio.gather(self._store.get_prefix(DATASET_PREFIX), self._results.load())
-        for key, value in entries.items():
+        for key, value in (await self._store.get_prefix(DATASET_PREFIX)).items():
             entry = decode(value, _Entry)
             check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             self._entries[entry.info.name] = entry
@@ -155,7 +160,6 @@ class Catalog:
         self._scans.close()
 
     async def handle_request(self, request: Request) -> Reply:
-        scan_key = request.message
         match request.message:
             case ListDatasets(name):
                 names = sorted(self._entries) if name is None else [name]
@@ -164,19 +168,15 @@ class Catalog:
                 # Decoding proves that the blob is a manifest, and not another user's code or result.
                 return Reply(payload=[(await self._load_manifest(blob)).content])
             case DeleteDataset() as message:
-                await self._delete_dataset(message, request.user)
-                return Reply()
-            case ForgetStorageRoot(root):
-                await self._forget_root(root, request.user)
-                return Reply()
+                handler = functools.partial(self._delete_dataset, message.name, request.user)
+                return Reply(await self._requests.execute_once(str(request.user), message, handler))
+            case ForgetStorageRoot() as message:
+                handler = functools.partial(self._forget_root, message.name, request.user)
+                return Reply(await self._requests.execute_once(str(request.user), message, handler))
             case AwaitScan(scan_id):
-                return Reply(await self._scans.await_scan(scan_id))
-            case RegisterDataset() | RefreshDataset() as change if change.request_id is not None:
-                if info := self._results.find_result(change.request_id):
-                    return Reply(Datasets([info]))
-                scan_key = replace(change, request_id=None)  # Otherwise identical requests share a running scan.
-        scan_id = self._scans.start_scan((request.user, scan_key, request.payload), self._prepare_scan(request))
-        return Reply(await self._scans.await_scan(scan_id))
+                return Reply(await self._scans.await_scan(scan_id, request.user))
+        scan_id = self._scans.start_scan(request, self._prepare_scan(request))
+        return Reply(await self._scans.await_scan(scan_id, request.user))
 
     def get_dataset(self, name: str) -> DatasetInfo:
         return self._get_entry(name).info
@@ -192,7 +192,7 @@ class Catalog:
         metadata: Mapping[str, Any] | None = None,
         patterns: Sequence[FilePattern] = (),
         allow_duplicates: bool = False,
-        request_id: str | None = None,
+        commit: Commit | None = None,
         index_table_blob: str = "",
     ) -> DatasetInfo:
         """Store a data set durably, replacing any other called `name`."""
@@ -208,7 +208,8 @@ class Catalog:
                 name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {})
             )
             entry = _Entry(info, blobs[1], allow_duplicates, index_table_blob)
-            await self._results.commit_result(request_id, info, {DATASET_PREFIX + name: encode(entry)})
+            writes = {DATASET_PREFIX + name: encode(entry)}
+            await (commit(writes, Datasets([info])) if commit else self._store.commit(writes))
             self._remove_entry(name)
             self._entries[name] = entry
             self._cache_manifest(info.manifest_blob, loaded)
@@ -246,13 +247,11 @@ class Catalog:
             self._superseded_blobs.add(blob)
             asyncio.get_running_loop().call_later(SUPERSEDED_RETENTION_SECONDS, self._superseded_blobs.discard, blob)
 
-    async def _delete_dataset(self, message: DeleteDataset, user: str | None) -> None:
-        name = message.name
+    async def _delete_dataset(self, name: str, user: str | None, commit: Commit) -> None:
         async with self._get_lock(DATASET_PREFIX + name):
-            if name in self._entries and self._entries[name].info.manifest_blob == message.manifest_blob:
-                self._authorize_change(name, user)
-                await self._store.commit({DATASET_PREFIX + name: None})
-                self._remove_entry(name)
+            self._authorize_change(self.get_dataset(name).name, user)
+            await commit({DATASET_PREFIX + name: None})
+            self._remove_entry(name)
 
     def _get_lock(self, key: str) -> asyncio.Lock:
         return self._locks.setdefault(key, asyncio.Lock())
@@ -269,10 +268,10 @@ class Catalog:
         if len(loaded.content) <= self._manifests.maxsize:
             self._manifests[blob] = loaded
 
-    async def _forget_root(self, root: str, user: str | None) -> None:
+    async def _forget_root(self, root: str, user: str | None, commit: Commit) -> None:
         if user != ADMIN_USER:
             raise AuthenticationError("only the administrator may forget a storage root")
-        await self._store.commit({ROOT_PREFIX + root[:MAX_NAME_LENGTH]: None})
+        await commit({ROOT_PREFIX + root[:MAX_NAME_LENGTH]: None})
         self._known_roots.discard(root)
 
     def _authorize_change(self, name: str, user: str | None) -> str:
@@ -283,15 +282,12 @@ class Catalog:
         return owner
 
     def _prepare_scan(self, request: Request) -> RunScan:
-        """Check `request`, and return the function that carries it out."""
+        """Return the function that carries out `request`. Mutations are checked there, as they may be repetitions."""
         match request.message:
-            case RegisterDataset(name) as message:
-                _check_registration(message)
-                self._authorize_change(name, request.user)
+            case RegisterDataset() as message:
                 return functools.partial(self._register_dataset, message, request.payload, request.user, None)
-            case RefreshDataset(name) as refresh:
-                self._authorize_change(name, request.user)
-                return functools.partial(self._refresh_dataset, self._get_entry(name), refresh, request.user)
+            case RefreshDataset() as refresh:
+                return functools.partial(self._refresh_dataset, refresh, request.user)
             case CheckFiles():
                 return functools.partial(self._check_files, request.payload)
             case VerifyDataset(name):
@@ -305,10 +301,13 @@ class Catalog:
         user: str | None,
         expected: _Entry | None,
         scan: ClusterScan,
+        commit: Commit,
         allow_missing: bool = False,
     ) -> Datasets:
         """With `expected`, fail if another registration has replaced that entry during the scan."""
         name, allow_duplicates = message.name, message.allow_duplicates
+        _check_registration(message)
+        self._authorize_change(name, user)
         patterns = await run_gil_bound(_decode_patterns, payload)
         previous = self._entries.get(name)
         previous_files = [] if previous is None else await self._load_previous_files(previous, patterns)
@@ -324,7 +323,7 @@ class Catalog:
                 owner = self._authorize_change(name, user)
                 table_blob = await self.url_indexes.store_table(table, files)
                 info = await self.add_dataset(
-                    name, owner, files, message.metadata, patterns, allow_duplicates, message.request_id, table_blob
+                    name, owner, files, message.metadata, patterns, allow_duplicates, commit, table_blob
                 )
         return Datasets([info])
 
@@ -335,11 +334,12 @@ class Catalog:
         return (await self.get_manifest(entry.info.manifest_blob)).files
 
     async def _refresh_dataset(
-        self, entry: _Entry, request: RefreshDataset, user: str | None, scan: ClusterScan
+        self, request: RefreshDataset, user: str | None, scan: ClusterScan, commit: Commit
     ) -> Datasets:
-        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates, request.request_id)
+        entry = self._get_entry(request.name)
+        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
         patterns = await self._blobs.get(entry.patterns_blob)
-        return await self._register_dataset(message, patterns, user, entry, scan, request.allow_missing)
+        return await self._register_dataset(message, patterns, user, entry, scan, commit, request.allow_missing)
 
     async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:
         return await scan.check_files(await run_gil_bound(_decode_patterns, payload), self._known_roots)

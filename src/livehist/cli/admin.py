@@ -23,7 +23,7 @@ def create_token(client: "Client", user: str) -> None:
 @token_app.command("revoke")
 @pass_client
 def revoke_tokens(client: "Client", user: str) -> None:
-    """Revoke every token of USER."""
+    """Revoke every token of USER, and stop their queries."""
     client.revoke_tokens(user)
     print_line(f"Revoked the tokens of {user}")
 

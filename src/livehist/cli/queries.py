@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+from datetime import timedelta
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -14,7 +15,9 @@ if TYPE_CHECKING:
     from livehist.client.client import Client
     from livehist.model.queries import QueryInfo
 
-query_app = typer.Typer(no_args_is_help=True, help="List, attach to and control queries.")
+MAX_SHOWN_TIME = 2.5e11  # `datetime` ends with the year 9999.
+
+query_app = typer.Typer(no_args_is_help=True, help="List, attach to, control, share and delete queries.")
 
 
 def _print_status(info: "QueryInfo") -> None:
@@ -25,6 +28,7 @@ def _print_status(info: "QueryInfo") -> None:
 @pass_client
 def list_queries(client: "Client", limit: Annotated[int, Option(min=1, help="Queries to list.")] = 20) -> None:
     """List your queries, newest first."""
+    infos = client.list_queries(limit)
     rows = [
         (
             info.id,
@@ -32,10 +36,15 @@ def list_queries(client: "Client", limit: Annotated[int, Option(min=1, help="Que
             ", ".join(dataset.name for dataset in info.datasets),
             f"{info.status} {format_percentage(info.event_count, info.total_event_count)}",
             format_time(info.submitted_at),
+            format_quantity(info.stored_byte_count, "B"),
+            format_time(min(info.expires_at, MAX_SHOWN_TIME)) if info.expires_at else "",
         )
-        for info in client.list_queries(limit)
+        for info in infos
     ]
-    print_table(["ID", "Name", "Data sets", "Status", "Submitted"], rows)
+    headers = ["ID", "Name", "Data sets", "Status", "Submitted", ">Size"]
+    if any(info.expires_at for info in infos):
+        headers.append("Expires")
+    print_table(headers, [row[: len(headers)] for row in rows])
 
 
 @query_app.command("attach")
@@ -74,6 +83,46 @@ def cancel_query(client: "Client", query_id: str) -> None:
 def resume_query(client: "Client", query_id: str) -> None:
     """Process the ranges that a stopped or incomplete query lacks."""
     _print_status(client.get_query(query_id).resume())
+
+
+@query_app.command("delete")
+@pass_client
+def delete_queries(
+    client: "Client",
+    query_ids: Annotated[list[str] | None, typer.Argument()] = None,
+    older_than_days: Annotated[
+        float | None, Option(min=0, max=1e6, help="Delete all your queries that ended more than this many days ago.")
+    ] = None,
+    user: Annotated[str | None, Option(help="Administrator: apply --older-than-days to this user instead.")] = None,
+) -> None:
+    """Delete finished queries and their results, by ID or by age. This cannot be undone."""
+    if bool(query_ids) == (older_than_days is not None) or (query_ids and user is not None):
+        raise typer.BadParameter("give either query IDs, or --older-than-days with an optional --user")
+    if older_than_days is not None:
+        deleted_count = client.delete_queries(older_than=timedelta(days=older_than_days), user=user)
+        print_line(f"Deleted {deleted_count:,} {'query' if deleted_count == 1 else 'queries'}")
+    # Every ID is resolved first, so that a mistyped one deletes nothing.
+    for query in list(map(client.get_query, dict.fromkeys(query_ids or []))):
+        query.delete()
+        print_line(f"Deleted query {query.id}")
+
+
+def _print_readers(info: "QueryInfo") -> None:
+    print_line(f"Query {info.id} is shared with {', '.join(info.shared_with) or 'no other user'}")
+
+
+@query_app.command("share")
+@pass_client
+def share_query(client: "Client", query_id: str, user: str) -> None:
+    """Let USER attach to a query and read its logs."""
+    _print_readers(client.get_query(query_id).share(user))
+
+
+@query_app.command("unshare")
+@pass_client
+def unshare_query(client: "Client", query_id: str, user: str) -> None:
+    """Withdraw USER's access to a query."""
+    _print_readers(client.get_query(query_id).unshare(user))
 
 
 @query_app.command("logs")

@@ -3,7 +3,9 @@
 import difflib
 import os
 import secrets
+import warnings
 from collections.abc import Callable, Iterable, Mapping
+from datetime import timedelta
 from types import ModuleType
 from typing import Any, Self
 
@@ -13,7 +15,7 @@ import numpy as np
 from livehist.catalog.file_lists import add_local_path, check_metadata, parse_dataset
 from livehist.client.connection import LeaderConnection
 from livehist.client.plans import PlanCache
-from livehist.client.query import Query
+from livehist.client.query import Query, check_string
 from livehist.client.settings import ClientSettings, resolve_settings
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.model import client_messages as messages
@@ -33,10 +35,10 @@ ReportProgress = Callable[[int, int], None]
 DatasetNames = str | DatasetInfo | Iterable[str | DatasetInfo] | Mapping[str, Mapping[str, Any] | None]
 
 
-def _check_string(parameter: str, value: object) -> str:
-    if not isinstance(value, str):
-        raise InvalidRequestError(f"{parameter} must be a string, not {value!r}")
-    return str(value)
+def _warn_if_unreadable(query_count: int, action: str) -> None:
+    if query_count:
+        message = f"up to {query_count} archived queries were not {action}, because no master can read their records"
+        warnings.warn(message, RuntimeWarning, stacklevel=3)
 
 
 def _encode_patterns(patterns: Iterable[FilePattern]) -> bytes:
@@ -103,7 +105,7 @@ class Client:
         """
         specification = parse_dataset(name, patterns, tree)
         metadata = check_metadata(name, specification.metadata) | check_metadata(name, metadata)
-        request = messages.RegisterDataset(name, metadata, bool(allow_duplicates), secrets.token_hex(8))
+        request = messages.RegisterDataset(name, metadata, bool(allow_duplicates))
         response = self._run_scan(request, [_encode_patterns(specification.patterns)], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
 
@@ -114,9 +116,7 @@ class Client:
 
         Without `allow_missing`, fail if all files of a directory have disappeared, as on an unmounted file system.
         """
-        response = self._run_scan(
-            messages.RefreshDataset(name, secrets.token_hex(8), bool(allow_missing)), [], report_progress
-        )
+        response = self._run_scan(messages.RefreshDataset(name, bool(allow_missing)), [], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
 
     def verify_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> list[str]:
@@ -126,7 +126,7 @@ class Client:
 
     def delete_dataset(self, name: str) -> None:
         """Remove `name` from the catalog. Its files, and the queries that were submitted with it, are not affected."""
-        self._connection.call(messages.DeleteDataset(name, self.get_dataset(name).manifest_blob))
+        self._connection.call(messages.DeleteDataset(check_string("name", name)))
 
     def check_files(self, patterns: Any, tree: str = "Events") -> messages.CheckedFiles:
         """Scan without registering. Return the readable files as `patterns`, and a message per other in `problems`."""
@@ -137,7 +137,7 @@ class Client:
         return self._connection.call(messages.ListDatasets()).get_message(messages.Datasets).datasets
 
     def get_dataset(self, name: str) -> DatasetInfo:
-        request = messages.ListDatasets(_check_string("name", name))
+        request = messages.ListDatasets(check_string("name", name))
         return self._connection.call(request).get_message(messages.Datasets).datasets[0]
 
     def list_files(self, name: str) -> list[FileRecord]:
@@ -179,13 +179,28 @@ class Client:
 
     def get_query(self, query_id: str) -> Query:
         """Attach to a running or finished query."""
-        request = messages.ListQueries(_check_string("query_id", query_id).strip())
+        request = messages.ListQueries(check_string("query_id", query_id).strip())
         info = self._connection.call(request).get_message(messages.Queries).queries[0]
         return Query(self._connection, self._plans, info)
 
     def list_queries(self, limit: int = 100) -> list[QueryInfo]:
-        """Return the caller's queries, newest first."""
-        return self._connection.call(messages.ListQueries(limit=limit)).get_message(messages.Queries).queries
+        """Return the caller's queries, newest first. Warns if some are unreadable."""
+        listing = self._connection.call(messages.ListQueries(limit=limit)).get_message(messages.Queries)
+        _warn_if_unreadable(listing.unreadable_count, "listed")
+        return listing.queries
+
+    def delete_queries(self, *, older_than: timedelta, user: str | None = None) -> int:
+        """Delete the caller's queries that ended more than `older_than` ago, and return their number.
+
+        The administrator may name another `user`.
+        """
+        if not isinstance(older_than, timedelta) or older_than < timedelta(0):
+            raise InvalidRequestError(f"older_than must be a non-negative datetime.timedelta, not {older_than!r}")
+        owner = None if user is None else check_string("user", user)
+        request = messages.DeleteOldQueries(older_than.total_seconds(), owner)
+        result = self._connection.call(request).get_message(messages.DeletedQueries)
+        _warn_if_unreadable(result.unreadable_count, "deleted")
+        return result.deleted_count
 
     def get_cluster_status(self) -> messages.ClusterStatus:
         return self._connection.call(messages.GetClusterStatus()).get_message(messages.ClusterStatus)
@@ -197,7 +212,7 @@ class Client:
         return token
 
     def revoke_tokens(self, user: str) -> None:
-        """Administrator only: revoke every token of `user`."""
+        """Administrator only: revoke every token of `user`, and stop their queries."""
         self._connection.call(messages.RevokeTokens(user))
 
     def forget_storage_root(self, name: str) -> None:

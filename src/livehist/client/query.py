@@ -9,11 +9,12 @@ from typing import Any, Literal, NamedTuple
 
 from livehist.client.connection import LeaderConnection, run_in_thread
 from livehist.client.plans import PlanCache
-from livehist.errors import IncompleteResultError, QueryCancelledError, QueryFailedError
+from livehist.errors import IncompleteResultError, InvalidRequestError, QueryCancelledError, QueryFailedError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import (
     ClusterStatus,
     ControlQuery,
+    DeleteQuery,
     GetClusterStatus,
     GetLogs,
     GetView,
@@ -21,6 +22,7 @@ from livehist.model.client_messages import (
     Logs,
     OutputSelection,
     Queries,
+    ShareQuery,
     ViewHeader,
 )
 from livehist.model.queries import LogRecord, QueryInfo, Status
@@ -47,6 +49,12 @@ def _build_selections(outputs: OutputKeys | None) -> tuple[OutputSelection, ...]
         key if isinstance(key, OutputSelection) else OutputSelection(key if isinstance(key, tuple) else (key,))
         for key in ([outputs] if isinstance(outputs, str) else outputs)
     )
+
+
+def check_string(parameter: str, value: object) -> str:
+    if not isinstance(value, str):
+        raise InvalidRequestError(f"{parameter} must be a string, not {value!r}")
+    return str(value)
 
 
 def check_result(view: View) -> None:
@@ -160,13 +168,25 @@ class Query:
         """Process the ranges that a stopped or incomplete query lacks."""
         return self._control("resume")
 
+    def delete(self) -> None:
+        """Delete the query, which must have ended, and its result. This cannot be undone."""
+        self._connection.call(DeleteQuery(self.id))
+
+    def share(self, user: str) -> QueryInfo:
+        """Let `user` read the query's views, logs and timeline through `Client.get_query(query.id)`."""
+        return self._fetch_info(ShareQuery(self.id, check_string("user", user), may_read=True))
+
+    def unshare(self, user: str) -> QueryInfo:
+        """Withdraw the access that `share` gave to `user`."""
+        return self._fetch_info(ShareQuery(self.id, check_string("user", user), may_read=False))
+
     def __repr__(self) -> str:
         return f"<Query {self.id} {self._info.name!r}>"
 
     def _control(self, action: Literal["stop", "cancel", "resume"]) -> QueryInfo:
         return self._fetch_info(ControlQuery(self.id, action))
 
-    def _fetch_info(self, request: ListQueries | ControlQuery) -> QueryInfo:
+    def _fetch_info(self, request: ListQueries | ControlQuery | ShareQuery) -> QueryInfo:
         return self._update_info(self._connection.call(request).get_message(Queries).queries[0])
 
     def _update_info(self, info: QueryInfo) -> QueryInfo:

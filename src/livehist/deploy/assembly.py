@@ -65,6 +65,7 @@ def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExi
         blobs=blobs,
         memory_limit_bytes=config.memory_limit_bytes or psutil.virtual_memory().total // 2,
         retention_seconds=config.retention_seconds,
+        user_quota_bytes=config.user_quota_bytes,
     )
     return Assembly(server, [server.run] if member is None else [member.run, server.run, blobs.scrub_blobs])
 

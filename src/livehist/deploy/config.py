@@ -86,7 +86,8 @@ class MasterConfig(NodeConfig, kw_only=True, tag="master"):
     site_names: list[Name]
     admin_token: Secret
     memory_limit_bytes: PositiveInt | None = None
-    retention_seconds: Annotated[float, Meta(gt=0)] = 30 * 86400.0
+    retention_seconds: Annotated[float, Meta(gt=0)] | None = None
+    user_quota_bytes: PositiveInt = 100 * 10**9
     etcd: EtcdConfig | None = None
 
     def __post_init__(self) -> None:

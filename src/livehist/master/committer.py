@@ -15,6 +15,7 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.storage.blob_names import SMALL_BLOB_BYTES
+from livehist.storage.request_log import Commit
 from livehist.tasks import get_time, run_sized
 
 LOAD_RETRY_SECONDS = 0.5
@@ -22,7 +23,7 @@ MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
 
 
 class Committer:
-    """While it runs, it is the only writer of its query's state."""
+    """While it runs, it is the only writer of its query's status and outputs."""
 
     def __init__(self, query: StoredQuery, job: ClusterJob, machine: MasterMachine, queue: CommitQueue) -> None:
         self.query = query
@@ -34,6 +35,7 @@ class Committer:
         self._batches: list[Partial] = []
         self._event_count_by_site: Counter[str] = Counter()
         self._end_command: EndQuery | None = None
+        self._end_commit: Commit | None = None
         self._wakeup = asyncio.Event()
         self._next_commit_at = -math.inf
 
@@ -52,8 +54,10 @@ class Committer:
         self.backlog_bytes += batch.byte_count
         self._wakeup.set()
 
-    def request_end(self, command: EndQuery) -> None:
-        self._end_command = self._end_command or command
+    def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
+        """The first command wins. `commit` is that of the client's request, if there is one."""
+        if self._end_command is None:
+            self._end_command, self._end_commit = command, commit
         self._wakeup.set()
 
     async def run(self) -> None:
@@ -131,4 +135,4 @@ class Committer:
         coverage = self.query.state.coverage
         missing = {reason: chunks - coverage for reason, chunks in command.missing_chunks_by_reason.items()}
         missing = {reason: chunks for reason, chunks in missing.items() if chunks}
-        await self.query.commit_status(command.status, command.error, missing)
+        await self.query.commit_status(command.status, command.error, missing, self._end_commit)

@@ -2,21 +2,19 @@
 
 import asyncio
 import contextlib
-from dataclasses import dataclass
-
-from msgspec.structs import replace
+import math
 
 from livehist import metrics
 from livehist.catalog import catalog
 from livehist.errors import InvalidRequestError, UnavailableError
-from livehist.execution.profile import check_client_profile
+from livehist.master.client_service import ClientService
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.query_runner import QueryRunner
 from livehist.master.query_table import QueryTable
+from livehist.master.settings import LeaderSettings
+from livehist.master.stored_query import QueryStorage
 from livehist.master.tokens import TokenTable
-from livehist.master.views import ViewPublisher
-from livehist.model import client_messages as messages
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Report
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.model.queries import Status
@@ -25,39 +23,32 @@ from livehist.scheduling.commands import Send
 from livehist.scheduling.ticker import call_periodically
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
+from livehist.storage.request_log import RequestLog
 from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
 MAX_EXPIRY_INTERVAL_SECONDS = 60.0
+QUOTA_CHECK_INTERVAL_SECONDS = 1.0
 ARCHIVE_LOAD_SECONDS = 5.0
-
-
-@dataclass(frozen=True)
-class LeaderSettings:
-    name: str
-    address: str
-    site_names: list[str]
-    admin_token: str
-    profile: dict[str, str]
-    memory_limit_bytes: int
-    retention_seconds: float
 
 
 class Leader:
     def __init__(
         self, settings: LeaderSettings, store: FencedStore, blobs: ReplicatedBlobStore, network: Network
     ) -> None:
+        self._requests = RequestLog(store)
         self.tasks = TaskSet()
         self.tokens = TokenTable(store, settings.admin_token)
-        self.catalog = catalog.Catalog(store, blobs, network, self._locate_sites)
+        self.catalog = catalog.Catalog(store, self._requests, blobs, network, self._locate_sites)
         self.is_loaded = False
         self._settings = settings
         self._store = store
         self._blobs = blobs
         self._network = network
         self._machine = MasterMachine(settings.address, store.term, settings.profile, settings.site_names)
-        self._table = QueryTable(store, blobs, self.catalog)
+        storage = QueryStorage(store, blobs, settings.retention_seconds)
+        self._table = QueryTable(storage, self.catalog, settings.user_quota_bytes)
         self._runner = QueryRunner(
             self._table,
             self._machine,
@@ -66,16 +57,20 @@ class Leader:
             settings.memory_limit_bytes,
             self._execute_commands,
         )
-        self._views = ViewPublisher()
+        self._clients = ClientService(
+            settings, store.term, self._requests, self.tokens, self.catalog, self._table, self._runner, self._machine
+        )
         self._topology_version = 0
 
     async def start(self) -> None:
         """Load every committed record, and only then serve: a job that this leader does not know counts as ended."""
-        await asyncio.gather(self.tokens.load(), self.catalog.load(), self._table.load())
+        await asyncio.gather(self.tokens.load(), self.catalog.load(), self._table.load(), self._requests.load())
         queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
         await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
         self.is_loaded = True
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
+        self.tasks.spawn(call_periodically(self._runner.enforce_quotas, QUOTA_CHECK_INTERVAL_SECONDS))
+        self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
@@ -90,7 +85,7 @@ class Leader:
             # The lease depends on clock rates. Only this read proves that no later term has answered a client.
             confirmation = self.tasks.spawn(self._store.confirm_leadership())
             try:
-                return await self._handle_user_request(request, request.user)
+                return await self._clients.handle_request(request, request.user)
             finally:
                 await confirmation
         match request.message:
@@ -105,51 +100,6 @@ class Leader:
 
     async def _get_artifact(self, digest: str) -> Buffer:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
-
-    async def _handle_user_request(self, request: Request, user: str) -> Reply:
-        match message := request.message:
-            case messages.Submit():
-                return await self._submit_query(message, request.payload, user)
-            case messages.GetView(query_id):
-                query = await self._table.get_query(query_id, user)
-                reply = await self._views.get_view(query, message)
-                if query.status.is_final:
-                    self._runner.retain_result(query)
-                return reply
-            case messages.ControlQuery(query_id, action):
-                query = await self._table.get_query(query_id, user)
-                if action == "resume":
-                    await self._runner.resume_query(query)
-                else:
-                    await self._runner.end_query(query, Status.STOPPED if action == "stop" else Status.CANCELLED)
-                return Reply(messages.Queries([query.info]))
-            case messages.ListQueries(None, limit):
-                return Reply(messages.Queries(await self._table.list_queries(user, limit)))
-            case messages.ListQueries(str(query_id)):
-                return Reply(messages.Queries([(await self._table.get_query(query_id, user)).info]))
-            case messages.GetLogs(query_id):
-                query = await self._table.get_query(query_id, user)
-                return Reply(messages.Logs(list(query.logs), query.timeline))
-            case messages.GetClusterStatus():
-                return Reply(self._describe_cluster())
-            case messages.CreateToken():
-                await self.tokens.create_token(user, message.user, message.token)
-                return Reply()
-            case messages.RevokeTokens():
-                await self.tokens.revoke_tokens(user, message.user)
-                return Reply()
-        if isinstance(message, catalog.REQUEST_TYPES):
-            return await self.catalog.handle_request(request)
-        raise InvalidRequestError(f"a master does not serve {type(message).__name__} to clients")
-
-    async def _submit_query(self, request: messages.Submit, payload: Buffer, user: str) -> Reply:
-        check_client_profile(self._settings.profile, request.profile, "the client")
-        artifacts = decode(payload, dict[str, bytes])
-        if digests := self._table.list_missing_artifacts(request, artifacts):
-            return Reply(messages.MissingArtifacts(digests))
-        # The query records the profile of the executors, whose platform may differ from the client's.
-        await self._runner.submit_query(replace(request, profile=self._settings.profile), artifacts, user)
-        return Reply(messages.Queries([(await self._table.get_query(request.query_id, user)).info]))
 
     async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:
         batch = await run_sized(len(payload), Partial.decode, payload)
@@ -199,25 +149,16 @@ class Leader:
         )
 
     async def _archive_and_expire_queries(self) -> None:
+        retention_seconds = self._settings.retention_seconds or math.inf
         while True:
+            await self._table.compact_archive()
             with contextlib.suppress(UnavailableError):  # Repeated in the next iteration.
                 await self._table.archive_queries()
-            await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_SECONDS, self._settings.retention_seconds / 2))
-            await self._table.expire_queries(self._settings.retention_seconds)
+            await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_SECONDS, retention_seconds / 2))
+            await self._table.expire_queries(retention_seconds)
 
     def _locate_sites(self) -> dict[str, catalog.SiteLocation | None]:
         locations: dict[str, catalog.SiteLocation | None] = dict.fromkeys(self._settings.site_names)
         for name, site in self._machine.children.items():
             locations[name] = catalog.SiteLocation(site.report.address, list(site.capacity.servers_by_root))
         return locations
-
-    def _describe_cluster(self) -> messages.ClusterStatus:
-        sites = {name: messages.SiteStatus(name, False, {}, 0, []) for name in self._settings.site_names}
-        for name, site in self._machine.children.items():
-            roots = list(site.capacity.servers_by_root)
-            sites[name] = messages.SiteStatus(
-                name, True, site.capacity.slots_by_worker, site.report.busy_slot_count, roots
-            )
-        queries = [*(committer.query for committer in self._runner.committers.values()), *self._runner.list_queued()]
-        infos = [query.info for query in queries]
-        return messages.ClusterStatus(self._settings.name, self._store.term, list(sites.values()), infos)

@@ -3,18 +3,19 @@
 import asyncio
 import heapq
 import logging
+from collections.abc import Callable
 
 import zstandard
 
 from livehist.catalog.catalog import ADMIN_USER
 from livehist.errors import UnavailableError
 from livehist.master.archived_blobs import ArchivedBlobNames
-from livehist.master.records import ARCHIVE_PREFIX, RECORD_FORMAT_VERSION, ArchiveSegment, EncodedQuery
-from livehist.master.stored_query import StoredQuery
-from livehist.model.codec import check_format_version, decode, encode
+from livehist.master.records import ARCHIVE_PREFIX, ArchiveSegment, EncodedQuery, StorageUsage, check_record_version
+from livehist.master.stored_query import QueryStorage, StoredQuery
+from livehist.model.client_messages import DeletedQueries, Queries
+from livehist.model.codec import decode, encode
 from livehist.model.queries import QueryInfo
-from livehist.storage.fenced import FencedStore
-from livehist.storage.replication import ReplicatedBlobStore
+from livehist.storage.fenced import Entries
 from livehist.tasks import get_time
 
 logger = logging.getLogger(__name__)
@@ -26,10 +27,11 @@ _LOSS_TIMEOUT_SECONDS = 15.0
 class QueryArchive:
     """A query is either in the metadata store or in one segment. Callers serialize the methods that commit."""
 
-    def __init__(self, store: FencedStore, blobs: ReplicatedBlobStore) -> None:
+    def __init__(self, storage: QueryStorage) -> None:
         self.blob_names = ArchivedBlobNames()
-        self._store = store
-        self._blobs = blobs
+        self._storage = storage
+        self._store = storage.store
+        self._blobs = storage.blobs
         self._segments: dict[str, ArchiveSegment] = {}  # By key.
         self._unreadable_since: dict[str, float] = {}  # By blob name.
 
@@ -37,9 +39,12 @@ class QueryArchive:
     def query_count(self) -> int:
         return sum(segment.query_count for segment in self._segments.values())
 
+    def list_usages(self, user: str) -> list[StorageUsage]:
+        return [segment.usage_by_user.get(user, StorageUsage()) for segment in self._segments.values()]
+
     def add_segment(self, key: str, value: bytes) -> None:
         self._segments[key] = decode(value, ArchiveSegment)
-        check_format_version(key, self._segments[key].format_version, RECORD_FORMAT_VERSION)
+        check_record_version(key, self._segments[key].format_version)
         self.blob_names.add_unloaded_segment(key, self._segments[key].names_blob)
 
     def find_segment_key(self, query_id: str) -> str | None:
@@ -62,6 +67,9 @@ class QueryArchive:
 
     async def add_queries(self, queries: list[StoredQuery]) -> None:
         """Move `queries`, which are finished and locked, from the metadata store to a new segment."""
+        await self._commit_segment(queries, dict.fromkeys(key for query in queries for key in query.record_keys))
+
+    async def _commit_segment(self, queries: list[StoredQuery], deletions: Entries) -> None:
         names = sorted({name for query in queries for name in query.list_blobs()})
         segment_blobs = []
         try:
@@ -69,10 +77,9 @@ class QueryArchive:
                 content = await asyncio.to_thread(zstandard.compress, encode(value))
                 segment_blobs.append(await self._blobs.put("archive", [content]))
             records_blob, names_blob = segment_blobs
-            segment = ArchiveSegment.from_infos([query.state.info for query in queries], records_blob, names_blob)
+            segment = ArchiveSegment.from_infos([query.info for query in queries], records_blob, names_blob)
             key = ARCHIVE_PREFIX + records_blob
-            deletions = dict.fromkeys(record_key for query in queries for record_key in query.record_keys)
-            await self._store.commit({key: encode(segment)} | deletions)
+            await self._store.commit({key: encode(segment), **deletions})
             self._segments[key] = segment
             self._add_references(key, names)
         finally:
@@ -82,50 +89,85 @@ class QueryArchive:
     async def restore_query(self, query_id: str, key: str) -> StoredQuery:
         """Move a query back to the metadata store from the segment at `key`."""
         query = self._decode_query((await self._read_records(self._segments[key]))[query_id])
-        segment = self._segments[key].exclude_query(query_id)
+        segment = self._segments[key].exclude_query(query.info)
         await self._store.commit(query.encode_entries() | {key: encode(segment)})
         self._segments[key] = segment
         return query
 
-    async def list_queries(self, user: str, limit: int, other_infos: list[QueryInfo]) -> list[QueryInfo]:
+    async def list_queries(self, user: str, limit: int, other_infos: list[QueryInfo]) -> Queries:
         """Return the newest among `other_infos` and the archived queries that `user` may see."""
-        infos = _select_newest(other_infos, limit)
+        infos, unreadable_count = _select_newest(other_infos, limit), 0
         for segment in sorted(self._segments.values(), key=lambda segment: -segment.last_submitted_at):
             if len(infos) >= limit and all(info.submitted_at >= segment.last_submitted_at for info in infos):
                 break
-            if user in (ADMIN_USER, *segment.users):
-                records = await self._read_records_unless_lost(segment)
-                query_ids = [key for key, record in records.items() if user in (record.user, ADMIN_USER)]
-                infos += [self._decode_query(records[key]).info for key in query_ids if segment.has_query(key)]
-                infos = _select_newest(infos, limit)
-        return infos
+            if user not in (ADMIN_USER, *segment.users):
+                continue
+            if (records := await self._read_records_unless_lost(segment)) is None:
+                unreadable_count += segment.get_max_query_count(user)
+                continue
+            query_ids = [key for key, record in records.items() if user in (record.user, ADMIN_USER)]
+            infos += [self._decode_query(records[key]).info for key in query_ids if segment.has_query(key)]
+            infos = _select_newest(infos, limit)
+        return Queries(infos, unreadable_count)
+
+    def list_uncompacted_keys(self) -> list[str]:
+        return [key for key, segment in self._segments.items() if not segment.is_compact]
+
+    async def compact_segment(self, key: str) -> None:
+        """Release the blobs of the queries that have left the segment at `key`, if it still exists."""
+        if key in self._segments:
+            await self._rewrite_segment(key, await self._read_records(self._segments[key]), lambda _: False)
+
+    async def delete_queries(self, user: str, is_deleted: Callable[[StoredQuery], bool]) -> DeletedQueries:
+        """Delete the queries that satisfy `is_deleted`, all of which belong to `user`."""
+        result = DeletedQueries(0)
+        for key, segment in [item for item in self._segments.items() if user in item[1].users]:
+            if (records := await self._read_records_unless_lost(segment)) is None:
+                result.unreadable_count += segment.get_max_query_count(user)
+            else:
+                result.deleted_count += await self._rewrite_segment(key, records, is_deleted)
+        return result
 
     async def expire_segments(self, cutoff: float) -> None:
         for key in [key for key, segment in self._segments.items() if segment.last_committed_at < cutoff]:
-            await self._store.commit({key: None})
-            del self._segments[key]
-            for name in self.blob_names.remove_segment(key):
-                self._blobs.release(name)
+            await self._replace_segment(key, [])
+
+    async def _rewrite_segment(
+        self, key: str, records: dict[str, EncodedQuery], is_deleted: Callable[[StoredQuery], bool]
+    ) -> int:
+        """Return the number of deleted queries."""
+        segment = self._segments[key]
+        queries = (self._decode_query(records[query_id]) for query_id in segment.query_ids.split())
+        retained = [query for query in queries if not is_deleted(query)]
+        if len(retained) < segment.query_count or not segment.is_compact:
+            await self._replace_segment(key, retained)
+        return segment.query_count - len(retained)
+
+    async def _replace_segment(self, key: str, queries: list[StoredQuery]) -> None:
+        await (self._commit_segment(queries, {key: None}) if queries else self._store.commit({key: None}))
+        del self._segments[key]
+        for name in self.blob_names.remove_segment(key):
+            self._blobs.release(name)
 
     def _add_references(self, key: str, names: list[str]) -> None:
-        if key in self._segments:  # It may have expired during the read of `names`.
+        if key in self._segments:  # It may have been removed during the read of `names`.
             self.blob_names.add_segment(key, names)
 
     def _decode_query(self, record: EncodedQuery) -> StoredQuery:
-        return StoredQuery.decode_records(record.definition, record.state, self._store, self._blobs)
+        return StoredQuery.decode_records(record.definition, record.state, self._storage)
 
     async def _read_records(self, segment: ArchiveSegment) -> dict[str, EncodedQuery]:
         return decode(await self._read_blob(segment.records_blob), dict[str, EncodedQuery])
 
-    async def _read_records_unless_lost(self, segment: ArchiveSegment) -> dict[str, EncodedQuery]:
-        """The client repeats a listing after a brief outage. A lost segment must not hide all other queries."""
+    async def _read_records_unless_lost(self, segment: ArchiveSegment) -> dict[str, EncodedQuery] | None:
+        """The client repeats its request after a brief outage. A lost segment must not hide all other queries."""
         try:
             records = await self._read_records(segment)
         except UnavailableError as error:
             if get_time() - self._unreadable_since.setdefault(segment.records_blob, get_time()) < _LOSS_TIMEOUT_SECONDS:
                 raise
-            logger.warning("a listing omits %d archived queries: %s", segment.query_count, error)
-            return {}
+            logger.warning("%d archived queries are unreadable: %s", segment.query_count, error)
+            return None
         self._unreadable_since.pop(segment.records_blob, None)
         return records
 

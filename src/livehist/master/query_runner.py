@@ -1,10 +1,12 @@
 """Admits queries by memory, runs their jobs, and applies stop, cancel and resume."""
 
 import asyncio
+import functools
 from collections import Counter
 from collections.abc import Callable
 
 from cachetools import LRUCache
+from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
 from livehist.execution.profile import check_profile
@@ -16,6 +18,7 @@ from livehist.master.query_table import QueryTable
 from livehist.master.stored_query import StoredQuery
 from livehist.model.client_messages import Submit
 from livehist.model.queries import Job, Status
+from livehist.storage.request_log import Commit
 from livehist.tasks import TaskSet, get_time
 
 MAX_RUNNING_QUERIES = 100
@@ -65,15 +68,14 @@ class QueryRunner:
         self._wakeup = asyncio.Event()
         self._plan_lock = asyncio.Lock()
 
-    async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str) -> None:
+    async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str, commit: Commit) -> None:
         if sum(query.state.info.user == user for query in self._queued.values()) >= MAX_QUEUED_QUERIES_PER_USER:
             raise InvalidRequestError(f"user {user!r} already has {MAX_QUEUED_QUERIES_PER_USER} queued queries")
         is_admitted = not self._queued and self._has_capacity()
         self._starting_count += is_admitted
         try:
             status = Status.RUNNING if is_admitted else Status.QUEUED
-            if query := await self._table.create_query(request, artifacts, user, status):
-                await self.add_query(query)
+            await self.add_query(await self._table.create_query(request, artifacts, user, status, commit))
         finally:
             self._starting_count -= is_admitted
             self._wakeup.set()
@@ -86,22 +88,40 @@ class QueryRunner:
             elif query.status is Status.QUEUED:
                 self._enqueue(query)
 
-    async def resume_query(self, query: StoredQuery) -> None:
+    async def resume_query(self, query: StoredQuery, commit: Commit) -> None:
         async with query.lock:
+            if query.status is Status.CANCELLED:
+                raise InvalidRequestError(f"query {query.id} was cancelled, so it cannot be resumed; submit it again")
             if query.status.is_final and query.status is not Status.COMPLETE:
                 check_profile(self._profile, query.definition.profile, f"query {query.id}")
-                await query.commit_status(Status.QUEUED)
+                if violation := self._table.find_quota_violation(query.user):
+                    raise InvalidRequestError(violation)
+                await query.commit_status(Status.QUEUED, commit=commit)
                 self._enqueue(query)
 
-    async def end_query(self, query: StoredQuery, status: Status) -> None:
+    async def end_query(
+        self, query: StoredQuery, status: Status, error: str | None = None, commit: Commit | None = None
+    ) -> None:
         async with query.lock:
             if not query.status.is_final and query.id not in self.committers:
                 self._queued.pop(query.id, None)
-                await query.commit_status(status)
+                await query.commit_status(status, error, commit=commit)
         if committer := self.committers.get(query.id):
-            committer.request_end(EndQuery(committer.job, status))
+            committer.request_end(EndQuery(committer.job, status, error), commit)
             while self.committers.get(query.id) is committer and not query.status.is_final:
                 await query.wait_for_commit(timeout=1.0)
+
+    def enforce_quotas(self) -> None:
+        """End the running queries of users who have reached their quota as incomplete, so that they can be resumed."""
+        find_violation = functools.cache(self._table.find_quota_violation)
+        for committer in self.committers.values():
+            job = committer.job
+            if job.has_plan and job.plan.all_chunks and (violation := find_violation(job.spec.user)):
+                missing = {violation: BitMap(job.plan.all_chunks)}
+                committer.request_end(EndQuery(job, Status.INCOMPLETE, missing_chunks_by_reason=missing))
+
+    def list_active(self) -> list[StoredQuery]:
+        return [*(committer.query for committer in self.committers.values()), *self.list_queued()]
 
     def list_queued(self) -> list[StoredQuery]:
         """Return the queued queries in admission order: users with fewer running queries first, then oldest first."""

@@ -1,4 +1,4 @@
-"""Every retained query: submission, look-up, code artifacts, archiving and expiry."""
+"""Every retained query: submission, look-up, code artifacts, quotas, archiving and deletion."""
 
 import asyncio
 import contextlib
@@ -7,13 +7,13 @@ import hashlib
 import itertools
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
-from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, UnavailableError
 from livehist.master.query_archive import QueryArchive
 from livehist.master.records import (
     ARCHIVE_PREFIX,
@@ -23,15 +23,15 @@ from livehist.master.records import (
     STATE_PREFIX,
     QueryDefinition,
     QueryState,
+    StorageUsage,
 )
-from livehist.master.stored_query import StoredQuery
+from livehist.master.stored_query import QueryStorage, StoredQuery
 from livehist.model.chunks import ChunkPlan
-from livehist.model.client_messages import Submit
+from livehist.model.client_messages import DeletedQueries, Queries, Submit
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
-from livehist.storage.fenced import FencedStore
-from livehist.storage.replication import ReplicatedBlobStore
+from livehist.storage.request_log import Commit
 from livehist.tasks import run_gil_bound, run_sized
 
 PLAN_CACHE_CHUNKS = 500_000
@@ -39,20 +39,22 @@ MAX_INLINE_PLAN_CHUNKS = 500
 MAX_SUBMISSION_BYTES = 1024**2
 SEGMENT_BYTES = 2 * 1024**2  # Of records, before compression.
 MAX_RETAINED_QUERIES = 1_000_000  # The leader holds the names of their blobs in memory.
+MAX_RETAINED_QUERIES_PER_USER = 250_000
 MAX_CONCURRENT_ARTIFACT_WRITES = 32  # Each needs a connection to every other master.
 
 
 class QueryTable:
-    def __init__(self, store: FencedStore, blobs: ReplicatedBlobStore, catalog: Catalog) -> None:
+    def __init__(self, storage: QueryStorage, catalog: Catalog, user_quota_bytes: int) -> None:
         self.queries: dict[str, StoredQuery] = {}  # Those that are not archived.
-        self.archive = QueryArchive(store, blobs)
+        self.archive = QueryArchive(storage)
         self._archive_lock = asyncio.Lock()
-        self._store = store
-        self._blobs = blobs
+        self._storage = storage
+        self._store = storage.store
+        self._blobs = storage.blobs
+        self._user_quota_bytes = user_quota_bytes
         self._catalog = catalog
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
         self._pinned_artifacts: dict[str, dict[str, str]] = {}  # By the ID of a query that is being submitted.
-        self._submission_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._artifact_write_permits = asyncio.Semaphore(MAX_CONCURRENT_ARTIFACT_WRITES)
         self._plans: LRUCache[tuple[object, ...], ChunkPlan] = LRUCache(
@@ -67,22 +69,40 @@ class QueryTable:
                 self.archive.add_segment(key, value)
             elif key.startswith(STATE_PREFIX):
                 definition = entries[DEFINITION_PREFIX + key.removeprefix(STATE_PREFIX)]
-                queries.append(StoredQuery.decode_records(definition, value, self._store, self._blobs))
+                queries.append(StoredQuery.decode_records(definition, value, self._storage))
         for query in sorted(queries, key=lambda query: query.state.info.submitted_at):
             self._add_query(query)
 
-    async def get_query(self, query_id: str, user: str) -> StoredQuery:
+    async def get_query(self, query_id: str, user: str, *, is_change: bool = False) -> StoredQuery:
+        """The owner and the administrator may change a query. The users that it is shared with may read it."""
         if query_id not in self.queries:
             async with self._archive_lock:
                 if key := self.archive.find_segment_key(query_id):
                     self._add_query(await self.archive.restore_query(query_id, key))
         if query_id not in self.queries:
-            raise NotFoundError(f"no query has the ID {query_id[:100]!r}; it may have expired")
-        if user not in (self.queries[query_id].state.info.user, ADMIN_USER):
-            raise AuthenticationError(f"query {query_id} belongs to another user")
-        return self.queries[query_id]
+            raise NotFoundError(f"no query has the ID {query_id[:100]!r}; it may have been deleted or have expired")
+        query = self.queries[query_id]
+        if user not in (query.user, ADMIN_USER):
+            if user not in query.state.info.shared_with:
+                raise AuthenticationError(f"query {query_id} belongs to another user")
+            if is_change:
+                raise AuthenticationError(f"query {query_id} is shared with user {user!r} for reading only")
+        return query
 
-    async def list_queries(self, user: str, limit: int) -> list[QueryInfo]:
+    def find_quota_violation(self, user: str, added_query_count: int = 0) -> str | None:
+        """Return the reason why `user` may store no more outputs, or not `added_query_count` more queries."""
+        byte_counts = [query.stored_byte_count for query in self.queries.values() if query.state.info.user == user]
+        usage = StorageUsage(len(byte_counts) + added_query_count, sum(byte_counts))
+        usage = functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
+        if usage.byte_count >= self._user_quota_bytes:
+            excess = f"stores {usage.byte_count:,} bytes; the quota (user_quota_bytes) is {self._user_quota_bytes:,}"
+        elif added_query_count and usage.query_count > MAX_RETAINED_QUERIES_PER_USER:
+            excess = f"has reached the quota of {MAX_RETAINED_QUERIES_PER_USER:,} stored queries"
+        else:
+            return None
+        return f"user {user!r} {excess}; delete results with query.delete() or `livehist query delete`"
+
+    async def list_queries(self, user: str, limit: int) -> Queries:
         infos = [query.info for query in self.queries.values() if user in (query.state.info.user, ADMIN_USER)]
         return await self.archive.list_queries(user, limit, infos)
 
@@ -116,52 +136,90 @@ class QueryTable:
         return plan
 
     async def create_query(
-        self, request: Submit, artifacts: dict[str, bytes], user: str, status: Status
-    ) -> StoredQuery | None:
-        """Store a query durably. Return None if an earlier copy of `request` has done so."""
-        async with self._submission_locks.setdefault(request.query_id, asyncio.Lock()):
-            if request.query_id in self.queries or self.archive.find_segment_key(request.query_id):
-                return None
-            _check_submission(request)
-            if len(self.queries) + self.archive.query_count >= MAX_RETAINED_QUERIES:
-                raise InvalidRequestError(
-                    f"the cluster retains {MAX_RETAINED_QUERIES} queries, its limit; lower retention_seconds"
-                )
-            pinned = self._pinned_artifacts[request.query_id] = {
-                digest: blob for digest in request.code.digests if (blob := self._find_artifact_blob(digest))
-            }
-            try:
-                query = await self._build_query(request, user, status, pinned)
-                await self._store_artifacts(request, artifacts, pinned)
-                await self._store.commit(query.encode_entries())
-                self._add_query(query)
-            finally:
-                del self._pinned_artifacts[request.query_id]
+        self, request: Submit, artifacts: dict[str, bytes], user: str, status: Status, commit: Commit
+    ) -> StoredQuery:
+        """Store a query durably."""
+        _check_submission(request)
+        query_id = request.query_id
+        if query_id in self.queries or query_id in self._pinned_artifacts or self.archive.find_segment_key(query_id):
+            raise InvalidRequestError(f"a query with the ID {query_id} already exists")
+        if len(self.queries) + self.archive.query_count >= MAX_RETAINED_QUERIES:
+            raise InvalidRequestError(
+                f"the cluster retains {MAX_RETAINED_QUERIES} queries, its limit; see `livehist query delete`"
+            )
+        if violation := self.find_quota_violation(user, added_query_count=1):
+            raise InvalidRequestError(violation)
+        pinned = self._pinned_artifacts[query_id] = {
+            digest: blob for digest in request.code.digests if (blob := self._find_artifact_blob(digest))
+        }
+        try:
+            query = await self._build_query(request, user, status, pinned)
+            await self._store_artifacts(request, artifacts, pinned)
+            await commit(query.encode_entries())
+            self._add_query(query)
+        finally:
+            del self._pinned_artifacts[query_id]
         query.record_event("submission saved")
         return query
 
+    async def delete_query(self, query: StoredQuery, commit: Commit) -> None:
+        async with query.lock:
+            query.check_valid()
+            if not query.status.is_final:
+                raise InvalidRequestError(f"query {query.id} is {query.status}; stop or cancel it before deleting it")
+            await commit(dict.fromkeys(query.record_keys))
+            self._remove_query(query)
+
+    async def delete_old_queries(self, user: str, cutoff: float) -> DeletedQueries:
+        """Delete the queries of `user` that ended before the Unix time `cutoff`."""
+
+        def is_deleted(query: StoredQuery) -> bool:
+            return query.user == user and _has_ended_before(query, cutoff)
+
+        async with self._archive_lock:
+            result = await self.archive.delete_queries(user, is_deleted)
+            result.deleted_count += await self._delete_unarchived_queries(is_deleted)
+        return result
+
     async def expire_queries(self, retention_seconds: float) -> None:
         cutoff = time.time() - retention_seconds
-        for query in [query for query in self.queries.values() if query.state.info.committed_at < cutoff]:
-            async with query.lock:
-                if query.status.is_final and query.state.info.committed_at < cutoff:
-                    await self._store.commit(dict.fromkeys(query.record_keys))
-                    self._remove_query(query)
         async with self._archive_lock:
+            await self._delete_unarchived_queries(lambda query: _has_ended_before(query, cutoff))
             await self.archive.expire_segments(cutoff)
+
+    async def _delete_unarchived_queries(self, is_deleted: Callable[[StoredQuery], bool]) -> int:
+        async def delete_query(query: StoredQuery) -> bool:
+            async with query.lock:
+                if not (self._is_finished(query) and is_deleted(query)):
+                    return False
+                await self._store.commit(dict.fromkeys(query.record_keys))
+                self._remove_query(query)
+                return True
+
+        return sum(await asyncio.gather(*map(delete_query, filter(is_deleted, self.queries.values()))))
+
+    async def compact_archive(self) -> None:
+        for key in self.archive.list_uncompacted_keys():
+            with contextlib.suppress(UnavailableError):  # An unreadable segment must not hold up the others.
+                async with self._archive_lock:
+                    await self.archive.compact_segment(key)
 
     async def archive_queries(self) -> None:
         """Move the finished queries beyond the newest `SEGMENT_BYTES` of records to segments of that size."""
         for queries in itertools.islice(self._group_finished_queries(), 1, None):
             async with self._archive_lock, contextlib.AsyncExitStack() as locks:
                 # A locked query is being read or resumed.
-                idle_queries = [query for query in queries if query.status.is_final and not query.lock.locked()]
+                idle_queries = [query for query in queries if self._is_finished(query) and not query.lock.locked()]
                 for query in idle_queries:
                     await locks.enter_async_context(query.lock)
-                if idle_queries and all(query.status.is_final for query in idle_queries):
+                if idle_queries and all(map(self._is_finished, idle_queries)):
                     await self.archive.add_queries(idle_queries)
                     for query in idle_queries:
                         self._remove_query(query)
+
+    def _is_finished(self, query: StoredQuery) -> bool:
+        """Return False if `query` has been resumed, deleted or archived since it was selected."""
+        return self.queries.get(query.id) is query and query.status.is_final
 
     def _group_finished_queries(self) -> Iterator[list[StoredQuery]]:
         """Yield full groups, the newest first."""
@@ -199,7 +257,7 @@ class QueryTable:
         info = QueryInfo(
             request.query_id, user, request.name, [], request.options, now, now, plan.total_event_count, status
         )
-        return StoredQuery(definition, QueryState(RECORD_FORMAT_VERSION, info), self._store, self._blobs)
+        return StoredQuery(definition, QueryState(RECORD_FORMAT_VERSION, info), self._storage)
 
     async def _store_artifacts(self, request: Submit, artifacts: dict[str, bytes], pinned: dict[str, str]) -> None:
         async def store_artifact(digest: str) -> None:
@@ -216,6 +274,10 @@ class QueryTable:
                 pinned[digest] = blob
 
         await asyncio.gather(*(store_artifact(digest) for digest in request.code.digests if digest not in pinned))
+
+
+def _has_ended_before(query: StoredQuery, cutoff: float) -> bool:
+    return query.status.is_final and query.state.info.committed_at < cutoff
 
 
 def _build_plan_key(datasets: list[DatasetInfo], options: QueryOptions) -> tuple[object, ...]:

@@ -1,20 +1,35 @@
 """The stored form of a query: two values in the metadata store, which later move to an archive segment."""
 
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from livehist.catalog.catalog import ADMIN_USER
+from livehist.model.codec import check_format_version
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo
 
-RECORD_FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
 # A release without the archive fails to decode these values as states, instead of deleting the segments' blobs.
 ARCHIVE_PREFIX = STATE_PREFIX + "archive/"
 QUERY_ID_LENGTH = 16
+
+
+def check_record_version(subject: str, version: int) -> None:
+    if version != 1:  # Version 2 only adds fields that have defaults.
+        check_format_version(subject, version, RECORD_FORMAT_VERSION)
+
+
+class StorageUsage(NamedTuple):
+    query_count: int = 0
+    byte_count: int = 0
+
+    def add(self, other: "StorageUsage") -> "StorageUsage":
+        return StorageUsage(self.query_count + other.query_count, self.byte_count + other.byte_count)
 
 
 class QueryDefinition(Struct, frozen=True):
@@ -55,6 +70,8 @@ class ArchiveSegment(Struct, frozen=True):
 
     Both blobs are MessagePack in a zstd frame. `records_blob` maps IDs to `EncodedQuery`, including those of queries
     that have left `query_ids`. `names_blob` lists the blobs that those records refer to.
+    `usage_by_user` covers the queries in `query_ids`. A segment is rewritten unless `is_compact`: it then has
+    records of other queries, or is of version 1, which lacks `usage_by_user`.
     """
 
     format_version: int
@@ -64,25 +81,40 @@ class ArchiveSegment(Struct, frozen=True):
     last_committed_at: float
     records_blob: str
     names_blob: str
+    usage_by_user: dict[str, StorageUsage] = {}
+    is_compact: bool = False
 
     @classmethod
     def from_infos(cls, infos: list[QueryInfo], records_blob: str, names_blob: str) -> Self:
+        usages: dict[str, StorageUsage] = {}
+        for info in infos:
+            usages[info.user] = usages.get(info.user, StorageUsage()).add(StorageUsage(1, info.stored_byte_count))
         return cls(
             RECORD_FORMAT_VERSION,
             "".join(f"{info.id} " for info in infos),
-            sorted({info.user for info in infos}),
+            sorted(usages),
             max(info.submitted_at for info in infos),
             max(info.committed_at for info in infos),
             records_blob,
             names_blob,
+            usages,
+            is_compact=True,
         )
 
     @property
     def query_count(self) -> int:
         return len(self.query_ids) // (QUERY_ID_LENGTH + 1)
 
+    def get_max_query_count(self, user: str) -> int:
+        """Return an upper bound on the number of its queries that `user` may list."""
+        is_known = user != ADMIN_USER and user in self.usage_by_user
+        return self.usage_by_user[user].query_count if is_known else self.query_count
+
     def has_query(self, query_id: str) -> bool:
         return len(query_id) == QUERY_ID_LENGTH and f"{query_id} " in self.query_ids
 
-    def exclude_query(self, query_id: str) -> Self:
-        return replace(self, query_ids=self.query_ids.replace(f"{query_id} ", ""))
+    def exclude_query(self, info: QueryInfo) -> Self:
+        change = StorageUsage(-1, -info.stored_byte_count)
+        usages = {user: usage.add(change) if user == info.user else usage for user, usage in self.usage_by_user.items()}
+        query_ids = self.query_ids.replace(f"{info.id} ", "")
+        return replace(self, query_ids=query_ids, usage_by_user=usages, is_compact=False)

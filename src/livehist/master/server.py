@@ -6,7 +6,8 @@ import math
 
 from livehist import metrics
 from livehist.errors import NotLeaderError, UnavailableError
-from livehist.master.leader import Leader, LeaderSettings
+from livehist.master.leader import Leader
+from livehist.master.settings import LeaderSettings
 from livehist.model import client_messages
 from livehist.model.control_messages import Report, ReportOverheard
 from livehist.model.message import Message
@@ -39,10 +40,11 @@ class MasterServer:
         metadata: MetadataStore,
         blobs: BlobStore,
         memory_limit_bytes: int,
-        retention_seconds: float,
+        retention_seconds: float | None,
+        user_quota_bytes: int,
     ) -> None:
         self._settings = LeaderSettings(
-            name, address, site_names, admin_token, profile, memory_limit_bytes, retention_seconds
+            name, address, site_names, admin_token, profile, memory_limit_bytes, retention_seconds, user_quota_bytes
         )
         self._master_addresses = master_addresses
         self._network = network

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import copy
+import functools
 import itertools
 import math
 import time
 from collections import deque
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -20,13 +21,16 @@ from livehist.master.records import (
     EncodedQuery,
     QueryDefinition,
     QueryState,
+    check_record_version,
 )
-from livehist.model.codec import check_format_version, decode, encode
+from livehist.model.codec import decode, encode
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
+from livehist.storage.blob_names import parse_blob_name
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
+from livehist.storage.request_log import Commit
 from livehist.tasks import get_time, run_sized
 
 MAX_BLOB_COUNT = 32
@@ -38,15 +42,21 @@ MAX_TIMELINE_EVENTS = 100
 PUBLICATION_POLL_SECONDS = 0.05
 
 
+class QueryStorage(NamedTuple):
+    """Where queries are stored, and for how long after their end; with None, until they are deleted."""
+
+    store: FencedStore
+    blobs: ReplicatedBlobStore
+    retention_seconds: float | None
+
+
 class StoredQuery:
     """`total`, where loaded, holds the outputs of exactly `state.coverage`, and is never mutated.
 
     Callers hold `lock` from the moment they read `state` until their commit has returned.
     """
 
-    def __init__(
-        self, definition: QueryDefinition, state: QueryState, store: FencedStore, blobs: ReplicatedBlobStore
-    ) -> None:
+    def __init__(self, definition: QueryDefinition, state: QueryState, storage: QueryStorage) -> None:
         self.id = state.info.id
         self.definition = definition
         self.state = state
@@ -56,16 +66,15 @@ class StoredQuery:
         self.logs = deque(state.logs, maxlen=MAX_LOG_RECORDS)
         self.timeline = list(state.timeline)
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
-        self._store = store
-        self._blobs = blobs
+        self._store, self._blobs, self._retention_seconds = storage
         self._committed = asyncio.Event()
         self._is_valid = True
 
     @classmethod
-    def decode_records(cls, definition: bytes, state: bytes, store: FencedStore, blobs: ReplicatedBlobStore) -> Self:
+    def decode_records(cls, definition: bytes, state: bytes, storage: QueryStorage) -> Self:
         decoded_state = decode(state, QueryState)
-        check_format_version(f"query {decoded_state.info.id}", decoded_state.format_version, RECORD_FORMAT_VERSION)
-        return cls(decode(definition, QueryDefinition), decoded_state, store, blobs)
+        check_record_version(f"query {decoded_state.info.id}", decoded_state.format_version)
+        return cls(decode(definition, QueryDefinition), decoded_state, storage)
 
     @property
     def record_keys(self) -> tuple[str, str]:
@@ -73,7 +82,20 @@ class StoredQuery:
 
     @property
     def info(self) -> QueryInfo:
-        return replace(self.state.info, datasets=self.definition.datasets)
+        info = replace(self.state.info, datasets=self.definition.datasets, stored_byte_count=self.stored_byte_count)
+        if self._retention_seconds is None or not info.status.is_final:
+            return info
+        return replace(info, expires_at=info.committed_at + self._retention_seconds)
+
+    @functools.cached_property
+    def stored_byte_count(self) -> int:
+        """The size of its outputs, and of the code artifacts that no earlier query had stored."""
+        blobs = (parse_blob_name(name) for name in self.list_blobs() if name.startswith(self.id))
+        return sum(blob.byte_count for blob in blobs if blob is not None)
+
+    @property
+    def user(self) -> str:
+        return self.state.info.user
 
     @property
     def status(self) -> Status:
@@ -88,7 +110,7 @@ class StoredQuery:
         self.timeline.append((round(time.time() - self.state.info.submitted_at, 4), text))
 
     async def wait_for_commit(self, timeout: float) -> None:
-        self._check_valid()
+        self.check_valid()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 await self._committed.wait()
@@ -122,14 +144,26 @@ class StoredQuery:
         return dict(zip(self.record_keys, (records.definition, records.state), strict=True))
 
     async def commit_status(
-        self, status: Status, error: str | None = None, missing: dict[str, BitMap] | None = None
+        self,
+        status: Status,
+        error: str | None = None,
+        missing: dict[str, BitMap] | None = None,
+        commit: Commit | None = None,
     ) -> None:
         state = replace(
             self.state,
             attempt=self.state.attempt + (status is Status.RUNNING),
             missing_chunks_by_reason=missing or {},
         )
-        await self._commit_state(state, self.total, status=status, error=error)
+        await self._commit_state(state, self.total, commit, status=status, error=error)
+
+    async def set_reader(self, user: str, may_read: bool, commit: Commit) -> None:
+        """The view stays the same, and so does its sequence number."""
+        async with self.lock:
+            self.check_valid()
+            readers = set(self.state.info.shared_with)
+            info = replace(self.state.info, shared_with=sorted(readers | {user} if may_read else readers - {user}))
+            await self._write_state(replace(self.state, info=info), commit)
 
     async def commit_delta(self, delta: Partial, event_count_by_site: dict[str, int]) -> None:
         """Add `delta`, which is consumed. Raises `OutputError`, with nothing committed, if its schema differs."""
@@ -160,8 +194,10 @@ class StoredQuery:
         finally:
             self._blobs.release(blob)
 
-    async def _commit_state(self, state: QueryState, total: Partial | None, **info_changes: Any) -> None:
-        self._check_valid()
+    async def _commit_state(
+        self, state: QueryState, total: Partial | None, commit: Commit | None = None, **info_changes: Any
+    ) -> None:
+        self.check_valid()
         info = replace(
             state.info,
             sequence=state.info.sequence + 1,
@@ -173,12 +209,18 @@ class StoredQuery:
             self.record_event(f"status {info.status}")
         logs = self._select_stored_logs() if info.status.is_final else []
         state = replace(state, info=info, logs=logs, timeline=list(self.timeline))
-        await self._store.commit({STATE_PREFIX + self.id: encode(state)})
-        self.state, self.total = state, total
+        await self._write_state(state, commit)
+        self.total = total
         self._committed.set()
         self._committed = asyncio.Event()
 
-    def _check_valid(self) -> None:
+    async def _write_state(self, state: QueryState, commit: Commit | None) -> None:
+        state = replace(state, format_version=RECORD_FORMAT_VERSION)
+        await (commit or self._store.commit)({STATE_PREFIX + self.id: encode(state)})
+        self.state = state
+        vars(self).pop("stored_byte_count", None)
+
+    def check_valid(self) -> None:
         if not self._is_valid:
             raise UnavailableError(f"query {self.id} was archived or deleted during the request")
 

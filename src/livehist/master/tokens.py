@@ -9,6 +9,7 @@ from livehist.catalog.catalog import ADMIN_USER
 from livehist.errors import AuthenticationError, InvalidRequestError
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.fenced import FencedStore
+from livehist.storage.request_log import Commit
 
 TOKEN_PREFIX = "tokens/"
 TOKEN_FORMAT_VERSION = 1
@@ -42,6 +43,10 @@ class TokenTable:
             check_format_version(key, record.format_version, TOKEN_FORMAT_VERSION)
             self._users_by_key[key] = record.user
 
+    def list_users(self) -> set[str]:
+        """Return the users who have a valid token."""
+        return {ADMIN_USER, *self._users_by_key.values()}
+
     async def authenticate_user(self, token: str) -> str:
         key = _compute_key(token)
         if hmac.compare_digest(key, self._admin_key):
@@ -51,18 +56,18 @@ class TokenTable:
             raise AuthenticationError("the token is unknown or has been revoked")
         return self._users_by_key[key]
 
-    async def create_token(self, caller: str, user: str, token: str) -> None:
+    async def create_token(self, caller: str, user: str, token: str, commit: Commit) -> None:
         _require_admin(caller)
         if not 0 < len(user) <= MAX_USER_LENGTH or not user.isprintable():
             raise InvalidRequestError(f"user must have 1 to {MAX_USER_LENGTH} printable characters")
         if len(token) < MIN_TOKEN_LENGTH:
             raise InvalidRequestError(f"token must have at least {MIN_TOKEN_LENGTH} characters")
-        await self._store.commit({_compute_key(token): encode(_TokenRecord(TOKEN_FORMAT_VERSION, user))})
+        await commit({_compute_key(token): encode(_TokenRecord(TOKEN_FORMAT_VERSION, user))})
         self._users_by_key[_compute_key(token)] = user
 
-    async def revoke_tokens(self, caller: str, user: str) -> None:
+    async def revoke_tokens(self, caller: str, user: str, commit: Commit) -> None:
         _require_admin(caller)
         keys = [key for key, owner in self._users_by_key.items() if owner == user]
-        await self._store.commit(dict.fromkeys(keys))
+        await commit(dict.fromkeys(keys))
         for key in keys:
             self._users_by_key.pop(key, None)

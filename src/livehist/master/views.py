@@ -33,7 +33,7 @@ def _count_entry_bytes(entry: tuple[int, list[Buffer]]) -> int:
 
 class ViewPublisher:
     def __init__(self) -> None:
-        self._latest: LRUCache[tuple[str, Selections], tuple[int, list[Buffer]]] = LRUCache(
+        self._latest: LRUCache[tuple[str, float, Selections], tuple[int, list[Buffer]]] = LRUCache(
             CACHE_BYTES, getsizeof=_count_entry_bytes
         )
         self._build_permits = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
@@ -53,7 +53,7 @@ class ViewPublisher:
         header = ViewHeader(query.info, query.state.missing_chunks_by_reason)
         if request.describe_outputs:
             header.description = total.outputs.describe()
-        key = (query.id, request.selections)
+        key = (query.id, header.info.submitted_at, request.selections)  # A deleted query's ID can be used again.
         async with self._build_permits:
             sequence, content = self._latest.get(key, (-1, []))
             if sequence != header.info.sequence:

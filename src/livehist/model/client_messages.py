@@ -1,13 +1,20 @@
-"""Calls from clients to the leading master. Every request is idempotent, so a client may repeat it."""
+"""Calls from clients to the leading master. A client may repeat any of them: each only reads, or is a `Mutation`."""
 
+import secrets
 from typing import Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 from pyroaring import BitMap
 
 from livehist.model.files import DatasetInfo, FilePattern
 from livehist.model.message import Message
 from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions
+
+
+class Mutation(Message, kw_only=True):
+    """A request that changes state. All copies with one `request_id` take effect once, and have the same outcome."""
+
+    request_id: str = field(default_factory=lambda: secrets.token_hex(16))
 
 
 class GetLeader(Message):
@@ -19,31 +26,23 @@ class Leader(Message):
     master_addresses: list[str]
 
 
-class RegisterDataset(Message):
-    """The payload is an encoded `list[FilePattern]`. Answered with `Datasets`.
-
-    If a request with the same `request_id` has stored the data set, no scan is repeated.
-    """
+class RegisterDataset(Mutation):
+    """The payload is an encoded `list[FilePattern]`. Answered with `Datasets`."""
 
     name: str
     metadata: dict[str, Any] = {}
     allow_duplicates: bool = False
-    request_id: str | None = None
 
 
-class RefreshDataset(Message):
+class RefreshDataset(Mutation):
     """Repeat the registration with its original patterns. Answered with `Datasets`."""
 
     name: str
-    request_id: str | None = None
     allow_missing: bool = False
 
 
-class DeleteDataset(Message):
-    """Has no effect unless `manifest_blob` is the data set's, so a repeated request spares a later registration."""
-
+class DeleteDataset(Mutation):
     name: str
-    manifest_blob: str
 
 
 class CheckFiles(Message):
@@ -83,7 +82,7 @@ class GetManifest(Message):
     manifest_blob: str
 
 
-class Submit(Message):
+class Submit(Mutation):
     """The payload is an encoded `dict[str, bytes]` of artifacts by digest.
 
     Answered with `Queries`, or with `MissingArtifacts` if the master lacks some that the payload omits.
@@ -111,14 +110,43 @@ class ListQueries(Message):
 
 
 class Queries(Message):
+    """A listing lacks up to `unreadable_count` archived queries whose records no master can read."""
+
     queries: list[QueryInfo]
+    unreadable_count: int = 0
 
 
-class ControlQuery(Message):
+class ControlQuery(Mutation):
     """Answered with `Queries` once the status change is committed."""
 
     query_id: str
     action: Literal["stop", "cancel", "resume"]
+
+
+class ShareQuery(Mutation):
+    """Answered with `Queries`."""
+
+    query_id: str
+    user: str
+    may_read: bool
+
+
+class DeleteQuery(Mutation):
+    query_id: str
+
+
+class DeleteOldQueries(Mutation):
+    """Delete the queries of `user`, by default the caller, that ended over `age_seconds` ago."""
+
+    age_seconds: float
+    user: str | None = None
+
+
+class DeletedQueries(Message):
+    """The response to `DeleteOldQueries`. `unreadable_count` is as in `Queries`."""
+
+    deleted_count: int
+    unreadable_count: int = 0
 
 
 class OutputSelection(Struct, frozen=True):
@@ -179,7 +207,10 @@ class SiteStatus(Struct):
 
 
 class ClusterStatus(Message):
-    """`queries` has every running query, then every queued one in admission order."""
+    """`queries` has every running query, then every queued one in admission order.
+
+    Those that the caller may not read have only their ID, owner and progress.
+    """
 
     leader: str
     term: int
@@ -187,20 +218,20 @@ class ClusterStatus(Message):
     queries: list[QueryInfo]
 
 
-class ForgetStorageRoot(Message):
+class ForgetStorageRoot(Mutation):
     """Administrator only: let registrations proceed without a decommissioned storage root."""
 
     name: str
 
 
-class CreateToken(Message):
+class CreateToken(Mutation):
     """Administrator only: accept the client-generated `token` for `user`."""
 
     user: str
     token: str
 
 
-class RevokeTokens(Message):
-    """Administrator only: revoke every token of `user`."""
+class RevokeTokens(Mutation):
+    """Administrator only: revoke every token of `user`, and stop their queries."""
 
     user: str

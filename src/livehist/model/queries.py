@@ -116,7 +116,10 @@ class LogRecord(Struct, frozen=True):
 
 
 class QueryInfo(Struct, frozen=True):
-    """A query as of commit `sequence`. Times are Unix times; `committed_at` is that of this commit."""
+    """A query as of commit `sequence`. Times are Unix times; `committed_at` is that of this commit.
+
+    `stored_byte_count` counts towards the owner's quota. `expires_at` is None unless a retention time applies.
+    """
 
     id: str
     user: str
@@ -132,3 +135,6 @@ class QueryInfo(Struct, frozen=True):
     event_count_by_site: dict[str, int] = {}
     usage: Usage = field(default_factory=Usage)
     error: str | None = None
+    shared_with: list[str] = []
+    stored_byte_count: int = 0
+    expires_at: float | None = None

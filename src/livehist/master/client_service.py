@@ -1,0 +1,157 @@
+"""Answers the requests of clients during one term."""
+
+import functools
+import time
+
+from msgspec.structs import replace
+
+from livehist.catalog import catalog
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
+from livehist.execution.profile import check_client_profile
+from livehist.master.machine import MasterMachine
+from livehist.master.query_runner import QueryRunner
+from livehist.master.query_table import QueryTable
+from livehist.master.settings import LeaderSettings
+from livehist.master.stored_query import StoredQuery
+from livehist.master.tokens import TokenTable
+from livehist.master.views import ViewPublisher
+from livehist.model import client_messages as messages
+from livehist.model.codec import Buffer, decode
+from livehist.model.message import Message
+from livehist.model.queries import QueryInfo, QueryOptions, Status
+from livehist.storage.request_log import Commit, RequestLog
+from livehist.tasks import run_all
+from livehist.transport.interface import Reply, Request
+
+_PUBLIC_FIELDS = ("id", "user", "status", "submitted_at", "committed_at", "event_count", "total_event_count")
+
+
+class ClientService:
+    def __init__(
+        self,
+        settings: LeaderSettings,
+        term: int,
+        requests: RequestLog,
+        tokens: TokenTable,
+        datasets: catalog.Catalog,
+        table: QueryTable,
+        runner: QueryRunner,
+        machine: MasterMachine,
+    ) -> None:
+        self._settings = settings
+        self._term = term
+        self._requests = requests
+        self._tokens = tokens
+        self._catalog = datasets
+        self._table = table
+        self._runner = runner
+        self._machine = machine
+        self._views = ViewPublisher()
+
+    async def handle_request(self, request: Request, user: str) -> Reply:
+        if isinstance(request.message, catalog.REQUEST_TYPES):
+            return await self._catalog.handle_request(request)
+        match message := request.message:
+            case messages.Submit():
+                return await self._submit_query(message, request.payload, user)
+            case messages.GetView(query_id):
+                query = await self._table.get_query(query_id, user)
+                reply = await self._views.get_view(query, message)
+                if query.status.is_final:
+                    self._runner.retain_result(query)
+                return reply
+            case messages.ListQueries(None, limit):
+                return Reply(await self._table.list_queries(user, limit))
+            case messages.ListQueries(str(query_id)):
+                return await self._describe_query(query_id, user)
+            case messages.GetLogs(query_id):
+                query = await self._table.get_query(query_id, user)
+                return Reply(messages.Logs(list(query.logs), query.timeline))
+            case messages.GetClusterStatus():
+                return Reply(self._describe_cluster(user))
+            case messages.Mutation():
+                handler = functools.partial(self._apply_mutation, message, user)
+                response = await self._requests.execute_once(user, message, handler)
+                if isinstance(message, messages.ControlQuery | messages.ShareQuery):
+                    return await self._describe_query(message.query_id, user)
+                return Reply(response)
+        raise InvalidRequestError(f"a master does not serve {type(message).__name__} to clients")
+
+    async def _apply_mutation(self, message: messages.Mutation, user: str, commit: Commit) -> Message | None:
+        get_own_query = functools.partial(self._table.get_query, user=user, is_change=True)
+        match message:
+            case messages.ControlQuery(query_id, "resume"):
+                query = await get_own_query(query_id)
+                self._check_user_exists(query.user)
+                await self._runner.resume_query(query, commit)
+                await self.stop_revoked_queries([query])
+            case messages.ControlQuery(query_id, action):
+                status = Status.STOPPED if action == "stop" else Status.CANCELLED
+                await self._runner.end_query(await get_own_query(query_id), status, commit=commit)
+            case messages.ShareQuery(query_id, reader, may_read):
+                query = await get_own_query(query_id)
+                if reader not in query.state.info.shared_with:
+                    self._check_user_exists(reader)
+                await query.set_reader(reader, may_read, commit)
+            case messages.DeleteQuery(query_id):
+                await self._table.delete_query(await get_own_query(query_id), commit)
+            case messages.DeleteOldQueries(age_seconds, owner):
+                if user != catalog.ADMIN_USER and owner not in (None, user):
+                    raise AuthenticationError("only the administrator may delete another user's queries")
+                return await self._table.delete_old_queries(user if owner is None else owner, time.time() - age_seconds)
+            case messages.CreateToken():
+                await self._tokens.create_token(user, message.user, message.token, commit)
+            case messages.RevokeTokens():
+                await self._tokens.revoke_tokens(user, message.user, commit)
+                await self.stop_revoked_queries()
+            case _:
+                raise InvalidRequestError(f"a master does not serve {type(message).__name__} to clients")
+        return None
+
+    def _check_user_exists(self, user: str) -> None:
+        if user not in self._tokens.list_users():
+            raise NotFoundError(f"user {user[:100]!r} is unknown or has been revoked")
+
+    async def stop_revoked_queries(self, queries: list[StoredQuery] | None = None) -> None:
+        """Stop those of `queries`, by default all, whose owner has no valid token."""
+        users = self._tokens.list_users()
+        await run_all(
+            self._runner.end_query(query, Status.STOPPED, f"the tokens of user {query.user!r} were revoked")
+            for query in queries or self._table.queries.values()
+            if not query.status.is_final and query.user not in users
+        )
+
+    async def _describe_query(self, query_id: str, user: str) -> Reply:
+        return Reply(messages.Queries([(await self._table.get_query(query_id, user)).info]))
+
+    async def _submit_query(self, request: messages.Submit, payload: Buffer, user: str) -> Reply:
+        check_client_profile(self._settings.profile, request.profile, "the client")
+        artifacts = decode(payload, dict[str, bytes])
+        if digests := self._table.list_missing_artifacts(request, artifacts):
+            return Reply(messages.MissingArtifacts(digests))
+        # The query records the profile of the executors, whose platform may differ from the client's.
+        request = replace(request, profile=self._settings.profile)
+        handler = functools.partial(self._runner.submit_query, request, artifacts, user)
+        await self._requests.execute_once(user, request, handler)
+        query = await self._table.get_query(request.query_id, user)
+        await self.stop_revoked_queries([query])  # A revocation may have overtaken the request.
+        return Reply(messages.Queries([query.info]))
+
+    def _describe_cluster(self, user: str) -> messages.ClusterStatus:
+        sites = {name: messages.SiteStatus(name, False, {}, 0, []) for name in self._settings.site_names}
+        for name, site in self._machine.children.items():
+            roots = list(site.capacity.servers_by_root)
+            sites[name] = messages.SiteStatus(
+                name, True, site.capacity.slots_by_worker, site.report.busy_slot_count, roots
+            )
+        infos = [_redact_info(query.info, user) for query in self._runner.list_active()]
+        return messages.ClusterStatus(self._settings.name, self._term, list(sites.values()), infos)
+
+
+def _redact_info(info: QueryInfo, user: str) -> QueryInfo:
+    """Keep only the owner and the progress of a query that `user` may not read."""
+    if user in (info.user, catalog.ADMIN_USER, *info.shared_with):
+        return info
+    return QueryInfo(
+        name="", datasets=[], options=QueryOptions(), **{key: getattr(info, key) for key in _PUBLIC_FIELDS}
+    )

@@ -1,0 +1,15 @@
+"""The part of a master's configuration that a leader needs."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class LeaderSettings:
+    name: str
+    address: str
+    site_names: list[str]
+    admin_token: str
+    profile: dict[str, str]
+    memory_limit_bytes: int
+    retention_seconds: float | None
+    user_quota_bytes: int

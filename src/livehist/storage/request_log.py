@@ -1,0 +1,101 @@
+"""Makes each `Mutation` take effect at most once, however often and to whichever leader a client repeats it."""
+
+import asyncio
+import hashlib
+import itertools
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+from weakref import WeakValueDictionary
+
+from msgspec import Struct
+
+from livehist import errors
+from livehist.model.client_messages import Mutation
+from livehist.model.codec import check_format_version, decode, encode
+from livehist.model.message import Done, Message
+from livehist.storage.fenced import Entries, FencedStore
+
+REQUEST_PREFIX = "requests/"
+OUTCOME_FORMAT_VERSION = 1
+MAX_OUTCOME_COUNT = 10_000  # A new leader reads them all before it answers.
+MAX_ERROR_LENGTH = 4000
+
+
+class Commit(Protocol):
+    async def __call__(self, writes: Entries, response: Message | None = None) -> None:
+        """Apply `writes` in the transaction that stores `response` as the outcome of the request."""
+
+
+Handler = Callable[[Commit], Awaitable[Message | None]]
+
+
+class _Outcome(Struct, frozen=True, array_like=True):
+    """`response` is an encoded message. `error` has the class name and the text of a refusal."""
+
+    format_version: int
+    sequence: int
+    user: str
+    response: bytes
+    error: tuple[str, str] | None
+
+
+class RequestLog:
+    def __init__(self, store: FencedStore) -> None:
+        self._store = store
+        self._outcomes: dict[str, _Outcome] = {}  # By key.
+        self._keys_by_user: defaultdict[str, deque[str]] = defaultdict(deque)  # Oldest first.
+        self._sequences = itertools.count()
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+    async def load(self) -> None:
+        for key, value in (await self._store.get_prefix(REQUEST_PREFIX)).items():
+            self._outcomes[key] = decode(value, _Outcome)
+            check_format_version(key, self._outcomes[key].format_version, OUTCOME_FORMAT_VERSION)
+        for key, outcome in sorted(self._outcomes.items(), key=lambda item: item[1].sequence):
+            self._keys_by_user[outcome.user].append(key)
+            self._sequences = itertools.count(outcome.sequence + 1)
+
+    async def execute_once(self, user: str, request: Mutation, handler: Handler) -> Message:
+        """Call `handler`, unless `request` has a stored outcome, which is then returned or raised.
+
+        The handler makes its last write through its `Commit`. The outcome is also stored if it writes nothing or
+        refuses the request, since a delayed copy might find a state in which it has an effect.
+        """
+        key = REQUEST_PREFIX + hashlib.blake2s(encode((user, request.request_id)), digest_size=16).hexdigest()
+
+        async def commit(writes: Entries, response: Message | None = None) -> None:
+            await self._commit_outcome(key, user, writes, response)
+
+        async with self._locks.setdefault(key, asyncio.Lock()):
+            if outcome := self._outcomes.get(key):
+                if outcome.error is not None:
+                    class_name, text = outcome.error
+                    raise getattr(errors, class_name, errors.LivehistError)(text)
+                return decode(outcome.response, Message)
+            try:
+                response = await handler(commit)
+            except errors.LivehistError as error:
+                if key not in self._outcomes and not isinstance(error, errors.UnavailableError):
+                    refusal = type(error).__name__, str(error)[:MAX_ERROR_LENGTH]
+                    await self._commit_outcome(key, user, {}, None, refusal)
+                raise
+            if key not in self._outcomes:
+                await commit({}, response)
+            return response or Done()
+
+    async def _commit_outcome(
+        self, key: str, user: str, writes: Entries, response: Message | None, error: tuple[str, str] | None = None
+    ) -> None:
+        outcome = _Outcome(OUTCOME_FORMAT_VERSION, next(self._sequences), user, encode(response or Done()), error)
+        await self._store.commit({**writes, **dict.fromkeys(self._evict_outcomes()), key: encode(outcome)})
+        self._outcomes[key] = outcome
+        self._keys_by_user[user].append(key)
+
+    def _evict_outcomes(self) -> list[str]:
+        """Remove the oldest outcomes of the user who has the most, so that a busy user displaces only their own."""
+        keys = []
+        while len(self._outcomes) >= MAX_OUTCOME_COUNT:
+            keys.append(max(self._keys_by_user.values(), key=len).popleft())
+            del self._outcomes[keys[-1]]
+        return keys

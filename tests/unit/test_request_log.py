@@ -1,0 +1,72 @@
+import asyncio
+
+import pytest
+
+from livehist.errors import NotLeaderError, UnavailableError
+from livehist.model.client_messages import DeletedQueries, Mutation
+from livehist.storage import request_log
+from livehist.storage.election import Election
+from tests.unit.storage_fakes import MemoryMetadataStore, run_with_virtual_clock
+
+
+class CountingService:
+    """Answers each request that it executes with the number of executions so far."""
+
+    def __init__(self):
+        self.metadata = MemoryMetadataStore({})
+        self.execution_count = 0
+
+    async def start_leader(self):
+        store = await Election(self.metadata, "master", "master", is_sole_master=True).acquire()
+        self.log = request_log.RequestLog(store)
+        await self.log.load()
+        return self
+
+    async def count_execution(self, commit):
+        self.execution_count += 1
+        response = DeletedQueries(self.execution_count)
+        await asyncio.sleep(0.01)
+        await commit({"count": bytes([response.deleted_count])}, response)
+        return response
+
+    async def send_request(self, request_id, user="alice", handler=None):
+        request = Mutation(request_id=request_id)
+        return (await self.log.execute_once(user, request, handler or self.count_execution)).deleted_count
+
+
+@run_with_virtual_clock
+async def test_concurrent_copies_execute_once_per_user():
+    service = await CountingService().start_leader()
+    calls = (service.send_request("a", user) for user in ("alice", "alice", "bob", "alice"))
+    assert await asyncio.gather(*calls) == [1, 1, 2, 1]
+
+
+@run_with_virtual_clock
+async def test_request_is_executed_again_only_if_its_leader_failed_before_the_commit():
+    async def fail_before_commit(commit):
+        raise UnavailableError("no majority")
+
+    async def fail_after_commit(commit):
+        await service.count_execution(commit)
+        raise NotLeaderError("the term has ended")
+
+    service = await CountingService().start_leader()
+    for handler in (fail_before_commit, fail_after_commit):
+        with pytest.raises(UnavailableError):
+            await service.send_request("a", handler=handler)
+        await service.start_leader()
+    assert service.execution_count == 1
+    assert await service.send_request("a") == 1
+
+
+@run_with_virtual_clock
+async def test_busy_user_displaces_only_their_own_oldest_outcomes(monkeypatch):
+    monkeypatch.setattr(request_log, "MAX_OUTCOME_COUNT", 4)
+    service = await CountingService().start_leader()
+    await service.send_request("a", "bob")
+    for request_id in "abcdef":
+        await service.send_request(request_id)
+        await service.start_leader()
+    assert len(await service.metadata.get_prefix(request_log.REQUEST_PREFIX)) == 4
+    assert await service.send_request("a", "bob") == 1
+    assert [await service.send_request(request_id) for request_id in "def"] == [5, 6, 7]
