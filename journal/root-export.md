@@ -26,3 +26,4 @@ other outputs. NaN propagates through Add, Scale and hadd. With NaN errors, `Dra
   blob writer of one RNTuple object, and then flags the checksums in its page list.
 - With checksums, it exited with 0 but left an unreadable RNTuple for one in a subdirectory. Moving those to the top
   directory would have changed their paths, so they are TTrees where their types allow.
+- It refuses an RNTuple with a dot or space in its name. Those are TTrees too.

@@ -41,6 +41,7 @@ def create_outputs():
         "unfilled": hist.Hist.new.StrCat([], growth=True).Double(),
         "muons": Column(ak.Array([[{"pt": 1.5}], []])),
         "no_events": Column(np.zeros(0)),
+        "types": {"unknown": Column(ak.Array([[], []])), "half": Column(np.float16([1.5]))},
         "livehist": 2**70 + 1,
         "../a;1": [{(1, 2): b"x"}],
         1: 1,
@@ -65,6 +66,7 @@ def test_root_file_holds_every_output(tmp_path):
         assert file["muons"].arrays()["values"].tolist() == [[{"pt": 1.5}], []]
         assert file["array"].arrays()["values"].tolist() == outputs["array"].tolist()
         assert [json.loads(file[name]) for name in ("livehist_", "1", "1_", "seeds")] == [2**70 + 1, 1, 2, [1]]
+        assert [table.arrays()["values"].tolist() for table in file["types"].values()] == [[[], []], [1.5]]
         assert "%2E.%2Fa%3B1" in file
 
 

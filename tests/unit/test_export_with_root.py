@@ -42,7 +42,7 @@ def test_statistics_equal_those_of_root_fills(tmp_path):
 
 def test_hadd_merges_histograms_and_columns(tmp_path):
     columns = {
-        "flat": np.arange(100_000.0),
+        "flat, pt > 2.5": np.arange(100_000.0),
         "flags": np.array([True, False]),
         "empty": np.zeros(0),
         "jagged": ak.Array([[{"pt": 1.5, "name": "a"}], []]),

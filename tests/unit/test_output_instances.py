@@ -5,6 +5,7 @@ from collections import Counter, OrderedDict, defaultdict
 from dataclasses import dataclass
 from fractions import Fraction
 
+import awkward as ak
 import hist
 import numpy as np
 import pytest
@@ -75,6 +76,11 @@ def test_attributes_keep_their_types():
         ]
 
     assert repr(merge_values(*create_totals())) == repr(functools.reduce(operator.add, create_totals()))
+
+
+@pytest.mark.parametrize("value", [np.float32(0.1), np.True_, np.str_(""), ak.Array([True]), ak.Array([[1], []])])
+def test_attribute_keeps_its_dtype(value):
+    assert repr(merge_values(Totals("a", [value])).parts) == repr([value])
 
 
 def test_subclass_of_a_coffea_accumulator_merges_with_its_own_add():

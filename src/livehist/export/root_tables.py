@@ -1,5 +1,6 @@
 """Writes arrays as RNTuples or TTrees that hadd can merge. See journal/root-export.md."""
 
+import re
 import struct
 from typing import Any
 
@@ -58,14 +59,21 @@ def _is_branch_type(item_type: Any) -> bool:
     return isinstance(item_type, ak.types.NumpyType) and not item_type.parameter("__array__")
 
 
+def _replace_unwritable_type(layout: Any, **_: Any) -> Any:
+    """Widen float16, and give a type to lists that are all empty."""
+    if layout.is_numpy and layout.dtype == "float16":
+        return ak.values_astype(layout, "float32", highlevel=False)
+    return layout.to_NumpyArray("float64") if layout.is_unknown else None
+
+
 def write_table(file: Any, name: str, values: Any) -> None:
     """Write one entry per item of `values` to `file`, a writable uproot directory."""
-    records = ak.Array(values)
+    records = ak.transform(_replace_unwritable_type, ak.Array(values))
     if not isinstance(records.type.content, ak.types.RecordType):
         records = ak.Array({"values": records})
     columns = dict(zip(records.fields, ak.unzip(records), strict=True))
-    # hadd looks for an RNTuple only in the top directory of each input.
-    if "/" in name and all(
+    # hadd looks for an RNTuple only in the top directory of each input, and refuses dots and spaces in its names.
+    if re.search(r"[/. ]", name + "".join(columns)) and all(
         _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter's name.
         for field, column in columns.items()
     ):

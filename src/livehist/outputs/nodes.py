@@ -21,8 +21,18 @@ _SEGMENT_HEADER_BYTES = 12
 _SET_ITEM_HEADER_BYTES = 3
 
 Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
-# A "constant" is one plain value, and a "class" is the name of a known class. Neither is ever merged.
-SequenceContainer = Literal["list", "tuple", "list_accumulator", "Column", "column_accumulator", "constant", "class"]
+# The last four each hold one attribute of an instance, and are never merged.
+SequenceContainer = Literal[
+    "list",
+    "tuple",
+    "list_accumulator",
+    "Column",
+    "column_accumulator",
+    "constant",
+    "class",
+    "numpy_scalar",
+    "awkward_array",
+]
 
 
 def iter_orders(rank: int) -> Iterator[int]:

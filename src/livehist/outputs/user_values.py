@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livehist.errors import OutputError
+from livehist.outputs.column import Column
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.histogram import HistogramNode
@@ -80,6 +81,10 @@ def _convert_array(array: Any, rank: int) -> AnyNode:
     return ArrayNode(array.shape, ExactArray.from_numpy(array.ravel()), array.dtype.kind != "f")
 
 
+def _is_awkward_array(value_class: type) -> bool:
+    return "awkward" in sys.modules and value_class is sys.modules["awkward"].Array
+
+
 def _convert_awkward_array(array: Any, rank: int) -> AnyNode:
     try:
         values = array.to_numpy(allow_missing=False)
@@ -127,7 +132,7 @@ def _find_leaf_converter(value_class: type) -> Callable[[Any, int], AnyNode] | N
         return lambda extremum, rank: ExtremumNode(name, value_class(extremum.value).value)
     if value_class is TopK:
         return convert_top_k
-    if "awkward" in sys.modules and value_class is sys.modules["awkward"].Array:
+    if _is_awkward_array(value_class):
         return _convert_awkward_array
     if "boost_histogram" in sys.modules:
         from livehist.outputs import user_histograms
@@ -184,8 +189,11 @@ def index_histogram_list(value: Any) -> Any:
 
 def _convert_list(items: Any, rank: int, depth: int) -> AnyNode:
     container = _get_class_name(type(items))
-    if not contains_histogram(items):
+    try:
         return _convert_plain_items(container, items, rank)
+    except OutputError:  # Searching every list for histograms first would double the time for plain ones.
+        if not contains_histogram(items):
+            raise
     if container == "list_accumulator":
         ranked_items = (((rank, index), item) for index, item in enumerate(items))
         return _convert_items(container, ranked_items, _convert_constant, rank, depth)
@@ -212,12 +220,11 @@ def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
         return _convert_items(value_class.__name__, enumerate(value), _convert_constant, rank, depth)
     if isinstance(value, type) and (name := _get_class_name(value)):
         return _convert_plain_items("class", [name], rank)
-    if (
-        converter is None
-        or value_class in _SCALAR_CLASSES
-        or value_class is np.ndarray
-        or isinstance(value, np.generic)
-    ):
+    if value_class.__module__ == "numpy" and isinstance(value, np.generic):
+        return _convert_plain_items("numpy_scalar", [np.asarray(value)], rank)
+    if _is_awkward_array(value_class):
+        return replace(_convert_column(Column(value), rank), container="awkward_array")
+    if converter is None or value_class in _SCALAR_CLASSES or value_class is np.ndarray:
         return _convert_plain_items("constant", [value], rank)
     return converter(value, rank, depth)
 
@@ -271,8 +278,15 @@ def _build_dict(node: DictNode) -> Any:
 
 def _build_sequence(node: SequenceNode) -> Any:
     parts = [decode_plain(segment.data) for segment in sorted(node.segments, key=lambda segment: segment.rank)]
-    if node.container in ("constant", "class"):
-        return parts[0][0] if node.container == "constant" else _load_class(parts[0][0])
+    match node.container:
+        case "constant":
+            return parts[0][0]
+        case "class":
+            return _load_class(parts[0][0])
+        case "numpy_scalar":
+            return parts[0][0][()]
+        case "awkward_array":
+            return build_column(node.item_type, parts)
     contents = build_column(node.item_type, parts) if node.is_column else itertools.chain.from_iterable(parts)
     return _load_class(node.container)(contents)
 
