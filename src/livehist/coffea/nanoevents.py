@@ -103,7 +103,7 @@ class _Factory(NanoEventsFactory):
         schema, self._form_by_field = _apply_schema(columns, schema_class)
         key = tuple_to_key((columns.file.fingerprint.hex(), columns.file.tree, f"{columns.start}-{columns.stop}"))
         super().__init__(schema, _ColumnMapping(columns, access_log), key, mode="virtual")
-        self._file_name = columns.file.name
+        self._reject_name = columns.reject_name
         parameters = schema.form["parameters"]
         self._parameters = parameters | {"metadata": {**metadata, **copy.deepcopy(parameters.get("metadata", {}))}}
 
@@ -119,7 +119,7 @@ class _Factory(NanoEventsFactory):
                 forms[name], len(mapping), mapping, buffer_key, byteorder=byte_order, highlevel=False
             )
 
-        layout = _NanoRecord(_Collections(self._file_name, len(mapping), forms, build_collection), self._parameters)
+        layout = _NanoRecord(_Collections(self._reject_name, len(mapping), forms, build_collection), self._parameters)
         attributes = {"@events_factory": self, "@form": self._schema.form, "@buffer_key": buffer_key}
         events = ak.Array(layout, behavior=self._schema.behavior(), attrs=attributes)
         self._events: Any = weakref.ref(events)

@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 from livehist.events.index import Blocks
 from livehist.model.codec import Buffer
 
-_KEY_START = struct.Struct(">i2xi4xh")  # fNbytes, fObjlen, fKeylen
-_KEY_END = struct.Struct(">iix")  # fNevBuf, fLast
+KEY_START = struct.Struct(">i2xi4xh")  # fNbytes, fObjlen, fKeylen
+KEY_END = struct.Struct(">iix")  # fNevBuf, fLast
 POSITION_DTYPE = np.dtype(">i4")
 
 
@@ -25,13 +25,27 @@ class Baskets(NamedTuple):
     data_sizes: list[int]
 
 
+class SerializedEntries(NamedTuple):
+    """Consecutive entries of one basket. `offsets` delimits them in `data`, unless they all have the same size."""
+
+    data: NDArray[np.uint8]
+    offsets: NDArray[np.int32] | None
+    entry_count: int
+    position: int  # Of `data`, from the start of the key. Pointers between objects are such positions.
+
+    def compute_entry_sizes(self) -> NDArray[np.int32]:
+        if self.offsets is None:
+            return np.full(self.entry_count, len(self.data) // self.entry_count, np.int32)
+        return np.diff(self.offsets)
+
+
 def parse_baskets(blocks: Blocks, contents: Sequence[Buffer]) -> Baskets:
     boundaries, payloads, key_sizes, uncompressed_sizes, data_sizes = baskets = Baskets(
         blocks.boundaries, [], [], [], []
     )
     for index, content in enumerate(contents):
-        record_size, uncompressed_size, key_size = _KEY_START.unpack_from(content)
-        entry_count, data_end = _KEY_END.unpack_from(content, key_size - _KEY_END.size)
+        record_size, uncompressed_size, key_size = KEY_START.unpack_from(content)
+        entry_count, data_end = KEY_END.unpack_from(content, key_size - KEY_END.size)
         if (
             record_size != len(content)
             or entry_count != boundaries[index + 1] - boundaries[index]
@@ -47,9 +61,9 @@ def parse_baskets(blocks: Blocks, contents: Sequence[Buffer]) -> Baskets:
 
 def encode_basket(data: bytes, entry_count: int, entry_positions: NDArray[Any] | None) -> bytes:
     """Return an uncompressed basket with a minimal key. `entry_positions` are relative to `data`."""
-    key_size = _KEY_START.size + _KEY_END.size
+    key_size = KEY_START.size + KEY_END.size
     payload = data
     if entry_positions is not None:
         payload += np.append(entry_count, entry_positions + key_size).astype(POSITION_DTYPE).tobytes()
-    key_start = _KEY_START.pack(key_size + len(payload), len(payload), key_size)
-    return key_start + _KEY_END.pack(entry_count, key_size + len(data)) + payload
+    key_start = KEY_START.pack(key_size + len(payload), len(payload), key_size)
+    return key_start + KEY_END.pack(entry_count, key_size + len(data)) + payload

@@ -1,7 +1,8 @@
-"""Decoding of TTree baskets that hold numbers or lists of numbers.
+"""Decoding of TTree baskets.
 
 A basket is a key followed by a payload. The decompressed payload has the entries' big-endian data and then, if entries
 vary in size, a trailer: a 32-bit count and the position of each entry, measured from the start of the key.
+Under `kGenerateOffsetMap`, the trailer has a zero and the size of each entry instead, and counted lists have none.
 """
 
 import itertools
@@ -12,13 +13,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.events.basket_keys import POSITION_DTYPE, Baskets
+from livehist.events.basket_keys import POSITION_DTYPE, Baskets, SerializedEntries
 from livehist.events.compression import decompress_into
 from livehist.events.kernels import COPY_SIZE, accumulate_counts, extract_lists
+from livehist.events.schema import VECTOR_HEADER_SIZE
 
 Decompress = Callable[[Baskets, int, memoryview], None]
 
-_VECTOR_HEADER_SIZE = 10  # A byte count, a class version and an item count.
 _NO_POSITIONS = np.empty(0, np.int64)
 
 
@@ -45,22 +46,54 @@ def _convert_values(content: NDArray[np.uint8], dtype: str, item_shape: tuple[in
     return values.reshape(-1, *item_shape)
 
 
-def decode_values(baskets: Baskets, decompress: Decompress, dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
-    """Return the baskets' data. Each is decompressed directly into the result."""
+def decode_values(
+    baskets: Baskets,
+    decompress: Decompress,
+    dtype: str,
+    item_shape: tuple[int, ...],
+    marker_positions: NDArray[np.int64] | None = None,
+) -> NDArray[Any]:
+    """Return the baskets' data, without the bytes at `marker_positions`. Each is decompressed into the result."""
     content = np.empty(sum(baskets.data_sizes), np.uint8)
     destination, position = content.data, 0
     for index, data_size in enumerate(baskets.data_sizes):
         decompress(baskets, index, destination[position : position + data_size])
         position += data_size
+    if marker_positions is not None:
+        content = np.delete(content, marker_positions)
     return _convert_values(content, dtype, item_shape)
 
 
 def _read_entry_ends(content: memoryview, key_size: int, data_size: int, entry_count: int) -> NDArray[np.int64]:
     """Return the position in `content` of the end of each entry."""
     starts = np.frombuffer(content, POSITION_DTYPE, entry_count, data_size + POSITION_DTYPE.itemsize)
+    if starts[0] == 0:  # kGenerateOffsetMap
+        return np.append(np.cumsum(starts[1:], dtype=np.int64), data_size)
     if starts[0] != key_size:
         raise ValueError(f"a basket's first entry is at position {starts[0]}, expected {key_size}")
     return np.append(starts[1:].astype(np.int64) - key_size, data_size)
+
+
+def extract_entries(baskets: Baskets, decompress: Decompress, start: int, stop: int) -> list[SerializedEntries]:
+    """Return the bytes of the entries [start, stop), by basket."""
+    parts = []
+    for index, (first, end) in enumerate(itertools.pairwise(baskets.boundaries)):
+        if first == end:
+            continue
+        content = np.empty(baskets.uncompressed_sizes[index], np.uint8)
+        decompress(baskets, index, content.data)
+        key_size, data_size = baskets.key_sizes[index], baskets.data_sizes[index]
+        if has_trailer := data_size < len(content):
+            offsets = np.append(0, _read_entry_ends(content.data, key_size, data_size, end - first))
+        else:
+            offsets = np.arange(end - first + 1) * (data_size // (end - first))
+        if (offsets[1:] < offsets[:-1]).any():
+            raise ValueError("the entry positions of a basket do not ascend")
+        offsets = offsets[max(start - first, 0) : stop - first + 1]
+        relative_offsets = (offsets - offsets[0]).astype(np.int32) if has_trailer else None
+        data, position = content[offsets[0] : offsets[-1]], key_size + int(offsets[0])
+        parts.append(SerializedEntries(data, relative_offsets, len(offsets) - 1, position))
+    return parts
 
 
 def decode_lists(
@@ -75,7 +108,7 @@ def decode_lists(
         if start == stop:
             continue
         size, data_size, ends = baskets.uncompressed_sizes[index], baskets.data_sizes[index], _NO_POSITIONS
-        if header_size == _VECTOR_HEADER_SIZE:
+        if header_size == VECTOR_HEADER_SIZE:
             decompress(baskets, index, buffer.data[:data_size])
         else:
             decompress(baskets, index, content := buffer.data[:size])

@@ -3,7 +3,7 @@
 import contextlib
 import threading
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NoReturn, cast
 
 import awkward as ak
 import numpy as np
@@ -14,11 +14,17 @@ from livehist.events.compression import DECOMPRESSION_ERRORS
 from livehist.events.decoder import ColumnBuffers, RangeDecoder
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.file_cache import FileCache
+from livehist.events.formats.interface import ColumnReader, ObjectDeserializer
 from livehist.events.formats.parser import translate_errors
 from livehist.events.forms import BranchNotFoundError, parse_form
+from livehist.events.formulas import evaluate_formula
 from livehist.events.index import FileIndex
+from livehist.events.leaf_lists import decode_leaf_list
 from livehist.events.schema import Branch, Layout
 from livehist.model.files import FileRecord
+
+# What `RangeDecoder` decodes to numpy arrays.
+_NUMERIC_LAYOUTS = {Layout.BASKET_FLAT, Layout.BASKET_LIST, Layout.PAGE_FLAT, Layout.PAGE_LIST, Layout.PAGE_COUNTS}
 
 
 class ChunkColumns:
@@ -65,6 +71,16 @@ class ChunkColumns:
             raise BranchNotFoundError(name, self.file.name, self.branch_names)
         return self.schema[name]
 
+    def _check_refusal(self, name: str) -> None:
+        """Raise `InvalidRequestError` if `name` is a branch, friend's branch or alias that cannot be read."""
+        if name in self.schema and (refusal := self.schema[name].refusal):
+            raise InvalidRequestError(f"branch {name!r} of {self.file.name} {refusal}")
+
+    def reject_name(self, name: str, field_names: Sequence[str]) -> NoReturn:
+        """Raise the error for a `name` that is not among the `field_names` of an array of this chunk's events."""
+        self._check_refusal(name)
+        raise BranchNotFoundError(name, self.file.name, field_names)
+
     def get_form(self, name: str) -> ak.forms.Form:
         """Return the column's form without reading it; an `EmptyForm` if uproot does not know its type."""
         return parse_form(self.get_branch(name).form)
@@ -79,8 +95,8 @@ class ChunkColumns:
         """Return the column as a packed layout."""
         branch = self.get_branch(name)
         if branch.name not in self._layouts:
-            if branch.layout is Layout.UNINDEXED:
-                self._layouts[branch.name] = self._read_unindexed(branch)
+            if branch.layout not in _NUMERIC_LAYOUTS:
+                self._layouts[branch.name] = self._read_structured(branch)
             else:
                 self._layouts[branch.name] = self._build_layout(self.read_buffers([name])[0])
         return self._layouts[branch.name]
@@ -89,7 +105,7 @@ class ChunkColumns:
         """Return (offsets or None, values) for columns of numbers or lists of numbers, with one vectored read."""
         branches = [self.get_branch(name) for name in names]
         for branch in branches:
-            if branch.layout is Layout.UNINDEXED and branch.name not in self._buffers:
+            if branch.layout not in _NUMERIC_LAYOUTS and branch.name not in self._buffers:
                 self._buffers[branch.name] = self._extract_buffers(branch)
         if pending := {branch.name: branch for branch in branches if branch.name not in self._buffers}:
             self._decode_branches(list(pending.values()))
@@ -130,12 +146,31 @@ class ChunkColumns:
             self._index_by_offsets_id[id(offsets)] = ak.index.Index64(offsets)
         return ak.contents.ListOffsetArray(self._index_by_offsets_id[id(offsets)], layout)
 
-    def _read_unindexed(self, branch: Branch) -> ak.contents.Content:
+    def _read_structured(self, branch: Branch) -> ak.contents.Content:
+        """Read a branch whose layout is not in `_NUMERIC_LAYOUTS`."""
+        subject = f"branch {branch.name!r} of {self.file.name}"
         if self.start == self.stop:  # uproot gives some branches another type for an empty range.
             return self.get_form(branch.name).length_zero_array()
-        with self._guard_read(), translate_errors(f"branch {branch.name!r} of {self.file.name}"):
+        self._check_refusal(branch.name)
+        if branch.layout is Layout.SPLIT_OBJECT:
+            contents = [self.read_layout(name) for _, name in branch.members]
+            return ak.contents.RecordArray(contents, [field for field, _ in branch.members], self.stop - self.start)
+        if branch.layout is Layout.FORMULA:
+            try:
+                return evaluate_formula(branch.expression, self.read_layout)
+            except ValueError as error:
+                raise InvalidRequestError(f"{subject} is an alias of {branch.expression!r}: {error}") from error
+        with self._guard_read(), translate_errors(subject):
+            parts = [] if branch.values is None else self._decoder.extract_entries(branch)
+            if parts:
+                self._used_names.add(branch.name)
+            if branch.layout is Layout.LEAF_LIST:
+                return decode_leaf_list(branch.leaves, parts, self.read_layout)
             with self._cache.open_tree(self.file, self._fetcher.read_ranges) as tree:
-                array = tree.read_branch(branch.path, self.start, self.stop)
+                if branch.layout is Layout.BASKET_OBJECTS:
+                    array = cast(ObjectDeserializer, tree).deserialize_entries(branch.path, parts)
+                else:
+                    array = cast(ColumnReader, tree).read_branch(branch.path, self.start, self.stop)
             if len(array) != self.stop - self.start:
                 raise ValueError(f"it has {len(array)} entries in the range [{self.start}, {self.stop})")
             return ak.to_packed(array, highlevel=False)

@@ -8,8 +8,9 @@ import xxhash
 from numpy.typing import NDArray
 
 from livehist.events import baskets
-from livehist.events.basket_keys import Baskets, parse_baskets
+from livehist.events.basket_keys import Baskets, SerializedEntries, parse_baskets
 from livehist.events.cache import LruCache
+from livehist.events.conversions import apply_conversion
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.index import FileIndex
 from livehist.events.pages import decode_pages
@@ -49,6 +50,15 @@ class RangeDecoder:
             self._fetcher.request_ranges(ranges)
 
     def decode_branch(self, branch: Branch) -> ColumnBuffers:
+        offsets, stored = self._decode_stored_numbers(branch)
+        return offsets, apply_conversion(stored, branch.conversion)
+
+    def extract_entries(self, branch: Branch) -> list[SerializedEntries]:
+        assert branch.values is not None
+        loaded = self._load_baskets(branch.values, self._start, self._stop)
+        return baskets.extract_entries(loaded, self._decompress_basket, self._start, self._stop)
+
+    def _decode_stored_numbers(self, branch: Branch) -> ColumnBuffers:
         if branch.offsets is not None:
             return self._decode_page_list(branch, branch.offsets)
         assert branch.values is not None
@@ -88,7 +98,7 @@ class RangeDecoder:
             self._flat_values[key] = values[start - loaded.boundaries[0] : stop - loaded.boundaries[0]]
         return self._flat_values[key]
 
-    def _read_counter_offsets(self, counter: str, item_size: int, loaded: Baskets) -> Offsets | None:
+    def _read_counter_offsets(self, counter: str, item_size: int, header_size: int, loaded: Baskets) -> Offsets | None:
         """Return the offsets of the lists in `loaded`, or None if `counter` disagrees with a basket's size."""
         boundaries = loaded.boundaries
         key = counter, boundaries[0], boundaries[-1]
@@ -96,7 +106,8 @@ class RangeDecoder:
             counts = self._decode_flat_baskets(self._schema[counter], boundaries[0], boundaries[-1])
             self._offsets_by_range[key] = baskets.compute_offsets(counts)
         offsets = self._offsets_by_range[key]
-        expected_ends = [offsets.item(boundary - boundaries[0]) * item_size for boundary in boundaries[1:]]
+        entry_counts = [boundary - boundaries[0] for boundary in boundaries[1:]]
+        expected_ends = [offsets.item(count) * item_size + count * header_size for count in entry_counts]
         return offsets if expected_ends == list(itertools.accumulate(loaded.data_sizes)) else None
 
     def _decode_list_baskets(self, branch: Branch, stream: Stream) -> ColumnBuffers:
@@ -104,10 +115,14 @@ class RangeDecoder:
         selected = slice(self._start - loaded.boundaries[0], self._stop - loaded.boundaries[0] + 1)
         if branch.counter is not None:
             item_size = baskets.compute_item_size(stream.dtype, branch.item_shape)
-            offsets = self._read_counter_offsets(branch.counter, item_size, loaded)
+            offsets = self._read_counter_offsets(branch.counter, item_size, branch.header_size, loaded)
             if offsets is not None:
+                # The list of a pointer member follows one byte that tells whether the pointer is null.
+                markers = offsets[:-1] * item_size + np.arange(len(offsets) - 1) if branch.header_size else None
+                values = baskets.decode_values(
+                    loaded, self._decompress_basket, stream.dtype, branch.item_shape, markers
+                )
                 offsets = offsets[selected]
-                values = baskets.decode_values(loaded, self._decompress_basket, stream.dtype, branch.item_shape)
                 return self._share_offsets(branch.counter, offsets), values[offsets[0] : offsets[-1]]
         offsets, values = baskets.decode_lists(
             loaded, self._decompress_basket, stream.dtype, branch.item_shape, branch.header_size

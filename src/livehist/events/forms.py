@@ -9,6 +9,8 @@ import awkward as ak
 from livehist.errors import NotFoundError
 from livehist.events.schema import MAX_SCHEMA_COUNT, Schema
 
+UNKNOWN_FORM: str = ak.forms.EmptyForm().to_json()
+
 
 class BranchNotFoundError(NotFoundError, AttributeError, ak.errors.FieldNotFoundError):
     """The file has no such branch. The message is computed on demand, since `hasattr` discards it."""

@@ -10,11 +10,15 @@ import numpy as np
 import xxhash
 import zstandard
 
+from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.cache import LruCache
 from livehist.events.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Schema
 from livehist.model.codec import Buffer
 
+# Raise it whenever a file gets other branches or types. A stored index of another version is rebuilt.
+INTERPRETATION_VERSION = 2
+FILE_ADDRESS_SPAN = 1 << 48  # Offsets from n times this on address `FileIndex.external_files[n - 1]`.
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
 
 _INTEGER = np.dtype("<i8")
@@ -33,7 +37,7 @@ class Blocks(NamedTuple):
 
     def verify_payloads(self, payloads: Sequence[Buffer]) -> None:
         for (offset, _), payload, checksum in zip(self.ranges, payloads, self.checksums, strict=False):
-            if xxhash.xxh3_64_intdigest(payload) != checksum and offset < EMBEDDED_OFFSET:
+            if checksum and xxhash.xxh3_64_intdigest(payload) != checksum:
                 raise ValueError(f"the block at offset {offset} differs from its checksum at registration")
 
 
@@ -45,12 +49,13 @@ def verify_page(block: memoryview) -> memoryview:
     return page
 
 
-class FileIndex(msgspec.Struct, frozen=True, array_like=True):
+class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION_VERSION):
     """The index of one tree. Decoding it neither parses the schema nor copies the tables.
 
     `block_table` has one row (offset, size, stop) per block; stream i has the rows [first_rows[i], first_rows[i + 1]).
     `cluster_offsets` has, per RNTuple offset stream, the number of list elements before each cluster.
-    `checksums` has the XXH3-64 of each block, or is empty. ROOT itself stores none for zstd and uncompressed baskets.
+    `checksums` has the XXH3-64 of each block, 0 for a block without one, or is empty. ROOT itself stores none for zstd
+    and uncompressed baskets.
     """
 
     fingerprint: bytes
@@ -63,6 +68,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
     embedded_baskets: memoryview
     cluster_offsets: dict[int, list[int]]
     checksums: memoryview = memoryview(b"")
+    external_files: tuple[str, ...] = ()
 
     def get_schema(self) -> Schema:
         if (schema := _schemas.get(self.schema_key)) is None:
@@ -94,7 +100,11 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
         batch_numbers = rows[order, 0] // _CHECKSUM_BATCH_BYTES
         checksums = np.zeros(len(rows), "<u8")
         for batch in np.split(order, np.flatnonzero(np.diff(batch_numbers)) + 1):
-            checksums[batch] = list(map(xxhash.xxh3_64_intdigest, read_ranges(rows[batch, :2].tolist())))
+            try:
+                checksums[batch] = list(map(xxhash.xxh3_64_intdigest, read_ranges(rows[batch, :2].tolist())))
+            except ReadError:
+                if (rows[batch, 0] < FILE_ADDRESS_SPAN).all():  # An absent external file affects only its branches.
+                    raise
         return msgspec.structs.replace(self, checksums=memoryview(checksums.tobytes()))
 
 
@@ -110,12 +120,17 @@ class IndexBuilder:
         self._rows: list[tuple[int, int, int]] = []
         self._first_rows = [0]
         self._embedded_baskets = bytearray()
+        self._external_files: dict[str, int] = {}
 
     def add_stream(self, rows: Iterable[tuple[int, int, int]]) -> int:
         """Add the (offset, size, stop) of consecutive blocks, and return their stream's ID."""
         self._rows += rows
         self._first_rows.append(len(self._rows))
         return len(self._first_rows) - 2
+
+    def add_external_file(self, name: str) -> int:
+        """Return the offset that addresses the first byte of another file with baskets."""
+        return self._external_files.setdefault(name, (len(self._external_files) + 1) * FILE_ADDRESS_SPAN)
 
     def embed_basket(self, content: bytes) -> int:
         """Copy a basket that has no record of its own in the file, and return its offset."""
@@ -134,4 +149,5 @@ class IndexBuilder:
             block_table=_encode_integers(itertools.chain.from_iterable(self._rows)),
             embedded_baskets=memoryview(self._embedded_baskets),
             cluster_offsets=self.cluster_offsets,
+            external_files=tuple(self._external_files),
         )

@@ -29,7 +29,7 @@ class _ChunkRecord(LazyRecord):
 
     def __init__(self, columns: ChunkColumns) -> None:
         fields = LazyFields(
-            columns.file.name, columns.stop - columns.start, parse_forms(columns.schema), columns.read_layout
+            columns.reject_name, columns.stop - columns.start, parse_forms(columns.schema), columns.read_layout
         )
         super().__init__(fields, {"__record__": RECORD_NAME})
         self.columns = columns

@@ -7,15 +7,13 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 import awkward as ak
 from awkward._backends.numpy import NumpyBackend
 from awkward._nplikes.shape import unknown_length
 from awkward._nplikes.virtual import VirtualNDArray
 from awkward.contents import Content, ListOffsetArray, NumpyArray, RecordArray
-
-from livehist.events.forms import BranchNotFoundError
 
 
 def _is_number(form: ak.forms.Form) -> bool:
@@ -39,18 +37,19 @@ class LazyFields(Sequence[Content]):
     """The contents of a `LazyRecord`.
 
     Indexing reads the field. Iteration, which awkward's generic operations use, yields virtual arrays for the fields
-    that are unread, so those operations take time per field but read only what they need.
+    that are unread, so those operations take time per field but read only what they need. `reject_name` receives a
+    name that is not a field, and the names of the fields.
     """
 
     def __init__(
         self,
-        file_name: str,
+        reject_name: Callable[[str, Sequence[str]], NoReturn],
         length: int,
         forms: Mapping[str, ak.forms.Form],
         load_field: Callable[[str], Content],
         loaded: dict[str, Content] | None = None,
     ) -> None:
-        self.file_name = file_name
+        self._reject_name = reject_name
         self.length = length
         self.forms = forms
         self.names = list(forms)
@@ -78,7 +77,7 @@ class LazyFields(Sequence[Content]):
 
     def check_name(self, name: str) -> None:
         if name not in self.forms:
-            raise BranchNotFoundError(name, self.file_name, self.names)
+            self._reject_name(name, self.names)
 
     def get_field(self, name: str) -> Content:
         if name not in self._loaded:
@@ -87,21 +86,23 @@ class LazyFields(Sequence[Content]):
         return self._loaded[name]
 
     def select_entries(self, length: int, select: Callable[[Content], Content]) -> LazyFields:
-        return type(self)(self.file_name, length, self.forms, lambda name: select(self.get_field(name)))
+        return type(self)(self._reject_name, length, self.forms, lambda name: select(self.get_field(name)))
 
     def select_fields(self, names: Sequence[str]) -> LazyFields:
         for name in names:
             self.check_name(name)
-        return _SelectedFields(self.file_name, self.length, {name: self.forms[name] for name in names}, self.get_field)
+        return _SelectedFields(
+            self._reject_name, self.length, {name: self.forms[name] for name in names}, self.get_field
+        )
 
     def add_fields(self, contents: dict[str, Content]) -> LazyFields:
         forms = {**self.forms, **{name: content.form for name, content in contents.items()}}
-        return type(self)(self.file_name, self.length, forms, self._load_field, self._loaded | contents)
+        return type(self)(self._reject_name, self.length, forms, self._load_field, self._loaded | contents)
 
     def remove_field(self, name: str) -> LazyFields:
         forms = {key: form for key, form in self.forms.items() if key != name}
         loaded = {key: content for key, content in self._loaded.items() if key != name}
-        return type(self)(self.file_name, self.length, forms, self._load_field, loaded)
+        return type(self)(self._reject_name, self.length, forms, self._load_field, loaded)
 
 
 class _SelectedFields(LazyFields):

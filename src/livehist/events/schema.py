@@ -8,6 +8,7 @@ import enum
 import msgspec
 
 PAGE_CHECKSUM_SIZE = 8
+VECTOR_HEADER_SIZE = 10  # A byte count, a class version and an item count.
 MAX_SCHEMA_COUNT = 32  # Cached per process.
 
 
@@ -20,6 +21,34 @@ class Layout(enum.IntEnum):
     PAGE_FLAT = 3
     PAGE_LIST = 4
     PAGE_COUNTS = 5  # The sizes of an RNTuple collection.
+    BASKET_OBJECTS = 6  # Deserialized by uproot.
+    LEAF_LIST = 7
+    SPLIT_OBJECT = 8  # A record of other branches.
+    FORMULA = 9  # An alias that is computed from other branches.
+
+
+class Conversion(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How stored numbers become values of `dtype`.
+
+    With `factor`, a value is `stored / factor + minimum`. With `mantissa_bits`, three bytes hold the exponent, the sign
+    and that many bits of the mantissa of a float32. Otherwise the stored number is cast.
+    """
+
+    dtype: str
+    mantissa_bits: int = 0
+    minimum: float = 0.0
+    factor: float = 0.0
+
+
+class Leaf(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A leaf of a leaf list. `counter_leaf` holds its list sizes; `counter` is that leaf's branch, if another one."""
+
+    name: str
+    dtype: str
+    conversion: Conversion | None
+    item_shape: tuple[int, ...]
+    counter: str | None
+    counter_leaf: str | None
 
 
 class Stream(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -38,7 +67,9 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     `path` is the name that uproot or pyarrow uses. `form` is an awkward form as JSON. `item_shape` has the fixed
     dimensions of each value. `counter` names the branch that holds the list sizes, and `header_size` is the number
-    of bytes before each list (10 for a `std::vector`).
+    of bytes before each list (10 for a `std::vector`). `members` has the (field, branch name) of each member of a
+    split object. `refusal` is a predicate that says why the branch cannot be read.
+    Unless `is_listed`, the branch is not in `events.fields`.
     """
 
     name: str
@@ -50,11 +81,17 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     item_shape: tuple[int, ...] = ()
     counter: str | None = None
     header_size: int = 0
+    conversion: Conversion | None = None
+    leaves: tuple[Leaf, ...] = ()
+    members: tuple[tuple[str, str], ...] = ()
+    expression: str = ""
+    refusal: str = ""
+    is_listed: bool = True
 
 
 class Schema:
     def __init__(self, branches: list[Branch]) -> None:
-        self.names = [branch.name for branch in branches]
+        self.names = [branch.name for branch in branches if branch.is_listed]
         self._branches = {branch.path: branch for branch in branches} | {branch.name: branch for branch in branches}
 
     def __contains__(self, name: str) -> bool:

@@ -1,5 +1,6 @@
 """Byte sources: files whose identity has been checked. This module imports neither uproot nor awkward."""
 
+import functools
 import itertools
 import math
 import os
@@ -14,6 +15,7 @@ import msgspec
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
 from livehist.events.backends.local import LocalFile
+from livehist.events.external_files import read_across_files
 from livehist.events.identity import (
     ContentHasher,
     compute_fingerprint,
@@ -22,7 +24,7 @@ from livehist.events.identity import (
     have_conflict,
     is_content_revision,
 )
-from livehist.events.index import FileIndex
+from livehist.events.index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.events.planning import plan_prefetch
 from livehist.model.codec import Buffer, decode, encode
@@ -150,7 +152,10 @@ class FileSource:
         """Return the revision and the encoded index. Every read checks the stamp, so both describe one content."""
         handle, hasher = self.handle, self._create_hasher(self.handle)
         index = build_index(lambda ranges: handle.read_ranges(self._check_ranges(ranges)), handle.size, fingerprint)
-        index = index.add_checksums(lambda ranges: hasher.read_ranges(self._check_ranges(ranges)))
+        read_blocks = functools.partial(
+            read_across_files, self.location, index, lambda ranges: hasher.read_ranges(self._check_ranges(ranges))
+        )
+        index = index.add_checksums(read_blocks)
         return hasher.finish_revision(), memoryview(encode_record(index))
 
     def _reopen_file(self) -> None:
@@ -174,6 +179,12 @@ class FileSource:
         return ranges
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        if any(offset >= FILE_ADDRESS_SPAN for offset, _ in ranges):
+            index = decode_record(self.identity.index, FileIndex)
+            return read_across_files(self.location, index, self._read_own_ranges, ranges)
+        return self._read_own_ranges(ranges)
+
+    def _read_own_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         try:
             return self.handle.read_ranges(self._check_ranges(ranges))
         except StaleHandleError:
@@ -195,7 +206,7 @@ class FileSource:
     def write_index(self, index: FileIndex) -> FileIndex:
         """Store and return `index`; with checksums, unless its registration did not hash the content."""
         if not self._uses_stamp_revision:
-            index = index.add_checksums(self.read_ranges)
+            index = index.add_checksums(functools.partial(read_across_files, self.location, index, self.read_ranges))
         self.identity = msgspec.structs.replace(self.identity, index=memoryview(encode_record(index)))
         self._store.save(self.identity)
         return index

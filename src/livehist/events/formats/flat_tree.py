@@ -1,7 +1,7 @@
 """A fast parser for the metadata of trees like NanoAOD's, whose branches all hold numbers or counted lists of numbers.
 
 It knows the layout that ROOT has written since 6.12: version 20 of TTree and version 13 of TBranch. uproot parses
-every other tree, and reports corrupt ones.
+every other tree, including those with aliases or friends, and reports corrupt ones.
 """
 
 import functools
@@ -18,12 +18,13 @@ _NEW_CLASS_TAG = 0xFFFFFFFF
 _TAG_OFFSET = 2
 _LONG_STRING_MARKER = 255
 
-_DTYPE_BY_LEAF_CLASS = {
+DTYPE_BY_LEAF_CLASS = {
     b"TLeafO": "bool",
     b"TLeafB": "int8",
     b"TLeafS": "int16",
     b"TLeafI": "int32",
     b"TLeafL": "int64",
+    b"TLeafG": "int64",
     b"TLeafF": "float32",
     b"TLeafD": "float64",
 }
@@ -48,6 +49,7 @@ _ARRAY_START = _HEADER % 3 + _TOBJECT + rb"\x00"  # An unnamed TObjArray, up to 
 
 _TREE_START = _compile_layout("", _HEADER % 20)
 _TREE_FIELDS = _compile_layout(">q56xI", rb".{116}")  # fEntries, fNClusterRange
+_NO_RELATIONS = _compile_layout("", rb"\x00{20}")  # fAliases, fIndexValues, fIndex, fTreeIndex, fFriends
 _BRANCH_ARRAY = _compile_layout(">17xi", _ARRAY_START, rb".{8}")  # length
 _BRANCH_START = _compile_layout(">I", _HEADER % 13, _NAMED_START)  # byte count
 _BRANCH_FIELDS = _compile_layout(
@@ -139,7 +141,7 @@ class _RecordReader:
 def _read_leaf(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch]) -> tuple[int, str, str | None]:
     """Return the leaf's tag, its type and the name of its counter branch."""
     tag, class_name = reader.enter_pointer()
-    dtype, end = _DTYPE_BY_LEAF_CLASS[class_name], reader.enter_object(_LEAF_START)
+    dtype, end = DTYPE_BY_LEAF_CLASS[class_name], reader.enter_object(_LEAF_START)
     _, title = reader.read_string(), reader.read_string()
     length, is_unsigned, counter_tag = reader.read_fields(_LEAF_FIELDS)
     reader.position = end
@@ -149,12 +151,12 @@ def _read_leaf(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch])
     return tag, f"u{dtype}" if is_unsigned and "int" in dtype else dtype, counter.name if counter else None
 
 
-def _read_branch(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch]) -> None:
+def _read_branch(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch], tree_entry_count: int) -> None:
     _require(reader.enter_pointer()[1] == b"TBranch")
     end = reader.enter_object(_BRANCH_START)
     name, _ = reader.read_string(), reader.read_string()
     count, capacity, entry_count = reader.read_fields(_BRANCH_FIELDS)
-    _require(0 <= count < capacity)
+    _require(0 <= count < capacity and entry_count >= tree_entry_count)
     leaf_tag, dtype, counter = _read_leaf(reader, branch_by_leaf_tag)
     reader.skip_object()  # fBaskets
     numbers = reader.read_numbers(_compile_basket_arrays(count, capacity))
@@ -166,7 +168,7 @@ def _read_branch(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch
 
 
 def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
-    """Parse the decompressed `record` of a TTree. Return None if it has any other kind of branch or is corrupt."""
+    """Parse the decompressed `record` of a TTree. Return None if it is corrupt or needs the general parser."""
     reader = _RecordReader(record, key_size)
     branch_by_leaf_tag: dict[int, FlatBranch] = {}
     try:
@@ -177,7 +179,9 @@ def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
         reader.position += 2 * (1 + 8 * cluster_range_count)  # fClusterRangeEnd, fClusterSize
         reader.skip_object()  # fIOFeatures
         for _branch_index in range(reader.read_fields(_BRANCH_ARRAY)[0]):
-            _read_branch(reader, branch_by_leaf_tag)
+            _read_branch(reader, branch_by_leaf_tag, entry_count)
+        reader.skip_object()  # fLeaves
+        reader.read_fields(_NO_RELATIONS)
     except (ValueError, LookupError, struct.error):
         return None
     branches = list(branch_by_leaf_tag.values())

@@ -1,12 +1,15 @@
 """What each file format provides, and the file object through which its library reads a `Source`."""
 
+import contextlib
 import io
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol
 
 import awkward as ak
 
+from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
+from livehist.events.basket_keys import SerializedEntries
 from livehist.events.index import IndexBuilder
 from livehist.model.codec import Buffer
 
@@ -17,12 +20,33 @@ class UnsupportedTypeError(Exception):
     """A branch's bytes are intact, but the library cannot deserialize its type."""
 
 
+@contextlib.contextmanager
+def translate_type_errors(library_name: str) -> Iterator[None]:
+    """Libraries raise exceptions of many classes for types that they do not support."""
+    try:
+        yield
+    except (ReadError, MemoryError, UnsupportedTypeError):
+        raise
+    except Exception as error:
+        raise UnsupportedTypeError(f"{library_name} raised {type(error).__name__}") from error
+
+
 class ParsedTree(Protocol):
     """The metadata of a TTree, RNTuple or Parquet table."""
 
     def fill_index(self, builder: IndexBuilder) -> None: ...
 
+
+class ColumnReader(ParsedTree, Protocol):
+    """A format with branches of `Layout.UNINDEXED`."""
+
     def read_branch(self, path: str, start: int, stop: int) -> ak.Array: ...
+
+
+class ObjectDeserializer(ParsedTree, Protocol):
+    """A format with branches of `Layout.BASKET_OBJECTS`."""
+
+    def deserialize_entries(self, path: str, parts: Sequence[SerializedEntries]) -> ak.Array: ...
 
 
 class SourceFile(io.RawIOBase):

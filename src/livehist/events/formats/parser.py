@@ -1,16 +1,16 @@
 """Format detection and index construction. uproot and pyarrow are imported only when a file needs them."""
 
 import contextlib
-import struct
 import traceback
 from collections.abc import Iterator
 
 from livehist.errors import InternalReadError, InvalidRequestError, ReadError
+from livehist.events.compression import DECOMPRESSION_ERRORS
 from livehist.events.formats.interface import ParsedTree, SourceFile, UnsupportedTypeError
 from livehist.events.index import FileIndex, IndexBuilder
 
 # What livehist's own parsers raise for corrupt input.
-_INPUT_ERRORS = (ValueError, OverflowError, struct.error)
+_INPUT_ERRORS = (OverflowError, *DECOMPRESSION_ERRORS)
 
 
 @contextlib.contextmanager
@@ -20,7 +20,7 @@ def translate_errors(subject: str) -> Iterator[None]:
         yield
     except (ReadError, MemoryError):
         raise
-    except UnsupportedTypeError as error:
+    except (UnsupportedTypeError, NotImplementedError) as error:
         raise InvalidRequestError(f"{subject} has an unsupported type: {error}") from error
     except Exception as error:
         summary = f"{type(error).__name__}: {' '.join(str(error).split())[-300:]}"

@@ -10,9 +10,10 @@ from typing import Any
 import awkward as ak
 
 from livehist.events.backends.interface import ByteRange
-from livehist.events.formats.interface import ReadRanges, SourceFile, UnsupportedTypeError
+from livehist.events.formats.interface import ReadRanges, SourceFile
+from livehist.events.formats.rntuple_columns import TypedRNTuple
 from livehist.events.index import IndexBuilder, verify_page
-from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Layout, Stream
+from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Conversion, Layout, Stream
 from livehist.model.codec import Buffer
 
 _COLUMN_KEY = re.compile(r"column-(\d+)(-cardinality)?")  # uproot's form key for a physical column
@@ -27,8 +28,13 @@ def _drop_form_key(node: dict[str, Any]) -> dict[str, Any]:
     return node | {"form_key": None} if isinstance(node.get("form_key"), str) else node
 
 
+def _find_conversion(stream: Stream, form: ak.forms.NumpyForm) -> Conversion | None:
+    return None if stream.dtype == form.primitive else Conversion(form.primitive)
+
+
 class ParsedRNTuple:
     def __init__(self, ntuple: Any, file: SourceFile) -> None:
+        ntuple.__class__ = TypedRNTuple
         for group in ntuple.footer.cluster_group_records:  # uproot verifies only the header and the footer.
             envelope, _ = ntuple.read_locator(group.page_list_link.locator, group.page_list_link.env_uncomp_size)
             verify_page(memoryview(envelope.raw_data))
@@ -64,13 +70,16 @@ class ParsedRNTuple:
         if form.is_numpy and form.form_key.endswith("-cardinality"):
             return Branch(name, name, form_json, Layout.PAGE_COUNTS, offsets=self._add_stream(column, builder))
         if form.is_numpy:
-            return Branch(name, name, form_json, Layout.PAGE_FLAT, values=self._add_stream(column, builder))
-        if not form.content.is_numpy or (value_column := self._find_column(form.content)) is None:
+            values = self._add_stream(column, builder)
+            return Branch(name, name, form_json, Layout.PAGE_FLAT, values, conversion=_find_conversion(values, form))
+        value_column = self._find_column(form.content)
+        if value_column is None or not form.content.is_numpy or form.content.form_key.endswith("-cardinality"):
             return Branch(name, name, form_json)
         offsets, values = self._add_stream(column, builder), self._add_stream(value_column, builder)
         element_counts = (sum(page.num_elements for page in pages) for pages in self._list_pages(value_column))
         builder.cluster_offsets[offsets.id] = list(itertools.accumulate(element_counts, initial=0))
-        return Branch(name, name, form_json, Layout.PAGE_LIST, values=values, offsets=offsets)
+        conversion = _find_conversion(values, form.content)
+        return Branch(name, name, form_json, Layout.PAGE_LIST, values, offsets, conversion=conversion)
 
     def _find_column(self, form: ak.forms.Form) -> int | None:
         """Return the physical column of a number or list, if it has one representation and starts at entry 0."""
@@ -118,7 +127,5 @@ class ParsedRNTuple:
         self._file.read_ranges = functools.partial(self._read_verified_ranges, read_ranges)
         try:
             return self._field_by_name[path].array(entry_start=start, entry_stop=stop)
-        except NotImplementedError as error:
-            raise UnsupportedTypeError(str(error)) from error
         finally:
             self._file.read_ranges = read_ranges

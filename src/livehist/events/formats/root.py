@@ -5,6 +5,7 @@ import uproot
 from livehist.errors import ReadError
 from livehist.events.formats.interface import ParsedTree, SourceFile
 from livehist.events.formats.rntuple import ParsedRNTuple
+from livehist.events.formats.streamers import RootFile
 from livehist.events.formats.ttree import ParsedTTree
 
 _TTREE_CLASS_NAMES = ["TTree", "TNtuple", "TNtupleD"]
@@ -12,7 +13,7 @@ _TTREE_CLASS_NAMES = ["TTree", "TNtuple", "TNtupleD"]
 
 def parse_root_tree(file: SourceFile, tree: str) -> ParsedTree:
     """`tree` is a path such as "directory/Events". Without a ";cycle" suffix it selects the highest cycle."""
-    root_file = uproot.ReadOnlyFile(file, object_cache=None, array_cache=None, use_threads=False)
+    root_file = RootFile(file)
     if root_file.fEND > file.size:
         raise ReadError(f"{file.name} is truncated: it has {file.size} of {root_file.fEND} bytes")
     directory = root_file.root_directory

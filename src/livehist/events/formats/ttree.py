@@ -1,41 +1,23 @@
-"""TTree metadata, and the branch types that only uproot reads."""
+"""The index of a TTree, with its friends and aliases."""
 
-import contextlib
 import functools
+import itertools
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import awkward as ak
-import uproot
+from msgspec.structs import replace
 
-from livehist.errors import ReadError
-from livehist.events.basket_keys import encode_basket
+from livehist.events.basket_keys import SerializedEntries
+from livehist.events.formats import branch_types
 from livehist.events.formats.flat_tree import FlatTree, parse_flat_tree
-from livehist.events.formats.interface import UnsupportedTypeError
+from livehist.events.formats.interface import UnsupportedTypeError, translate_type_errors
+from livehist.events.formats.relations import Friend, add_aliases, list_friends
+from livehist.events.formats.tree_record import read_basket_file_name, read_embedded_baskets
+from livehist.events.forms import UNKNOWN_FORM, parse_form
 from livehist.events.index import IndexBuilder
-from livehist.events.schema import Branch, Layout, Stream
-
-_UNKNOWN_FORM = ak.forms.EmptyForm().to_json()
-
-
-@contextlib.contextmanager
-def _translate_type_errors() -> Iterator[None]:
-    """uproot raises exceptions of many classes for C++ types that it does not support."""
-    try:
-        yield
-    except (ReadError, MemoryError):
-        raise
-    except Exception as error:
-        raise UnsupportedTypeError(f"uproot raised {type(error).__name__}") from error
-
-
-def _is_number(interpretation: Any) -> bool:
-    """Subclasses of `AsDtype`, leaf lists and types that uproot converts are not plain big-endian numbers."""
-    if type(interpretation) is not uproot.AsDtype:
-        return False
-    stored, decoded = interpretation.from_dtype, interpretation.to_dtype
-    return bool(stored.base.kind in "biuf" and stored.itemsize and stored.base == decoded.base.newbyteorder(">"))
+from livehist.events.schema import VECTOR_HEADER_SIZE, Branch, Layout, Leaf, Stream
 
 
 @functools.lru_cache(maxsize=256)
@@ -44,39 +26,154 @@ def _encode_numeric_form(dtype: str, item_shape: tuple[int, ...], is_list: bool)
     return str((ak.forms.ListOffsetForm("i64", form) if is_list else form).to_json())
 
 
+def _encode_form(numbers: branch_types.NumericType) -> str:
+    dtype = numbers.conversion.dtype if numbers.conversion else numbers.dtype
+    return _encode_numeric_form(dtype, numbers.item_shape, numbers.header_size is not None)
+
+
+def _encode_record_form(form_by_field: dict[str, str]) -> str:
+    if UNKNOWN_FORM in form_by_field.values():
+        return UNKNOWN_FORM
+    return str(ak.forms.RecordForm(list(map(parse_form, form_by_field.values())), list(form_by_field)).to_json())
+
+
 def _list_baskets(branch: Any, builder: IndexBuilder) -> Iterator[tuple[int, int, int]]:
-    stops = branch.entry_offsets[1:]
-    stored_count = len(stops) - len(branch.embedded_baskets)
-    offsets, sizes = (branch.member(name)[:stored_count].tolist() for name in ("fBasketSeek", "fBasketBytes"))
-    yield from zip(offsets, sizes, stops[:stored_count], strict=True)
-    for basket, stop in zip(branch.embedded_baskets, stops[stored_count:], strict=True):
-        content = encode_basket(basket.data.tobytes(), basket.num_entries, basket.byte_offsets)
-        yield builder.embed_basket(content), len(content), stop
+    offsets = list(itertools.takewhile(bool, branch.member("fBasketSeek")[: branch.member("fWriteBasket")].tolist()))
+    file_name = read_basket_file_name(branch) if offsets else ""
+    first_offset, stop = builder.add_external_file(file_name) if file_name else 0, 0
+    sizes, stops = branch.member("fBasketBytes").tolist(), branch.member("fBasketEntry")[1:].tolist()
+    for offset, size, stop in zip(offsets, sizes, stops, strict=False):
+        yield first_offset + offset, size, stop
+    if stop < branch.num_entries:
+        for content, entry_count in read_embedded_baskets(branch, len(offsets)):
+            stop += entry_count
+            yield builder.embed_basket(content), len(content), stop
 
 
-def _find_counter(branch: Any, name_by_id: dict[int, str]) -> str | None:
-    counter = branch.count_branch
-    if counter is None or not _is_number(counter.interpretation) or counter.interpretation.to_dtype.kind not in "iu":
-        return None
-    return name_by_id.get(id(counter))
-
-
-def _find_cluster_boundaries(entry_count: int, starts_by_branch: Iterable[list[int]]) -> list[int]:
+def _find_cluster_boundaries(entry_count: int, baskets_by_branch: Iterable[list[tuple[int, int, int]]]) -> list[int]:
     """Return the entries at which every branch that has baskets starts one."""
-    start_sets = [set(starts) for starts in set(map(tuple, starts_by_branch)) if starts]
+    distinct_stops = {tuple(stop for _, _, stop in baskets) for baskets in baskets_by_branch if baskets}
+    start_sets = [{0, *stops[:-1]} for stops in distinct_stops]
     common_starts = set.intersection(*start_sets) if start_sets else set()
     return sorted({0, entry_count, *(entry for entry in common_starts if 0 < entry < entry_count)})
 
 
 def _index_flat_tree(tree: FlatTree, builder: IndexBuilder) -> None:
-    starts_by_branch = []
     for name, dtype, counter, baskets in tree.branches:
         form = _encode_numeric_form(dtype, (), counter is not None)
         layout = Layout.BASKET_FLAT if counter is None else Layout.BASKET_LIST
         values = Stream(builder.add_stream(baskets), dtype)
         builder.branches.append(Branch(name, name, form, layout, values, counter=counter))
-        starts_by_branch.append([0, *(stop for _, _, stop in baskets)][:-1])
-    builder.cluster_boundaries = _find_cluster_boundaries(tree.entry_count, starts_by_branch)
+    builder.cluster_boundaries = _find_cluster_boundaries(
+        tree.entry_count, (branch.baskets for branch in tree.branches)
+    )
+
+
+def _map_branches(tree: Any, prefix: str) -> dict[str, Any]:
+    """Return uproot's branches by `prefix` and path. Of two branches with one path, the first is kept."""
+    branch_by_path: dict[str, Any] = {}
+    for path, branch in tree.iteritems(recursive=True, full_paths=True):
+        branch_by_path.setdefault(prefix + path, branch)
+    return branch_by_path
+
+
+class _TreeIndexer:
+    """Describes the branches of one tree that uproot has parsed. Each of their names starts with `prefix`."""
+
+    def __init__(self, tree: Any, prefix: str, builder: IndexBuilder) -> None:
+        self._entry_count, self._builder = int(tree.num_entries), builder
+        self._branch_by_path = _map_branches(tree, prefix)
+        name_counts = Counter(branch.name for branch in self._branch_by_path.values())
+        self._path_by_id = {id(branch): path for path, branch in self._branch_by_path.items()}
+        self._name_by_path = {
+            path: prefix + branch.name if name_counts[branch.name] == 1 else path
+            for path, branch in self._branch_by_path.items()
+        }
+        self._path_by_leaf_id = {
+            id(leaf): path for path, branch in self._branch_by_path.items() for leaf in branch.member("fLeaves")
+        }
+        self._baskets = {path: list(_list_baskets(branch, builder)) for path, branch in self._branch_by_path.items()}
+        self._described: dict[str, Branch] = {}
+
+    def find_cluster_boundaries(self) -> list[int]:
+        return _find_cluster_boundaries(self._entry_count, self._baskets.values())
+
+    def list_branches(self) -> list[Branch]:
+        """Return the tree's branches in order, followed by the unlisted size branches of split collections."""
+        branches = {path: self._get_branch(path) for path in self._branch_by_path}
+        return list((branches | self._described).values())
+
+    def _get_branch(self, path: str) -> Branch:
+        if path not in self._described:
+            self._described[path] = unknown = Branch(self._name_by_path[path], path, UNKNOWN_FORM)
+            try:
+                with translate_type_errors("uproot"):
+                    self._described[path] = self._describe_branch(unknown, self._branch_by_path[path])
+            except UnsupportedTypeError as error:
+                self._described[path] = replace(unknown, refusal=f"has an unsupported type: {error}")
+        return self._described[path]
+
+    def _add_stream(self, path: str, dtype: str) -> Stream:
+        return Stream(self._builder.add_stream(self._baskets[path]), dtype)
+
+    def _describe_branch(self, base: Branch, branch: Any) -> Branch:
+        if branch.branches and branch_types.get_type_name(branch) != "TClonesArray":  # That one holds its size.
+            return self._describe_split_object(base, branch)
+        if len(branch.member("fLeaves")) > 1:
+            described = self._describe_leaf_list(base, branch)
+        elif numbers := branch_types.describe_numbers(branch):
+            is_counted = numbers.header_size not in (None, VECTOR_HEADER_SIZE)
+            described = replace(
+                base,
+                form=_encode_form(numbers),
+                layout=Layout.BASKET_FLAT if numbers.header_size is None else Layout.BASKET_LIST,
+                values=self._add_stream(base.path, numbers.dtype),
+                item_shape=numbers.item_shape,
+                counter=self._find_counter(branch) if is_counted else None,
+                header_size=numbers.header_size or 0,
+                conversion=numbers.conversion,
+            )
+        else:
+            form, values = branch_types.describe_objects(branch).to_json(), self._add_stream(base.path, "uint8")
+            described = replace(base, form=form, layout=Layout.BASKET_OBJECTS, values=values)
+        entry_count = max((stop for _, _, stop in self._baskets[base.path]), default=0)
+        if entry_count < self._entry_count:  # ROOT does not record at which entry a branch was added.
+            refusal = f"has only {entry_count} of the tree's {self._entry_count} entries"
+            return Branch(base.name, base.path, described.form, refusal=refusal)
+        return described
+
+    def _describe_split_object(self, base: Branch, branch: Any) -> Branch:
+        children = (child for child in branch.branches if id(child) in self._path_by_id)
+        members = {child.name: self._get_branch(self._path_by_id[id(child)]) for child in children}
+        form = _encode_record_form({field: member.form for field, member in members.items()})
+        names = tuple((field, member.name) for field, member in members.items())
+        return replace(base, form=form, layout=Layout.SPLIT_OBJECT, members=names)
+
+    def _describe_leaf_list(self, base: Branch, branch: Any) -> Branch:
+        leaves, form_by_field = [], {}
+        for leaf in branch.member("fLeaves"):
+            name, numbers = leaf.member("fName"), branch_types.describe_leaf(branch, leaf)
+            counter = counter_leaf = None
+            if (count_leaf := leaf.member("fLeafCount")) is not None:
+                counter_leaf, path = count_leaf.member("fName"), self._path_by_leaf_id[id(count_leaf)]
+                counter = None if path == base.path else self._name_by_path[path]
+            leaves.append(Leaf(name, numbers.dtype, numbers.conversion, numbers.item_shape, counter, counter_leaf))
+            form_by_field[name] = _encode_form(numbers)
+        form, values = _encode_record_form(form_by_field), self._add_stream(base.path, "uint8")
+        return replace(base, form=form, layout=Layout.LEAF_LIST, values=values, leaves=tuple(leaves))
+
+    def _find_counter(self, branch: Any) -> str | None:
+        if (path := self._path_by_leaf_id.get(id(branch.count_leaf))) is None:
+            return None
+        if self._branch_by_path[path].branches:  # The baskets of a split collection hold its sizes.
+            name = f"{path}@size"
+            if name not in self._described:
+                form, values = _encode_numeric_form("int32", (), False), self._add_stream(path, "int32")
+                self._described[name] = Branch(name, name, form, Layout.BASKET_FLAT, values, is_listed=False)
+            return name if self._baskets[path] else None
+        counter = self._get_branch(path)
+        is_scalar = counter.layout is Layout.BASKET_FLAT and not counter.item_shape and not counter.conversion
+        return counter.name if is_scalar and counter.values and "int" in counter.values.dtype else None
 
 
 class ParsedTTree:
@@ -90,62 +187,36 @@ class ParsedTTree:
         return self._key.get()
 
     @functools.cached_property
-    def _branch_by_path(self) -> dict[str, Any]:
-        branch_by_path: dict[str, Any] = {}
-        for path, branch in self._tree.iteritems(recursive=True, full_paths=True):
-            branch_by_path.setdefault(path, branch)
-        return branch_by_path
+    def _friends_and_branches(self) -> tuple[list[Friend], dict[str, Any]]:
+        """The friends, and uproot's branches of all trees by path. A friend is renamed if its paths are taken."""
+        friends, branch_by_path = [], _map_branches(self._tree, "")
+        for friend in list_friends(self._tree):
+            name = friend.name
+            taken_names = {*branch_by_path, *(branch.name for branch in branch_by_path.values())}
+            while any(taken_name.startswith(f"{name}.") for taken_name in taken_names):
+                name += "_"
+            branch_by_path |= _map_branches(friend.tree, f"{name}.")
+            friends.append(friend._replace(name=name))
+        return friends, branch_by_path
 
     def fill_index(self, builder: IndexBuilder) -> None:
         record, _ = self._key.get_uncompressed_chunk_cursor()
         if flat_tree := parse_flat_tree(bytes(record.raw_data), self._key.fKeylen):
             _index_flat_tree(flat_tree, builder)
             return
-        name_counts = Counter(branch.name for branch in self._branch_by_path.values())
-        name_by_id = {
-            id(branch): branch.name if name_counts[branch.name] == 1 else path
-            for path, branch in self._branch_by_path.items()
-        }
-        for path, branch in self._branch_by_path.items():
-            builder.branches.append(self._describe_branch(path, branch, name_by_id, builder))
-        builder.cluster_boundaries = _find_cluster_boundaries(
-            int(self._tree.num_entries),
-            (branch.member("fBasketEntry")[: branch.num_baskets].tolist() for branch in self._branch_by_path.values()),
-        )
+        indexer = _TreeIndexer(self._tree, "", builder)
+        builder.cluster_boundaries = indexer.find_cluster_boundaries()
+        branch_by_name = {branch.name: branch for branch in indexer.list_branches()}
+        for friend in self._friends_and_branches[0]:
+            prefix = f"{friend.name}."
+            for branch in _TreeIndexer(friend.tree, prefix, builder).list_branches():
+                for name in (branch.name.removeprefix(prefix), branch.name):
+                    refused = Branch(name, name, branch.form, refusal=friend.refusal, is_listed=False)
+                    branch_by_name.setdefault(name, refused if friend.refusal else replace(branch, name=name))
+        add_aliases(self._tree.aliases, branch_by_name)
+        builder.branches = list(branch_by_name.values())
 
-    def _describe_branch(self, path: str, branch: Any, name_by_id: dict[int, str], builder: IndexBuilder) -> Branch:
-        name = name_by_id[id(branch)]
-        try:
-            with _translate_type_errors():
-                interpretation = branch.interpretation
-                is_list = type(interpretation) is uproot.AsJagged
-                item = interpretation.content if is_list else interpretation
-                # TObject::fBits is followed by a process ID if the object is referenced, so its size varies.
-                if not _is_number(item) or branch.name.endswith("fBits"):
-                    return Branch(name, path, interpretation.awkward_form(self._tree.file).to_json())
-        except UnsupportedTypeError:
-            return Branch(name, path, _UNKNOWN_FORM)
-        dtype, item_shape = item.to_dtype.base.name, item.to_dtype.shape
-        header_size = interpretation.header_bytes if is_list else 0
-        return Branch(
-            name,
-            path,
-            _encode_numeric_form(dtype, item_shape, is_list),
-            layout=Layout.BASKET_LIST if is_list else Layout.BASKET_FLAT,
-            values=Stream(builder.add_stream(_list_baskets(branch, builder)), dtype),
-            item_shape=item_shape,
-            counter=_find_counter(branch, name_by_id) if is_list and not header_size else None,
-            header_size=header_size,
-        )
-
-    def read_branch(self, path: str, start: int, stop: int) -> ak.Array:
-        branch = self._branch_by_path[path]
-        try:
-            with _translate_type_errors():
-                return branch.array(entry_start=start, entry_stop=stop)
-        except UnsupportedTypeError:
-            # The type is at fault only if the baskets decompress. Otherwise another replica may be intact.
-            for member in (branch, *branch.itervalues(recursive=True)):
-                for basket_index, _ in member.entries_to_ranges_or_baskets(start, stop):
-                    member.basket(basket_index)
-            raise
+    def deserialize_entries(self, path: str, parts: Sequence[SerializedEntries]) -> ak.Array:
+        branch = self._friends_and_branches[1][path]
+        with translate_type_errors("uproot"):
+            return branch_types.deserialize_objects(branch, parts)

@@ -1,0 +1,85 @@
+"""The members of a TTree's record that uproot skips or misreads.
+
+With `minimal_ttree_metadata=False`, uproot would also read `fUserInfo`, whose classes it may not support.
+"""
+
+import struct
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+import uproot
+
+from livehist.events.basket_keys import KEY_END, KEY_START, POSITION_DTYPE, encode_basket
+
+_WORD = struct.Struct(">I")
+_BYTE_COUNT_FLAG = 0x40000000
+_NEW_CLASS_TAG = 0xFFFFFFFF
+_ARRAY_HEADER_SIZE = 17  # An unnamed TObjArray, up to its length.
+_BASKET_ROW_SIZE = 20  # An item of each of fBasketBytes, fBasketEntry and fBasketSeek.
+_GENERATED_OFFSETS_FLAG = 80
+
+
+class TreeRelations(NamedTuple):
+    """`friends` has uproot's `TFriendElement` objects."""
+
+    friends: list[Any]
+    has_index: bool
+
+
+def read_relations(tree: Any) -> TreeRelations:
+    if tree.has_member("fFriends"):
+        index, friends = tree.member("fTreeIndex", none_if_missing=True), tree.member("fFriends")
+        return TreeRelations(list(friends or []), index is not None)
+    leaves, chunk = tree.member("fLeaves"), tree.chunk
+    cursor = leaves.cursor.copy()
+    cursor.skip(leaves.num_bytes)
+
+    def skip_pointer() -> bool:
+        word = cursor.field(chunk, _WORD, {})
+        cursor.skip(word ^ _BYTE_COUNT_FLAG if word & _BYTE_COUNT_FLAG else 0)
+        return bool(word)
+
+    skip_pointer()  # fAliases
+    for item_size in (8, 4):  # fIndexValues, fIndex
+        cursor.skip(item_size * cursor.field(chunk, _WORD, {}))
+    has_index = skip_pointer()
+    friends = uproot.deserialization.read_object_any(chunk, cursor, {}, tree.file, tree.file, tree)
+    return TreeRelations(list(friends or []), has_index)
+
+
+def read_basket_file_name(branch: Any) -> str:
+    """Return the name that was passed to `TBranch::SetFile`, or "" if the baskets are in the tree's file."""
+    if branch.has_member("fFileName"):
+        return str(branch.member("fFileName"))
+    cursor, chunk = branch._cursor_baskets.copy(), branch.tree.chunk
+    cursor.skip_over(chunk, {})
+    cursor.skip(3 + _BASKET_ROW_SIZE * branch.member("fMaxBaskets"))  # Each array follows a one-byte marker.
+    return str(cursor.string(chunk, {}))
+
+
+def read_embedded_baskets(branch: Any, first_index: int) -> Iterator[tuple[bytes, int]]:
+    """Yield the encoded content and the entry count of the baskets in `fBaskets[first_index:]`."""
+    if not hasattr(branch, "_cursor_baskets"):  # A version of TBranch that uproot reads through its streamer.
+        for basket in branch.embedded_baskets:
+            yield encode_basket(basket.data.tobytes(), basket.num_entries, basket.byte_offsets), basket.num_entries
+        return
+    cursor, chunk = branch._cursor_baskets.copy(), branch.tree.chunk
+    cursor.skip(_ARRAY_HEADER_SIZE)
+    basket_count = cursor.field(chunk, _WORD, {})
+    cursor.skip(_WORD.size)  # fLowerBound
+    for index in range(basket_count):
+        if not (byte_count := cursor.field(chunk, _WORD, {})):
+            continue
+        record = cursor.bytes(chunk, byte_count ^ _BYTE_COUNT_FLAG, {}).tobytes()
+        is_new_class = _WORD.unpack_from(record)[0] == _NEW_CLASS_TAG
+        record = record[_WORD.size + is_new_class * len(b"TBasket\0") :]
+        key_size = KEY_START.unpack_from(record)[2]
+        entry_count, data_end = KEY_END.unpack_from(record, key_size - KEY_END.size)
+        if index < first_index or not entry_count:
+            continue
+        flag, positions = record[key_size - 1], None
+        if flag < _GENERATED_OFFSETS_FLAG and flag % 10 == 1:
+            starts = np.frombuffer(record, POSITION_DTYPE, entry_count, key_size + _WORD.size)
+            positions = np.append(starts, data_end) - key_size
+        yield encode_basket(record[len(record) - data_end + key_size :], entry_count, positions), entry_count

@@ -1,0 +1,113 @@
+"""Evaluation of the expressions of a tree's aliases, with the arithmetic of ROOT's `TTreeFormula`.
+
+Every operand is a double. Operators and the lowercase functions give a finite value outside their domain.
+"""
+
+import ast
+import functools
+import re
+from collections.abc import Callable
+from typing import Any
+
+import awkward as ak
+import numpy as np
+
+_PYTHON_SYNTAX = {"&&": " and ", "||": " or ", "!=": "!=", "!": "~", "^": "**", "::": "."}
+_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
+    ast.Add: np.add,
+    ast.Sub: np.subtract,
+    ast.Mult: np.multiply,
+    ast.Div: lambda left, right: np.where(right == 0, 0, np.divide(left, right)),
+    ast.Pow: np.power,
+    ast.UAdd: np.positive,
+    ast.USub: np.negative,
+    ast.Invert: np.logical_not,
+    ast.And: np.logical_and,
+    ast.Or: np.logical_or,
+    ast.Eq: np.equal,
+    ast.NotEq: np.not_equal,
+    ast.Lt: np.less,
+    ast.LtE: np.less_equal,
+    ast.Gt: np.greater,
+    ast.GtE: np.greater_equal,
+}
+_TMATH_FUNCTIONS: dict[str, np.ufunc] = {
+    "Abs": np.abs,
+    "ACos": np.arccos,
+    "ASin": np.arcsin,
+    "ATan": np.arctan,
+    "ATan2": np.arctan2,
+    "Cos": np.cos,
+    "CosH": np.cosh,
+    "Exp": np.exp,
+    "Log": np.log,
+    "Log10": np.log10,
+    "Max": np.maximum,
+    "Min": np.minimum,
+    "Power": np.power,
+    "Sin": np.sin,
+    "SinH": np.sinh,
+    "Sqrt": np.sqrt,
+    "Tan": np.tan,
+    "TanH": np.tanh,
+}
+# The key is (name, argument count).
+_FUNCTIONS: dict[tuple[str, int], Callable[..., Any]] = {
+    **{(f"TMath.{name}", function.nin): function for name, function in _TMATH_FUNCTIONS.items()},
+    **{(name.lower(), function.nin): function for name, function in _TMATH_FUNCTIONS.items()},
+    ("TMath.Pi", 0): lambda: np.pi,
+    ("pow", 2): np.power,
+    ("sqrt", 1): lambda value: np.sqrt(np.abs(value)),
+    ("log", 1): lambda value: np.where(value > 0, np.log(value), 0),
+    ("log10", 1): lambda value: np.where(value > 0, np.log10(value), 0),
+    ("exp", 1): lambda value: np.where(value < -700, 0, np.exp(np.minimum(value, 700))),
+    ("acos", 1): lambda value: np.where(np.abs(value) > 1, 0, np.arccos(value)),
+    ("asin", 1): lambda value: np.where(np.abs(value) > 1, 0, np.arcsin(value)),
+}
+
+
+def _apply_function(function: Callable[..., Any], *operands: Any) -> Any:
+    """Apply a function of numpy arrays to the broadcast values of `operands`, which are floats or awkward arrays."""
+    if not any(isinstance(operand, ak.Array) for operand in operands):
+        return float(function(*operands))
+
+    def transform_values(layouts: Any, **_: Any) -> ak.contents.Content | None:
+        layouts = layouts if len(operands) > 1 else [layouts]
+        if not all(layout.is_numpy for layout in layouts):
+            return None
+        return ak.contents.NumpyArray(np.asarray(function(*(layout.data for layout in layouts)), np.float64))
+
+    return ak.transform(transform_values, *ak.broadcast_arrays(*operands))
+
+
+def evaluate_formula(expression: str, read_layout: Callable[[str], ak.contents.Content]) -> ak.contents.Content:
+    """Raise `SyntaxError` for an unsupported construct, and `ValueError` for operands that do not fit together."""
+
+    def evaluate_node(node: ast.expr) -> Any:
+        match node:
+            case ast.Constant(int() | float() as value):
+                return float(value)
+            case ast.Name() | ast.Attribute():
+                layout = content = read_layout(ast.unparse(node))
+                while content.is_list:
+                    content = content.content
+                if not content.is_numpy or content.parameters:
+                    raise ValueError(f"{ast.unparse(node)!r} has the non-numeric type {layout.form.type}")
+                return ak.values_astype(layout, np.float64)
+            case ast.UnaryOp(operator, operand) if type(operator) in _OPERATORS:
+                return _apply_function(_OPERATORS[type(operator)], evaluate_node(operand))
+            case ast.BinOp(left, infix, right) | ast.Compare(left, [infix], [right]) if type(infix) in _OPERATORS:
+                return _apply_function(_OPERATORS[type(infix)], evaluate_node(left), evaluate_node(right))
+            case ast.BoolOp(connective, operands):
+                combine = functools.partial(_apply_function, _OPERATORS[type(connective)])
+                return functools.reduce(combine, map(evaluate_node, operands))
+            case ast.Call(name, arguments, []) if function := _FUNCTIONS.get((ast.unparse(name), len(arguments))):
+                return _apply_function(function, *map(evaluate_node, arguments))
+        raise SyntaxError(f"{ast.unparse(node)!r} is not supported")
+
+    source = re.sub("|".join(map(re.escape, _PYTHON_SYNTAX)), lambda match: _PYTHON_SYNTAX[match[0]], expression)
+    with np.errstate(all="ignore"):
+        result = evaluate_node(ast.parse(source.strip(), "<alias>", "eval").body)
+    if not isinstance(result, ak.Array):
+        raise ValueError("it uses no branch")
+    return ak.to_packed(result, highlevel=False)
