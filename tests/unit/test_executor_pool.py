@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 from contextlib import suppress
 
 import awkward as ak
@@ -252,7 +253,7 @@ def test_killed_spare_executors_fail_no_chunk(node):
 
 def test_executor_that_retains_memory_is_recycled_without_losing_work(node):
     def analysis(events):
-        vars(sys).setdefault("leaked_arrays", []).append(np.ones(MEMORY_LIMIT_BYTES // 7, np.uint8))
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(np.ones(MEMORY_LIMIT_BYTES // 7, np.uint8)))
         return {os.getpid()}
 
     assert node.compute_outputs(analysis) != node.compute_outputs(analysis)
@@ -333,7 +334,8 @@ def test_long_packet_keeps_few_files_open_and_attributes_each_read_failure(node)
 
 def test_partial_with_a_foreign_chunk_is_rejected(node):
     def analysis(events):
-        sys._getframe(1).f_locals["partial"].coverage.add(99)
+        frame = next(frame for frame, _ in traceback.walk_stack(sys._getframe()) if "partial" in frame.f_locals)
+        frame.f_locals["partial"].coverage.add(99)
         return 1
 
     result = node.run_analysis(analysis)

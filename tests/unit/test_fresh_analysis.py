@@ -3,13 +3,14 @@
 import json
 import sys
 
+import awkward as ak
 import pytest
 
 from livehist.errors import QueryFailedError
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 PRELUDE = """
-import dataclasses, enum, functools, hist, threading
+import collections, dataclasses, enum, functools, hist, io, itertools, numpy, threading, time, types
 def create():
     return hist.Hist.new.Reg(3, 0, 30).Double()
 """
@@ -59,13 +60,27 @@ class Analysis(Base):
         return cls.total.fill(events.x)
 process = Analysis.process
 """,
-}
-
-UNPICKLABLE_STATE = {
-    "thread local": """
-state = threading.local()
-state.total = create()
-def process(events): return state.total.fill(events.x)
+    "slots": """
+class Holder:
+    __slots__ = ("total", "has_run")
+holder = Holder()
+holder.total = create()
+def process(events):
+    assert not hasattr(holder, "has_run")
+    holder.has_run = True
+    return holder.total.fill(events.x)
+""",
+    "bound method": "fill = functools.partial(create().fill, weight=1)\nprocess = lambda events: fill(events.x)",
+    "object array": """
+totals = numpy.empty(1, object)
+totals[0] = create()
+def process(events): return totals[0].fill(events.x)
+""",
+    "library attribute": "def process(events): return vars(numpy).setdefault('total', create()).fill(events.x)",
+    "library class attribute": """
+def process(events):
+    hist.Hist.total = getattr(hist.Hist, "total", create())
+    return hist.Hist.total.fill(events.x)
 """,
     "histogram view": """
 total = create()
@@ -75,6 +90,27 @@ def process(events):
     return total
 """,
 }
+
+# The initial value of X, and a function body that adds the chunk's events to it and returns their number.
+COUNTERS = [
+    ("collections.Counter()", "X['all'] += len(events); return X['all']"),
+    ("collections.OrderedDict(scale=2.0, all=0)", "X['all'] += len(events); return X['all']"),
+    (
+        "collections.defaultdict(collections.Counter)",
+        "X[events.x[0]][0] += len(events); return sum(X.values(), X[''])[0]",
+    ),
+    ("collections.deque()", "X.extend(events.x.tolist()); return len(X)"),
+    ("[]", "X.append(len(events)); return sum(X)"),
+    ("[0]", "X[0] += len(events); return X[0]"),
+    ("0", "global X; X += len(events); return X"),
+    ("set()", "new = set(events.x.tolist()) - X; X.update(new); return len(new)"),
+    ("bytearray(1)", "X[0] += len(events); return X[0]"),
+    ("numpy.zeros(1)", "X[0] += len(events); return X[0]"),
+    ("types.SimpleNamespace(count=0)", "X.count += len(events); return X.count"),
+    ("create()", "return (X.fill(events.x) * 1.0).sum()"),
+    ("hist.Hist.new.IntCat([], growth=True).Weight()", "return X.fill(events.x).sum().value"),
+    ("pandas.DataFrame({'count': [0]})", "X.loc[0, 'count'] += len(events); return X.loc[0, 'count']"),
+]
 
 
 @pytest.mark.parametrize("load", ["load_cell", "load_module"])
@@ -86,11 +122,159 @@ def test_kept_histogram_is_counted_once(project, capsys, load, case):
     assert capsys.readouterr().out == ""
 
 
-@pytest.mark.parametrize("case", UNPICKLABLE_STATE)
-def test_module_with_unpicklable_state_is_imported_for_each_chunk(project, capsys, case):
-    analysis = project.load_module(PRELUDE + UNPICKLABLE_STATE[case])
-    assert project.compute_outputs(analysis).values().tolist() == [10, 10, 10]
-    assert "imported again for each chunk" in capsys.readouterr().out
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize(("initial_value", "body"), COUNTERS)
+def test_counter_is_reset_and_is_refused_after_a_trial_call(project, load, initial_value, body):
+    imports = "import pandas\n" * ("pandas" in initial_value)
+    analysis = getattr(project, load)(f"{PRELUDE}{imports}X = {initial_value}\ndef process(events): {body}")
+    assert project.compute_outputs(analysis) == 30
+    analysis(ak.Array([{"x": 1}]))
+    with pytest.raises(QueryFailedError, match=r"modifies (X|a ndarray)"):
+        project.compute_outputs(analysis)
+
+
+def test_returned_collection_with_the_items_of_a_trial_call_is_refused(project):
+    analysis = project.load_cell("runs = {99}\ndef process(events): runs.add(int(events.x[0])); return {'runs': runs}")
+    with pytest.raises(QueryFailedError, match="modifies runs"):
+        project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+def test_prefilled_state_that_does_not_affect_the_outputs_is_accepted(project, capsys, load):
+    analysis = getattr(project, load)(
+        PRELUDE
+        + """
+memo, durations, buffer, lookup, calls = {}, [], numpy.zeros(10), create().fill([1, 2]), [0]
+def process(events):
+    print("called")
+    start_time, first = time.perf_counter(), int(events.x[0])
+    calls[0] += 1
+    buffer[:] = events.x
+    durations.append(time.perf_counter() - start_time)
+    return {"sum": memo.setdefault(first, 2 * first) + buffer.sum() + lookup.sum(), "seconds": durations[-1]}
+"""
+    )
+    analysis(ak.Array({"x": [1] * 10}))
+    assert project.compute_outputs(analysis)["sum"] == 60 + sum(range(30)) + 6
+    assert capsys.readouterr().out == "called\n" * 4
+
+
+def test_arrays_that_share_memory_stay_linked(project):
+    analysis = project.load_cell("""
+        import numpy
+        counts = numpy.zeros((2, 3))
+        row, reversed_column = counts[1], counts[::-1, 2]
+        def process(events):
+            reversed_column[0] += len(events)
+            return row
+    """)
+    assert project.compute_outputs(analysis).tolist() == [0, 0, 30]
+
+
+@pytest.mark.parametrize("expression", ["helper.counts", "helper.counts[:1]"])
+def test_global_that_aliases_a_variable_of_a_module_stays_linked(project, expression):
+    project.write_file("helper.py", "import numpy\ncounts = numpy.zeros(2)\ndef add_count(count): counts[0] += count")
+    analysis = project.load_cell(
+        f"import helper\nalias = {expression}\ndef process(events): helper.add_count(len(events)); return alias[0]"
+    )
+    assert project.compute_outputs(analysis) == 30
+
+
+def test_reused_buffer_in_the_outputs_keeps_the_values_of_its_chunk(project):
+    analysis = project.load_cell("""
+        import livehist, numpy
+        buffer, row, constant = numpy.zeros(10), {}, numpy.ones(1, int)
+        def process(events):
+            buffer[:], row["first"] = events.x, int(events.x[0])
+            return {"arrays": [buffer], "rows": [row], "column": livehist.Column(buffer), "constant": constant}
+    """)
+    outputs = project.compute_outputs(analysis)
+    assert [array[0] for array in outputs["arrays"]] == [row["first"] for row in outputs["rows"]] == [0, 10, 20]
+    assert (outputs["column"].value.tolist(), outputs["constant"].tolist()) == (list(range(30)), [3])
+
+
+@pytest.mark.parametrize(
+    ("initial_value", "body", "is_imported_again"),
+    [
+        ("threading.local()", "X.count = getattr(X, 'count', 0) + 1; return X.count", False),
+        ("itertools.count(1)", "return next(X)", True),
+        ("(count for count in range(1, 9))", "return next(X)", True),
+        ("io.StringIO()", "X.write('x'); return X.tell()", True),
+    ],
+)
+def test_extension_object_is_reset(project, capsys, initial_value, body, is_imported_again):
+    analysis = project.load_module(f"{PRELUDE}X = {initial_value}\ndef process(events): {body}")
+    assert project.compute_outputs(analysis) == 3
+    assert ("imported again for each chunk" in capsys.readouterr().out) == is_imported_again
+
+
+@pytest.mark.parametrize(
+    "header", ["import iniconfig\ndef process(events):", "def process(events):\n import iniconfig"]
+)
+def test_state_in_an_installed_package_is_reset(project, header):
+    analysis = project.load_cell(header + "\n iniconfig.__all__.append('x'); return iniconfig.__all__.count('x')")
+    assert project.compute_outputs(analysis) == 3
+
+
+def test_large_table_keeps_its_identity_and_is_restored(project):
+    analysis = project.load_module("""
+        TABLE = {index: {"counts": [0]} for index in range(5000)}
+        def process(events):
+            TABLE[7]["counts"][0] += 1
+            TABLE[int(events.x[0])]["is_used"] = True
+            used_count = sum("is_used" in row for row in TABLE.values())
+            return {"counts": [TABLE[7]["counts"][0], used_count], "ids": {id(TABLE[99])}}
+    """)
+    outputs = project.compute_outputs(analysis)
+    assert (outputs["counts"], len(outputs["ids"])) == ([1] * 6, 1)
+
+
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+def test_cached_loader_runs_once_although_its_result_is_modified(project, capsys, load):
+    analysis = getattr(project, load)("""
+        import functools
+        counts = [0]
+        @functools.cache
+        def load_table():
+            print("loading")
+            return {"scale": 1}
+        def process(events):
+            counts[0] += 1
+            load_table()["scale"] += counts[0]
+            return load_table()["scale"]
+    """)
+    assert project.compute_outputs(analysis) == 6
+    assert capsys.readouterr().out == "loading\n"
+
+
+def test_cached_function_with_side_effects_runs_in_each_chunk(project):
+    analysis = project.load_cell("""
+        import functools, numpy
+        table = {}
+        initialize = functools.cache(lambda: table.update(scale=2))
+        draw_offset = functools.cache(lambda: numpy.random.random())
+        get_generator = functools.cache(lambda: numpy.random.default_rng(1))
+        get_row = functools.cache(lambda index: [])
+        def process(events):
+            initialize()
+            for index in range(100): get_row(index).append(0)
+            return {"scale": table["scale"] * len(get_row(99)), "draws": {draw_offset(), get_generator().random()}}
+    """)
+    outputs = project.compute_outputs(analysis)
+    assert (outputs["scale"], len(outputs["draws"])) == (6, 6)
+
+
+def test_import_inside_the_analysis_runs_once_and_keeps_its_effects(project, capsys):
+    project.write_file("plugins/__init__.py", "registry = {}")
+    project.write_file("plugins/scale.py", "import plugins\nprint('importing')\nplugins.registry['scale'] = SCALE = 2")
+    analysis = project.load_module("""
+        import plugins
+        def process(events):
+            import plugins.scale
+            return plugins.registry["scale"] + plugins.scale.SCALE
+    """)
+    assert project.compute_outputs(analysis) == 12
+    assert capsys.readouterr().out == "importing\n"
 
 
 def test_module_imported_inside_the_analysis_is_reset(project):

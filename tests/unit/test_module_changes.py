@@ -99,7 +99,7 @@ def test_change_that_cannot_be_pickled_is_refused(project):
 def test_histogram_that_the_client_has_filled_is_never_counted(project):
     analysis = load_analysis(project, "TOTAL = hist.Hist.new.Reg(1, 0, 30).Double()", "config.TOTAL.fill(events.x)")
     analysis(ak.Array([{"x": 1}]))
-    with pytest.raises(QueryFailedError, match=r"modifies config\.TOTAL"):
+    with pytest.raises(QueryFailedError, match="had entries"):
         project.compute_outputs(analysis)
     importlib.reload(sys.modules["config"])
     assert project.compute_outputs(analysis).sum() == 30
@@ -254,8 +254,14 @@ def test_assignment_to_a_nondeterministic_global_reaches_the_executor(project):
     assert project.compute_outputs(analysis) == 15
 
 
-def test_modification_that_an_alias_would_miss_is_refused(project):
+def test_alias_of_a_shipped_value_sees_its_modification(project):
     source = "import time\nTOTAL = hist.Hist.new.Reg(1, 0, 30).Double()\nX = [time.time(), TOTAL]"
     analysis = load_analysis(project, source, "(config.X[1].fill(events.x), config.TOTAL)[1]")
-    with pytest.raises(QueryFailedError, match=r"modifies config\.X"):
+    assert project.compute_outputs(analysis).sum() == 30
+
+
+def test_modification_that_an_unshippable_alias_would_miss_is_refused(project):
+    source = "import time\nY = [threading.Lock(), []]\nX = [time.time(), Y[1]]"
+    analysis = load_analysis(project, source, "config.X[1].append(1) or config.Y[1]")
+    with pytest.raises(QueryFailedError, match=r"that config\.Y shares"):
         project.compute_outputs(analysis)

@@ -8,9 +8,10 @@ from types import ModuleType
 from typing import Any
 
 from livehist.errors import InvalidRequestError
+from livehist.execution.aliases import build_view_reductions
 from livehist.execution.behaviors import attach_behaviors
 from livehist.execution.bundle_files import FileRequest, check_bundle_size, load_bundle_files
-from livehist.execution.filled_histograms import AnalysisWithFilledHistograms
+from livehist.execution.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
 from livehist.execution.local_modules import list_imports
 from livehist.execution.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
 from livehist.execution.pickling import AnalysisPickler
@@ -45,8 +46,8 @@ def build_bundle(
         )
         sizes = {relative_path: len(content) for relative_path, content in contents.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
-        shipped_variables, changes = changes.values.keys(), find_module_changes(pickler, collector, paths, contents)
-        if changes.values.keys() <= shipped_variables:
+        previous, changes = changes, find_module_changes(pickler, collector, paths, contents)
+        if changes.values.keys() <= previous.values.keys() and changes.detached.keys() <= previous.detached.keys():
             break
         pickler, pickled_analysis = _pickle_analysis(AnalysisWithChanges(analysis, changes))
     artifact = AnalysisArtifact(
@@ -65,8 +66,10 @@ def _pickle_analysis(analysis: Callable[..., Any]) -> tuple[AnalysisPickler, byt
     pickler = AnalysisPickler()
     try:
         content = pickler.dump_bytes(attach_behaviors(analysis))
-        if histograms := pickler.filled_histograms:
-            content = AnalysisPickler().dump_bytes(attach_behaviors(AnalysisWithFilledHistograms(analysis, histograms)))
+        if histograms := list(filter(is_filled_histogram, pickler.objects.values())):
+            analysis = AnalysisWithFilledHistograms(analysis, histograms)
+        if (reductions := build_view_reductions(pickler.objects.values())) or histograms:
+            content = AnalysisPickler(reductions).dump_bytes(attach_behaviors(analysis))
         return pickler, content
     except Exception as error:
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error

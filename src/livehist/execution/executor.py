@@ -21,8 +21,10 @@ from livehist.events.sources import is_local
 from livehist.execution import failures
 from livehist.execution.channel import BlockingChannel
 from livehist.execution.environment import EnvironmentGuard, QueryEnvironment
-from livehist.execution.global_generators import compute_seed, seed_global_generators
+from livehist.execution.global_generators import compute_seed
 from livehist.execution.loader import AnalysisLoader
+from livehist.execution.object_graph import LibraryObjects
+from livehist.execution.prefilled_state import PrefilledStateGuard
 from livehist.execution.protocol import (
     ENVIRONMENT_FILE,
     FILES_DIRECTORY,
@@ -33,7 +35,6 @@ from livehist.execution.protocol import (
     TemplateSettings,
     TrimHeap,
 )
-from livehist.execution.snapshot import LibraryObjects
 from livehist.execution.sources import PacketSources
 from livehist.execution.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
@@ -87,7 +88,8 @@ class Executor:
         self._log_descriptor = log_descriptor
         environment = decode((code_directory / ENVIRONMENT_FILE).read_bytes(), QueryEnvironment)
         self._environment_guard = EnvironmentGuard(environment)
-        self._loader = AnalysisLoader(code_directory, library_objects)
+        self._loader = AnalysisLoader(code_directory, self._working_directory, library_objects)
+        self._state_guard = PrefilledStateGuard(self._loader)
         self._read_channels: queue.SimpleQueue[BlockingChannel] = queue.SimpleQueue()
         for channel in read_channels:
             self._read_channels.put(channel)
@@ -183,20 +185,19 @@ class Executor:
                 return
 
     def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: _PacketSum, usage: Usage) -> None:
+        def reset_state() -> None:
+            with self._environment_guard.check_reads(is_loading=True):
+                self._loader.reset_state(compute_seed(chunk))
+
+        def run_chunk() -> Any:
+            with self._environment_guard.check_reads():
+                return self._loader.analysis(columns.build_events(_build_metadata(job, chunk)))
+
         load_start = time.monotonic()
-        self._working_directory.enter_directory()
-        with self._environment_guard.check_reads(is_loading=True):
-            analysis = self._loader.load_analysis()
-        self._working_directory.accept_files()
-        seed_global_generators(seed := compute_seed(chunk))
-        self._loader.seed_generators(int.from_bytes(seed))
+        reset_state()
         usage.startup_seconds += time.monotonic() - load_start
-        with self._environment_guard.check_reads():
-            value = analysis(columns.build_events(_build_metadata(job, chunk)))
+        value = self._state_guard.run_analysis(run_chunk, reset_state)
         if columns.read_error is not None:
-            return
-        if self._loader.has_unseeded_generators():  # A warm executor would have drawn other numbers.
-            self._analyze_chunk(job, chunk, columns, partial, usage)
             return
         self._working_directory.check_files()
         merge_start = time.monotonic()

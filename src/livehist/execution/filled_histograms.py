@@ -30,6 +30,6 @@ class AnalysisWithFilledHistograms:
                 f"the histogram at {list(path)} had entries when the analysis was submitted, which every chunk would "
                 "count again; call its reset() before submitting, or create it inside the analysis"
             )
-        if isinstance(value, Mapping) and len(path) < MAX_NESTING_DEPTH:
-            for key, item in value.items():
+        if isinstance(value, Mapping | list | tuple) and len(path) < MAX_NESTING_DEPTH:
+            for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
                 self._check_output(item, (*path, key))

@@ -45,15 +45,15 @@ class _EntropySource:
 
     def set_seed(self, seed: bytes) -> None:
         self._seed = seed
-        self._call_counts: Counter[str] = Counter()
+        self.call_counts: Counter[str] = Counter()
 
     def draw_bits(self, bit_count: int) -> int:
         callers = _list_callers()
         if callers and callers[0][0] == "tempfile":  # Two attempts of one chunk need distinct file names.
             return secrets.randbits(bit_count)
         label = repr([caller for caller in callers if caller[0] not in sys.stdlib_module_names])
-        self._call_counts[label] += 1
-        return int.from_bytes(_derive_seed(self._seed, f"{label} {self._call_counts[label]}", bit_count // 8))
+        self.call_counts[label] += 1
+        return int.from_bytes(_derive_seed(self._seed, f"{label} {self.call_counts[label]}", bit_count // 8))
 
 
 _ENTROPY_SOURCE = _EntropySource()
@@ -69,6 +69,11 @@ def _install_entropy_source() -> None:
     random.Random.seed = _seed_from_entropy_source  # type: ignore[method-assign, assignment]
     random.seed = random._inst.seed
     bit_generator.randbits = _ENTROPY_SOURCE.draw_bits  # type: ignore[attr-defined]
+
+
+def get_global_state() -> list[object]:
+    """Return a value that changes when Python code draws from a global generator or creates one without a seed."""
+    return [random.getstate(), np.random.get_state(legacy=False), _ENTROPY_SOURCE.call_counts.total()]
 
 
 def compute_seed(chunk: Chunk) -> bytes:

@@ -11,6 +11,8 @@ from typing import Any, NamedTuple
 from cachetools import LRUCache, cached
 
 from livehist.errors import InvalidRequestError
+from livehist.execution.aliases import AliasFinder
+from livehist.execution.filled_histograms import AnalysisWithFilledHistograms
 from livehist.execution.imported_files import HISTORY
 from livehist.execution.local_modules import ModuleCollector, get_module_name, list_import_roots
 from livehist.execution.module_settings import find_changed_settings
@@ -27,7 +29,7 @@ from livehist.execution.pickling import AnalysisPickler, is_loaded_specially
 from livehist.execution.random_state import GENERATOR_TYPES
 from livehist.execution.reference_import import ImportRequest, Reference, import_reference
 from livehist.execution.value_digests import compute_digest
-from livehist.execution.value_leaves import has_aliases, list_leaf_digests
+from livehist.execution.value_leaves import list_leaf_digests
 
 _ENVIRONMENT_NAMES = ("environ", "expandvars", "getenv")
 _REMEDY = "call importlib.reload on the module to discard the change"
@@ -39,13 +41,15 @@ _confirmed_variables: set[tuple[Variable, float]] = set()
 class ModuleChanges(NamedTuple):
     """`settings` apply as each module is imported, and `values` after the import of all `module_names`.
 
-    `modifiable_variables` are those of `values` that hold nothing from a call on the client.
+    `modifiable_variables` are those of `values` that hold nothing from a call on the client. `detached` has the
+    variables that cannot be shipped, with the pickled objects that they share.
     """
 
     settings: dict[str, dict[str, str]]
     values: dict[Variable, Any]
     module_names: list[str]
     modifiable_variables: Collection[Variable] = ()
+    detached: Mapping[Variable, list[Any]] = {}
 
 
 class ChangedValueThatCannotBePickled:
@@ -55,11 +59,12 @@ class ChangedValueThatCannotBePickled:
 class AnalysisWithChanges:
     """Unpickling it assigns `values`. Stored queries refer to this class by its name."""
 
-    _modifiable_variables: Collection[Variable] = ()  # For stored queries that lack it.
+    _modifiable_variables: Collection[Variable] = ()  # For stored queries that lack them.
+    _detached: Mapping[Variable, list[Any]] = {}
 
     def __init__(self, analysis: Callable[[Any], Any], changes: ModuleChanges) -> None:
         self._analysis, self._values, self._module_names = analysis, changes.values, changes.module_names
-        self._modifiable_variables = changes.modifiable_variables
+        self._modifiable_variables, self._detached = changes.modifiable_variables, changes.detached
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
@@ -69,19 +74,29 @@ class AnalysisWithChanges:
             variable.set_value(value)
 
     def __call__(self, events: Any) -> Any:
-        """A histogram that a call on the client has filled would otherwise add that call's events to every chunk."""
         digests = self._compute_digests()
         outputs = self._analysis(events)
         for variable, _ in sorted(self._compute_digests() - digests):
             raise InvalidRequestError(
-                f"the analysis modifies {variable}, which has also changed on the client since the import, "
-                f"for example in a direct call of the analysis; {_REMEDY}"
+                f"the analysis modifies an object that {variable} shares with another variable, but {variable} cannot "
+                "be shipped, so each has its own copy; refer to the object through only one of them"
             )
         return outputs
 
     def _compute_digests(self) -> set[tuple[Variable, bytes]]:
-        variables = self._values.keys() - self._modifiable_variables
-        return {(variable, compute_digest(variable.get_value(), (), GENERATOR_TYPES)) for variable in variables}
+        return {
+            (variable, compute_digest([variable.get_value(), objects], (), GENERATOR_TYPES))
+            for variable, objects in self._detached.items()
+        }
+
+
+def list_changed_variables(analysis: Any) -> list[Variable]:
+    """Return the variables whose values in the unpickled `analysis` may come from a call on the client."""
+    if isinstance(analysis, AnalysisWithFilledHistograms):
+        analysis = analysis._analysis
+    if not isinstance(analysis, AnalysisWithChanges):
+        return []
+    return [variable for variable in analysis._values if variable not in analysis._modifiable_variables]
 
 
 @cached(LRUCache(64), key=compute_digest, condition=threading.Condition())
@@ -221,11 +236,13 @@ def find_module_changes(
     changed_values = {variable: values[variable] for variable in differences if variable in changes}
     selected_values = _select_values(changed_values, used_names)
     unchanged_variables.update(_find_nondeterministic_values(changed_values, request, roots))
-    # Shipping detaches a value from the variables that are not shipped, which would then miss a modification.
-    unshipped_values = [value for variable, value in values.items() if variable not in changed_values]
-    modifiable_variables = [
-        variable
-        for variable, value in changed_values.items()
-        if variable in unchanged_variables and not has_aliases(value, unshipped_values)
-    ]
-    return ModuleChanges(settings, selected_values, reference.module_names, modifiable_variables)
+    detached = {}
+    finder = AliasFinder(pickler.objects.values(), module_names)
+    for variable, value in values.items():  # An alias of a pickled object stays linked only in the same pickle.
+        if variable not in changed_values and (shared_objects := finder.list_shared_objects(value)):
+            if _find_pickling_problem(variable, value) is None:
+                selected_values[variable] = value
+            else:
+                detached[variable] = shared_objects
+    modifiable_variables = [variable for variable in selected_values if variable in unchanged_variables]
+    return ModuleChanges(settings, selected_values, reference.module_names, modifiable_variables, detached)

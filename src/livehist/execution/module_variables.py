@@ -28,11 +28,11 @@ class Variable(NamedTuple):
         return f"{self.module_name}.{self.path}"
 
     def get_value(self) -> Any:
-        owner, name = self._find_owner()
+        owner, name = self.find_owner()
         return list_members(owner).get(name)
 
     def set_value(self, value: Any) -> None:
-        setattr(*self._find_owner(), value)
+        setattr(*self.find_owner(), value)
 
     def get_source_name(self) -> str:
         """Return the name that code must contain to use this variable. Special attributes are used implicitly."""
@@ -43,7 +43,7 @@ class Variable(NamedTuple):
         is_definition = callable(value) or isinstance(value, classmethod)
         return is_definition and (getattr(value, "__module__", None), getattr(value, "__qualname__", None)) == self
 
-    def _find_owner(self) -> tuple[Any, str]:
+    def find_owner(self) -> tuple[Any, str]:
         module, (owner_path, _, name) = sys.modules[self.module_name], self.path.rpartition(".")
         return operator.attrgetter(owner_path)(module) if owner_path else module, name
 

@@ -6,7 +6,7 @@ import io
 import os
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from importlib.machinery import SourceFileLoader
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
@@ -14,7 +14,7 @@ from typing import Any
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _code_reduce, _dynamic_class_reduce
 
-from livehist.execution.filled_histograms import is_filled_histogram
+from livehist.execution.aliases import SCALAR_TYPES
 from livehist.execution.local_modules import is_local_path
 
 CachedFunction: Any = type(functools.cache(len))
@@ -72,15 +72,19 @@ def _is_dispatcher(value: object) -> bool:
 
 
 class AnalysisPickler(cloudpickle.Pickler):
-    """Also records the `module_names` and `global_names` that it refers to, and the `functions` pickled by value."""
+    """Also records the `module_names` and `global_names` that it refers to, and the `functions` pickled by value.
 
-    def __init__(self) -> None:
+    `objects` has everything that it has pickled except scalars, by ID. `reductions` overrides those of some objects.
+    """
+
+    def __init__(self, reductions: Mapping[int, tuple[Any, ...]] | None = None) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, protocol=5)
         self.module_names: set[str] = set()
         self.global_names: set[str] = set()
         self.functions: list[FunctionType] = []
-        self.filled_histograms: list[Any] = []
+        self.objects: dict[int, Any] = {}
+        self._reductions = reductions or {}
         self._source_names: dict[str, str] = {}
         self._sorted_sets: dict[int, tuple[object, tuple[type, list[str]]]] = {}
 
@@ -98,6 +102,9 @@ class AnalysisPickler(cloudpickle.Pickler):
 
     def persistent_id(self, value: Any) -> object:
         """Sort sets of strings, whose order depends on the hash seed. `reducer_override` is not called for sets."""
+        if type(value) in SCALAR_TYPES:
+            return None
+        self.objects[id(value)] = value
         if type(value) in (set, frozenset) and len(value) > 1 and all(type(item) is str for item in value):
             return self._sorted_sets.setdefault(id(value), (value, (type(value), sorted(value))))[1]
         return None
@@ -119,9 +126,7 @@ class AnalysisPickler(cloudpickle.Pickler):
             if _is_dispatcher(value):
                 return _reduce_dispatcher(value)
             return _rebuild_cached_function, (value.__wrapped__, value.cache_parameters())
-        elif is_filled_histogram(value):
-            self.filled_histograms.append(value)
-        return NotImplemented
+        return self._reductions.get(id(value), NotImplemented)
 
     def _record_reference(self, value: Any) -> None:
         self.module_names.add(value.__module__)

@@ -1,6 +1,5 @@
 """A reproducible random stream per chunk, for the generators that an analysis keeps."""
 
-import gc
 import random
 from collections.abc import Iterable
 from typing import Any
@@ -8,11 +7,6 @@ from typing import Any
 import numpy as np
 
 GENERATOR_TYPES = (random.Random, np.random.BitGenerator, np.random.RandomState, np.random.SeedSequence)
-
-
-def find_generators() -> list[Any]:
-    """Return the generators created since the fork: the template's objects are frozen, and so are not listed."""
-    return [item for item in gc.get_objects() if issubclass(type(item), GENERATOR_TYPES)]
 
 
 def mix_seed(generators: Iterable[Any], seed: int) -> None:

@@ -22,7 +22,7 @@ import psutil
 from livehist.execution import numba_cache, protocol, warm_up
 from livehist.execution.channel import BlockingChannel
 from livehist.execution.executor import Executor
-from livehist.execution.snapshot import LibraryObjects
+from livehist.execution.object_graph import LibraryObjects
 from livehist.system import access_rules, isolation
 from livehist.system.linux import libc, set_parent_death_signal
 

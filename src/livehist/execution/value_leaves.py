@@ -3,21 +3,18 @@
 import itertools
 import re
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
-from types import CodeType, ModuleType
 from typing import Any
 
 import numpy as np
 
-from livehist.execution.pickling import is_importable
+from livehist.execution.aliases import SCALAR_TYPES
 from livehist.execution.value_digests import MAX_DEPTH, compute_digest, list_definition_parts, list_parts
 
 MAX_OBJECT_COUNT = 100_000
 MAX_SPLIT_ARRAY_SIZE = 256
 MAX_TIMESTAMP_AGE_SECONDS = 100 * 86_400
-_SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes)
-_IMMUTABLE_TYPES = (*_SCALAR_TYPES, tuple, frozenset, type, CodeType, ModuleType, np.dtype)
 
 
 def _list_children(value: Any) -> Collection[Any]:
@@ -25,7 +22,7 @@ def _list_children(value: Any) -> Collection[Any]:
         return list(value)
     if type(value) is np.ndarray and value.size <= MAX_SPLIT_ARRAY_SIZE:
         return [value.dtype.str, value.tolist()]
-    if type(value) not in _SCALAR_TYPES:
+    if type(value) not in SCALAR_TYPES:
         with suppress(Exception):  # An extension type that cannot be pickled is a leaf.
             return list_parts(value)
     return ()
@@ -57,17 +54,3 @@ def list_leaf_digests(value: Any, directories: Collection[str], max_count: int =
     if len(objects) > max_count:
         return []
     return [b"%d" % child_count if child_count else _hash_leaf(item, directories) for item, child_count in objects]
-
-
-def _iter_mutable_objects(value: Any) -> Iterator[object]:
-    for item, _ in _iter_objects(value):
-        while isinstance(item, np.ndarray) and item.base is not None:
-            item = item.base
-        if not isinstance(item, _IMMUTABLE_TYPES) and not (callable(item) and is_importable(item)):
-            yield item
-
-
-def has_aliases(value: Any, other_values: Iterable[Any]) -> bool:
-    """Return whether `value` shares a mutable object with any of `other_values`."""
-    objects = {id(item): item for item in _iter_mutable_objects(value)}
-    return bool(objects) and any(id(item) in objects for other in other_values for item in _iter_mutable_objects(other))

@@ -1,0 +1,108 @@
+"""Objects that share memory or mutable parts, which separate copies in a pickle would no longer share."""
+
+import ctypes
+import enum
+import gc
+import itertools
+import sys
+from collections import deque
+from collections.abc import Container, Iterable, Iterator
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+
+SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
+_CONTAINER_TYPES = (bytearray, deque, dict, list, np.ndarray, set, SimpleNamespace)
+
+
+class _Extent(NamedTuple):
+    """The address range of `array`, which is `owner` itself or the bins of the histogram `owner`."""
+
+    start: int
+    stop: int
+    array: Any
+    owner: Any
+
+
+def _is_histogram(value: object) -> bool:
+    library = sys.modules.get("boost_histogram")
+    return library is not None and issubclass(type(value), library.Histogram)
+
+
+def _iter_extents(objects: Iterable[Any]) -> Iterator[_Extent]:
+    for owner in objects:
+        array = owner._hist.view(True) if _is_histogram(owner) else owner
+        if issubclass(type(array), np.ndarray) and array.size and not array.dtype.hasobject:
+            yield _Extent(*byte_bounds(array), array, owner)
+
+
+def _iter_overlapping_groups(objects: Iterable[Any]) -> Iterator[list[_Extent]]:
+    groups: list[list[_Extent]] = []
+    stop = 0
+    for extent in sorted(_iter_extents(objects), key=lambda extent: extent.start):
+        if extent.start >= stop:
+            groups.append([])
+        groups[-1].append(extent)
+        stop = max(stop, extent.stop)
+    for group in groups:
+        if any(np.shares_memory(first.array, second.array) for first, second in itertools.combinations(group, 2)):
+            yield group
+
+
+def _rebuild_view(base: Any, array_type: Any, layout: dict[str, Any], is_writable: bool) -> Any:
+    """Stored queries refer to this function by its name."""
+    buffer = base._hist.view(True).T if _is_histogram(base) else base
+    view = np.ndarray(buffer=buffer, **layout).view(array_type)
+    view.flags.writeable = is_writable
+    return view
+
+
+def build_view_reductions(objects: Iterable[Any]) -> dict[int, tuple[Any, ...]]:
+    """Return, by ID, reductions that rebuild the overlapping arrays among `objects` as views of one base."""
+    reductions = {}
+    for group in _iter_overlapping_groups(objects):
+        base = next((extent.owner for extent in group if extent.owner is not extent.array), None)
+        if base is None:
+            base = bytearray(ctypes.string_at(group[0].start, max(extent.stop for extent in group) - group[0].start))
+        for _, _, array, owner in group:
+            if owner is array and not getattr(array, "__dict__", None):
+                offset = array.ctypes.data - group[0].start
+                layout = {"shape": array.shape, "dtype": array.dtype, "offset": offset, "strides": array.strides}
+                reductions[id(array)] = _rebuild_view, (base, type(array), layout, array.flags.writeable)
+    return reductions
+
+
+def _list_parts(value: Any) -> list[Any]:
+    """Return the objects that are reachable from `value` other than through a class, a module or globals."""
+    parts: dict[int, Any] = {}
+    level = [value]
+    while new_parts := {id(item): item for item in level if type(item) not in SCALAR_TYPES and id(item) not in parts}:
+        parts |= new_parts
+        holders = (item for item in new_parts.values() if not issubclass(type(item), (type, ModuleType)))
+        level = gc.get_referents(*(item.__closure__ if type(item) is FunctionType else item for item in holders))
+    return list(parts.values())
+
+
+class AliasFinder:
+    """Finds what a value shares with `objects`. Instances count if their class is from one of `module_names`."""
+
+    def __init__(self, objects: Iterable[Any], module_names: Container[str]) -> None:
+        self._objects = {
+            id(item): item
+            for item in objects
+            if isinstance(item, _CONTAINER_TYPES)
+            or _is_histogram(item)
+            or (type(item).__module__ in module_names and not isinstance(item, enum.Enum | type))
+        }
+        self._buffers = [extent.owner for extent in _iter_extents(self._objects.values())]
+
+    def list_shared_objects(self, value: Any) -> list[Any]:
+        parts = _list_parts(value)
+        shared = [part for part in parts if id(part) in self._objects]
+        if self._buffers and (buffers := [extent.owner for extent in _iter_extents(parts)]):
+            for group in _iter_overlapping_groups([*buffers, *self._buffers]):
+                owners = [extent.owner for extent in group if id(extent.owner) in self._objects]
+                shared += owners if len(owners) < len(group) else []
+        return shared

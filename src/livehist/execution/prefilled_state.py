@@ -1,0 +1,192 @@
+"""Refusal of an accumulator that already had entries at submission, which every chunk would count again.
+
+Having entries and being modified is not enough: that also describes a memo cache, a reused buffer and a list of
+timings. Such state is refused only if the outputs change when it is carried over from one call to the next.
+"""
+
+import io
+import numbers
+from collections.abc import Callable, Iterator, Mapping, Sized
+from contextlib import redirect_stderr, redirect_stdout
+from types import CellType, FunctionType
+from typing import Any
+
+import boost_histogram
+import numpy as np
+
+from livehist.execution import state_records as records
+from livehist.execution.failures import AnalysisRefusedError
+from livehist.execution.loader import AnalysisLoader
+from livehist.execution.object_graph import get_attribute_dict
+from livehist.execution.snapshot import Origin, Snapshot
+from livehist.execution.state_records import Record
+from livehist.execution.value_digests import compute_digest
+
+_MAX_DEPTH = 8
+_CONFIRMATION_COUNT = 5  # A rounded timing can differ in one probe by chance.
+
+# A record, and the key of one of its entries or `_ALL_ENTRIES`.
+_Entry = tuple[Record, Any]
+_ALL_ENTRIES = object()
+
+
+def _has_entries(value: Any, depth: int = 0) -> bool:
+    """Return whether `value` differs from an empty accumulator."""
+    if isinstance(value, boost_histogram.Histogram):
+        value = np.asarray(value.view(flow=True))
+    if isinstance(value, np.ndarray) and value.dtype.hasobject:
+        value = value.tolist()
+    if isinstance(value, bool | str | bytes) or callable(value) or depth > _MAX_DEPTH:
+        return False
+    if isinstance(value, numbers.Number):
+        return bool(value)
+    if isinstance(value, (np.ndarray, *records.BUFFER_TYPES)):
+        return bool(np.asarray(value).ravel().view(np.uint8).any())
+    if isinstance(value, (Mapping, tuple, frozenset, *records.COLLECTION_TYPES)):
+        return any(_has_entries(item, depth + 1) for item in (value.values() if isinstance(value, Mapping) else value))
+    return len(value) > 0 if isinstance(value, Sized) else _has_entries(getattr(value, "__dict__", 0), depth + 1)
+
+
+def _has_grown(record: Record, snapshot: Snapshot) -> bool:
+    """Return whether a container has gained items of a type of which it already had some."""
+    if isinstance(record, records.CollectionRecord):
+        return 0 < len(record.saved) < len(record.read_contents())
+    if not isinstance(record, records.DictRecord) or id(record.owner) in snapshot.attribute_dict_ids:
+        return False
+    new_types = {_get_kind(value) for key, value in record.read_contents().items() if key not in record.saved}
+    return any(_get_kind(value) in new_types and _has_entries(value) for value in record.saved.values())
+
+
+def _get_kind(value: object) -> type:
+    return numbers.Number if isinstance(value, numbers.Number) else type(value)
+
+
+def _list_prefilled_keys(record: Record, snapshot: Snapshot) -> list[Any]:
+    if _has_grown(record, snapshot):
+        return [_ALL_ENTRIES]
+    if isinstance(record, records.MappingRecord):
+        keys = records.list_changed_keys(record.saved, record.read_contents())
+        return [key for key in keys if _has_entries(record.saved.get(key))]
+    if isinstance(record, records.CollectionRecord):
+        replaced = [old for old, new in zip(record.saved, record.read_contents(), strict=False) if old is not new]
+        return [_ALL_ENTRIES] if _has_entries(replaced) else []
+    return [_ALL_ENTRIES] if _has_entries(record.saved) else []
+
+
+def _iter_output_nodes(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[tuple[Any, ...], Any, bool]]:
+    """Yield the path of each part of the outputs `value`, the part, and whether it is a leaf."""
+    is_leaf = len(path) > _MAX_DEPTH or not isinstance(value, Mapping | list | tuple)
+    yield path, value, is_leaf
+    if not is_leaf:
+        for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
+            yield from _iter_output_nodes(item, (*path, key))
+
+
+def _compute_leaf_digests(outputs: Any) -> dict[tuple[Any, ...], bytes]:
+    nodes = _iter_output_nodes(outputs)
+    return {path: compute_digest(value if is_leaf else len(value)) for path, value, is_leaf in nodes}
+
+
+def _holds_object(value: Any, target: object) -> bool:
+    """Return whether `value` is `target`, or refers to it without a name."""
+    if type(value) is tuple and any(item is target for item in value):
+        return True
+    return value is target or (not isinstance(value, type) and get_attribute_dict(value) is target)
+
+
+def _describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0) -> str:
+    """Return an expression such as `totals['dy']` or `processor.cutflow`."""
+    if type(record.owner) is CellType:
+        for function in (other.owner for other in snapshot.origins if type(other.owner) is FunctionType):
+            for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+                if cell is record.owner:
+                    return name
+    parents = (
+        _describe_entry(other, other_key, snapshot, depth + 1)
+        for other in snapshot.origins
+        if isinstance(other, records.MappingRecord) and depth < _MAX_DEPTH
+        for other_key, value in other.saved.items()
+        if other_key != "__dict__" and _holds_object(value, record.owner)
+    )
+    owner_name = next(parents, "")
+    if key is _ALL_ENTRIES:
+        return owner_name or f"a {type(record.owner).__qualname__}"
+    if isinstance(record, records.DictRecord) and id(record.owner) not in snapshot.attribute_dict_ids:
+        return f"{owner_name}[{key!r}]"
+    return f"{owner_name}.{key}".removeprefix(".")
+
+
+class PrefilledStateGuard:
+    def __init__(self, loader: AnalysisLoader) -> None:
+        self._loader = loader
+        self._accepted_entries: set[_Entry] = set()
+        self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
+
+    def run_analysis(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
+        """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state."""
+        outputs = run_chunk()
+        if not (entries := self._list_entries()):
+            return outputs
+        snapshot, names = self._loader.snapshot, self._list_names(entries)
+        output_ids = {id(value) for _, value, _ in _iter_output_nodes(outputs)}
+        for record, key in entries:
+            if id(record.owner) in output_ids and _has_grown(record, snapshot):
+                raise _build_refusal(self._list_names([(record, key)]))
+        if not names <= self._accepted_names:
+            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+                outputs = self._probe_state(run_chunk, reset_state, outputs, names)
+        self._accepted_entries = {
+            entry for entry in (*self._accepted_entries, *entries) if entry[0] in snapshot.origins
+        }
+        self._accepted_names |= names
+        return outputs
+
+    def _list_entries(self) -> list[_Entry]:
+        snapshot, entries = self._loader.snapshot, []
+        for record in self._loader.list_changed_records():
+            is_pickled = snapshot.origins[record] is Origin.CLIENT
+            if (is_pickled or snapshot.client_bindings) and (record, _ALL_ENTRIES) not in self._accepted_entries:
+                keys = _list_prefilled_keys(record, snapshot)
+                entries += [
+                    (record, key) for key in keys if is_pickled or (id(record.owner), key) in snapshot.client_bindings
+                ]
+        return [entry for entry in entries if entry not in self._accepted_entries]
+
+    def _list_names(self, entries: list[_Entry]) -> set[str]:
+        return {_describe_entry(record, key, self._loader.snapshot) for record, key in entries}
+
+    def _probe_state(
+        self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any, names: set[str]
+    ) -> Any:
+        """Return new outputs from the initial state, unless a reproducible output depends on the prefilled state."""
+        expected = _compute_leaf_digests(outputs)
+        for _ in range(_CONFIRMATION_COUNT):
+            self._carry_over_entries(self._list_entries())
+            try:
+                carried = _compute_leaf_digests(run_chunk())
+            except Exception:  # The analysis cannot run twice on this state, so no trial call has modified it.
+                carried = expected
+            reset_state()
+            repeated = _compute_leaf_digests(outputs := run_chunk())
+            expected = {
+                path: item for path, item in expected.items() if repeated.get(path) == item != carried.get(path)
+            }
+            if not expected:
+                return outputs
+        raise _build_refusal(names)
+
+    def _carry_over_entries(self, entries: list[_Entry]) -> None:
+        """Reset all state except `entries`."""
+        contents = {record: record.read_contents() for record, key in entries if key is not _ALL_ENTRIES}
+        self._loader.restore_records(kept_records={record for record, key in entries if key is _ALL_ENTRIES})
+        for record, values in contents.items():
+            carried = {key: values[key] for other, key in entries if other is record and key in values}
+            record.write_contents(record.saved | carried)
+
+
+def _build_refusal(names: set[str]) -> AnalysisRefusedError:
+    return AnalysisRefusedError(
+        f"it modifies {', '.join(sorted(names))}, which had entries at submission, for example from a trial call, and "
+        "its outputs depend on them, so every chunk would count them again. Create that state inside the analysis, "
+        "or empty it before submitting: run its cell again, or call importlib.reload on its module."
+    )

@@ -1,0 +1,294 @@
+"""The saved contents of one mutable object, which can be compared with it and written back in place.
+
+A record is shallow: it holds references to the objects inside its `owner`, and those have records of their own.
+"""
+
+import array
+import copy
+import io
+import operator
+import pickle
+import random
+from abc import ABC, abstractmethod
+from collections import OrderedDict, deque
+from collections.abc import Callable, Collection, Iterable, Mapping
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+COLLECTION_TYPES = (list, set, deque)
+BUFFER_TYPES = (bytearray, array.array)
+_MISSING = object()
+
+
+def _are_identical(first: Collection[Any], second: Collection[Any]) -> bool:
+    return len(first) == len(second) and all(map(operator.is_, first, second))
+
+
+def list_changed_keys(before: Mapping[Any, Any], after: Mapping[Any, Any]) -> list[Any]:
+    return [key for key in {**before, **after} if before.get(key, _MISSING) is not after.get(key, _MISSING)]
+
+
+class Record(ABC):
+    def __init__(self, owner: Any) -> None:
+        self.owner = owner
+        self.saved = self.read_contents()
+
+    @abstractmethod
+    def read_contents(self) -> Any: ...
+
+    @abstractmethod
+    def write_contents(self, contents: Any) -> None: ...
+
+    def has_changed(self) -> bool:
+        return bool(self.read_contents() != self.saved)
+
+    def list_children(self) -> Iterable[Any]:
+        return ()
+
+
+class MappingRecord(Record):
+    """Its contents are a dict of items or attributes."""
+
+    def has_changed(self) -> bool:
+        contents = self.read_contents()
+        return not (_are_identical(contents.values(), self.saved.values()) and _are_identical(contents, self.saved))
+
+    def list_children(self) -> Iterable[Any]:
+        return [*self.saved, *self.saved.values()]
+
+
+class DictRecord(MappingRecord):
+    """Uses the methods of the built-in base class, since a subclass may override them."""
+
+    def __init__(self, owner: dict[Any, Any]) -> None:
+        self._base: Any = OrderedDict if isinstance(owner, OrderedDict) else dict
+        super().__init__(owner)
+
+    def read_contents(self) -> dict[Any, Any]:
+        return self.owner.copy() if type(self.owner) is dict else dict(self._base.items(self.owner))
+
+    def write_contents(self, contents: dict[Any, Any]) -> None:
+        if not _are_identical(self._base.keys(self.owner), contents):
+            self._base.clear(self.owner)
+        for key, value in contents.items():
+            self._base.__setitem__(self.owner, key, value)
+
+    def has_changed(self) -> bool:
+        base, owner, saved = self._base, self.owner, self.saved
+        return not (_are_identical(base.values(owner), saved.values()) and _are_identical(base.keys(owner), saved))
+
+
+class SlotRecord(MappingRecord):
+    """The attributes that `descriptors` store in an instance, function or closure cell."""
+
+    def __init__(self, owner: object, descriptors: Mapping[str, Any]) -> None:
+        self._descriptors = descriptors
+        super().__init__(owner)
+
+    def read_contents(self) -> dict[str, Any]:
+        contents = {}
+        for name, descriptor in self._descriptors.items():
+            try:
+                contents[name] = descriptor.__get__(self.owner)
+            except (AttributeError, ValueError):  # The slot or cell is empty.
+                continue
+        return contents
+
+    def write_contents(self, contents: dict[str, Any]) -> None:
+        for name in list_changed_keys(self.read_contents(), contents):
+            if name in contents:
+                self._descriptors[name].__set__(self.owner, contents[name])
+            else:
+                self._descriptors[name].__delete__(self.owner)
+
+
+class AttributeRecord(MappingRecord):
+    """The attributes of a class or module."""
+
+    def read_contents(self) -> dict[str, Any]:
+        return vars(self.owner).copy()  # type: ignore[no-any-return]
+
+    def write_contents(self, contents: dict[str, Any]) -> None:
+        base: Any = type if isinstance(self.owner, type) else ModuleType
+        for name in list_changed_keys(self.read_contents(), contents):
+            if name in contents:
+                base.__setattr__(self.owner, name, contents[name])
+            else:
+                base.__delattr__(self.owner, name)
+
+
+class LibraryAttributeRecord(AttributeRecord):
+    """Those attributes of a library's class or module that are among the `names` in the analysis's code."""
+
+    def __init__(self, owner: object, names: set[str]) -> None:
+        self._names, self._namespace = names, vars(owner)
+        self._attribute_count = len(self._namespace)
+        super().__init__(owner)
+
+    def read_contents(self) -> dict[str, Any]:
+        return {name: self._namespace[name] for name in sorted(self._namespace.keys() & self._names)}
+
+    def write_contents(self, contents: dict[str, Any]) -> None:
+        modules = {name: value for name, value in self.read_contents().items() if isinstance(value, ModuleType)}
+        super().write_contents(modules | contents)  # Only the first import of a submodule binds it.
+
+    def has_changed(self) -> bool:
+        if len(self._namespace) != self._attribute_count:
+            if super().has_changed():
+                return True
+            self._attribute_count = len(self._namespace)
+        return not all(map(operator.is_, map(self._namespace.get, self.saved), self.saved.values()))
+
+
+class CollectionRecord(Record):
+    def __init__(self, owner: object) -> None:
+        self._base: Any = next(base for base in COLLECTION_TYPES if isinstance(owner, base))
+        super().__init__(owner)
+
+    def read_contents(self) -> list[Any]:
+        return list(self._base.__iter__(self.owner))
+
+    def write_contents(self, contents: list[Any]) -> None:
+        self._base.__init__(self.owner, contents, *([self.owner.maxlen] if self._base is deque else []))
+
+    def has_changed(self) -> bool:
+        return not _are_identical(self.read_contents(), self.saved)
+
+    def list_children(self) -> Iterable[Any]:
+        return list(self.saved)
+
+
+class SetRecord(CollectionRecord):
+    """Refilling a set can change its iteration order, so it is also refilled before the first chunk."""
+
+    def __init__(self, owner: set[Any]) -> None:
+        super().__init__(owner)
+        self.write_contents(self.saved)
+
+    def has_changed(self) -> bool:
+        return set.__len__(self.owner) != len(self.saved) or not set.issuperset(self.owner, self.saved)
+
+
+class BufferRecord(Record):
+    def read_contents(self) -> Any:
+        return self.owner[:]
+
+    def write_contents(self, contents: Any) -> None:
+        self.owner[:] = contents
+
+
+class ArrayRecord(Record):
+    def get_array(self) -> Any:
+        return np.asarray(self.owner)
+
+    def read_contents(self) -> Any:
+        values = self.get_array()
+        if values.dtype.hasobject:
+            return values.copy()
+        return np.ndarray(values.shape, values.dtype, bytearray(values.tobytes()))
+
+    def write_contents(self, contents: Any) -> None:
+        if self.owner.shape != contents.shape:
+            self.owner.resize(contents.shape, refcheck=False)
+        self.owner.flags.writeable = True
+        self.get_array()[...] = contents
+
+    def has_changed(self) -> bool:
+        values = self.get_array()
+        if values.shape != self.saved.shape:
+            return True
+        if values.dtype == object:
+            return bool(values.tobytes() != self.saved.tobytes())
+        if values.dtype.hasobject:
+            return bool(values.tolist() != self.saved.tolist())
+        return bool(self.saved.base != values.ravel().view(np.uint8).data)  # A `bytearray` compares with memcmp.
+
+    def list_children(self) -> Iterable[Any]:
+        return self.saved.ravel().tolist() if self.saved.dtype.hasobject else ()
+
+
+class HistogramRecord(ArrayRecord):
+    """The bins of a histogram. If an axis has grown, the histogram gets a copy of its original C++ object."""
+
+    def __init__(self, owner: Any) -> None:
+        super().__init__(owner)
+        self._original = copy.copy(owner._hist) if any(axis.traits.growth for axis in owner.axes) else owner._hist
+
+    def get_array(self) -> Any:
+        return np.asarray(self.owner._hist.view(True))
+
+    def write_contents(self, contents: Any) -> None:
+        values = self.get_array()
+        if (values.shape, values.dtype) != (contents.shape, contents.dtype):
+            self.owner._hist = copy.copy(self._original)
+            self.owner.axes = self.owner._generate_axes_()
+        self.get_array()[...] = contents
+
+    def list_children(self) -> Iterable[Any]:
+        return [vars(axis) for axis in self.owner.axes]
+
+
+class GeneratorRecord(Record):
+    """A random generator. It is reseeded for each chunk, so it is restored without a comparison."""
+
+    def read_contents(self) -> Any:
+        if isinstance(self.owner, random.Random):
+            return self.owner.getstate()
+        return self.owner.get_state(legacy=False) if isinstance(self.owner, np.random.RandomState) else self.owner.state
+
+    def write_contents(self, contents: Any) -> None:
+        if isinstance(self.owner, np.random.BitGenerator):
+            self.owner.state = contents
+        elif isinstance(self.owner, np.random.SeedSequence):
+            np.random.SeedSequence.__init__(self.owner, **contents)
+        else:
+            self.owner.__setstate__(contents)
+
+    def list_children(self) -> Iterable[Any]:
+        return [getattr(self.owner, name, None) for name in ("_bit_generator", "seed_seq")]
+
+
+class _ReferencePickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO, is_reference: Callable[[Any], bool]) -> None:
+        super().__init__(file, protocol=5)
+        self._is_reference = is_reference
+
+    def persistent_id(self, value: Any) -> str | None:
+        return str(id(value)) if type(value) is not str and self._is_reference(value) else None
+
+
+class ExtensionRecord(Record):
+    """An object whose state is visible only in its pickle. Construction raises if it cannot be pickled.
+
+    Its children are the objects of `child_types` that two pickles both refer to, which excludes temporary copies.
+    """
+
+    def __init__(self, owner: object, child_types: tuple[type, ...]) -> None:
+        self.owner = owner
+        first, second = self._list_objects(child_types), self._list_objects(child_types)
+        self._children = {key: value for key, value in first.items() if key in second and value is not owner}
+        super().__init__(owner)
+
+    def read_contents(self) -> bytes:
+        file = io.BytesIO()
+        _ReferencePickler(file, lambda value: id(value) in self._children).dump(self.owner)
+        return file.getvalue()
+
+    def write_contents(self, contents: bytes) -> None:
+        raise TypeError(f"a modified {type(self.owner).__qualname__} object cannot be restored")
+
+    def list_children(self) -> Iterable[Any]:
+        return self._children.values()
+
+    def _list_objects(self, types: tuple[type, ...]) -> dict[int, object]:
+        objects: dict[int, object] = {}
+
+        def add_object(value: object) -> bool:
+            if is_child := isinstance(value, types) and value is not self.owner:
+                objects[id(value)] = value
+            return is_child and callable(value)
+
+        _ReferencePickler(io.BytesIO(), add_object).dump(self.owner)
+        return objects
