@@ -15,8 +15,8 @@ detected. And the index must be a cache, so it cannot hold the only evidence of 
 
 ## Choice
 
-The manifest holds a sampled fingerprint and *revisions*: an XXH3-128 of all bytes for a path, and a hash of the server's
-validators for a URL. The stored index remembers the stamp (size, inode, mtime, ctime) at which they were computed.
+The manifest holds a sampled fingerprint and *revisions*: an XXH3-128 of all bytes. URLs first had only a hash of the
+server's validators; see url-identity.md. The stored index remembers the stamp (size, inode, mtime, ctime) at which they were computed.
 
 For a wide file of 78 MB in the page cache, the fingerprint takes 0.2 ms and the revision 10 ms, next to 490 ms of uproot.
 From a cold disk the revision costs one sequential read of the file, which dominates the registration of 2 GB files. We

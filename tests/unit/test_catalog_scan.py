@@ -5,6 +5,7 @@ import secrets
 from collections import Counter, defaultdict
 
 import pytest
+from msgspec.structs import replace
 
 from livehist.catalog import catalog as catalog_module
 from livehist.catalog.catalog import Catalog, SiteLocation
@@ -267,3 +268,22 @@ async def test_blob_that_is_no_manifest_is_not_served():
     await cluster.start_leader()
     with pytest.raises(ProtocolError):
         await cluster.send_request(GetManifest(await cluster.blobs.put("query", [encode({"digest": b"code"})])))
+
+
+@run_with_virtual_clock
+async def test_entry_of_format_1_loses_the_credentials_in_its_names():
+    cluster, url = SimulatedCluster(), "https://host.invalid/a.root?authz=SECRET"
+    await cluster.start_leader()
+    file = replace(build_record("a"), name=url, replicas=(url,))
+    await cluster.catalog.add_dataset("dy", "owner", [file], {"year": 2018}, [FilePattern(url, "Events")])
+    store = cluster.catalog._store
+    entry = decode((await store.get_prefix("datasets/"))["datasets/dy"], dict)
+    del entry["index_table_blob"]
+    await store.commit({"datasets/dy": encode(entry | {"format_version": 1})})
+    await cluster.start_leader()
+    info = cluster.catalog.get_dataset("dy")
+    assert (info.owner, info.metadata) == ("owner", {"year": 2018})
+    expected = replace(file, name="https://host.invalid/a.root")
+    assert (await cluster.catalog.get_manifest(info.manifest_blob)).files == [expected]
+    reply = await cluster.catalog.handle_request(Request(GetManifest(info.manifest_blob), b"", "other"))
+    assert b"SECRET" not in b"".join(reply.payload)

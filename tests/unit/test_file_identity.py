@@ -6,6 +6,7 @@ import sys
 
 import awkward as ak
 import numpy as np
+import pyarrow.parquet
 import pytest
 import uproot
 import xxhash
@@ -173,3 +174,15 @@ def test_path_that_is_not_a_regular_file_is_named(tmp_path, create_path):
 def test_sources_import_neither_uproot_nor_awkward():
     script = "import sys, livehist.events.sources; print(sorted({'awkward', 'uproot'} & set(sys.modules)))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "[]"
+
+
+def test_corruption_of_a_column_that_a_library_reads_is_detected(tmp_path, index_directory, monkeypatch):
+    monkeypatch.setattr("livehist.events.backends.local._encode_stamp", lambda _: b"unchanged")
+    path = tmp_path / "a.parquet"
+    pyarrow.parquet.write_table(pyarrow.table({"x": VALUES}), path, compression=None, use_dictionary=False)
+    record = register_file(path, index_directory)
+    assert record.revisions == (bytes(8) + xxhash.xxh3_128_digest(path.read_bytes()),)
+    assert read_column(path, record, "x", index_directory=index_directory).tolist() == VALUES.tolist()
+    edit_in_place(path)
+    with pytest.raises(ReadError, match="checksums at registration"):
+        read_column(path, record, "x", index_directory=index_directory)

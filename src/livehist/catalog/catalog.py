@@ -1,28 +1,30 @@
 """The leader's catalog of data sets. Entries live in the metadata store; manifests are blobs, loaded on demand."""
 
 import asyncio
+import contextlib
 import difflib
 import functools
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
-from msgspec import Raw, Struct
+from msgspec import Struct
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation, UrlCache
+from livehist.catalog.manifest_codec import LoadedManifest, build_loaded_manifest, decode_manifest
 from livehist.catalog.manifests import (
     MAX_FILE_COUNT,
+    assign_public_names,
     find_vanished_directories,
     raise_problems,
-    strip_replica_credentials,
     truncate_problems,
 )
 from livehist.catalog.patterns import normalize_pattern
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.catalog.url_indexes import UrlIndexes
-from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError, UnavailableError
 from livehist.model.catalog_messages import AwaitScan
 from livehist.model.client_messages import (
     CheckedFiles,
@@ -38,7 +40,8 @@ from livehist.model.client_messages import (
     VerifyDataset,
 )
 from livehist.model.codec import Buffer, check_format_version, decode, encode
-from livehist.model.files import MANIFEST_FORMAT_VERSION, DatasetInfo, FilePattern, FileRecord, Manifest
+from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Manifest
+from livehist.model.urls import strip_credentials
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
 from livehist.storage.request_log import Commit, RequestLog
@@ -62,7 +65,7 @@ REQUEST_TYPES = (
 ADMIN_USER = "admin"
 DATASET_PREFIX = "datasets/"
 ROOT_PREFIX = "storage_roots/"
-ENTRY_FORMAT_VERSION = 1
+ENTRY_FORMAT_VERSION = 2
 MAX_NAME_LENGTH = 512
 MAX_METADATA_BYTES = 64 << 10
 MAX_VERIFICATION_PROBLEMS = 1000
@@ -81,28 +84,6 @@ class _Entry(Struct, frozen=True):
     allow_duplicates: bool
     index_table_blob: str = ""
     format_version: int = ENTRY_FORMAT_VERSION
-
-
-class _LoadedManifest(NamedTuple):
-    manifest: Manifest
-    content: Buffer  # As clients receive it: without credentials.
-
-
-class _EncodedManifest(Struct):
-    files: list[Raw]
-    format_version: int
-
-
-def _build_loaded_manifest(manifest: Manifest, content: Buffer) -> _LoadedManifest:
-    public_files = list(map(strip_replica_credentials, manifest.files))
-    return _LoadedManifest(manifest, content if public_files == manifest.files else encode(Manifest(public_files)))
-
-
-def _decode_manifest(blob: str, content: Buffer) -> _LoadedManifest:
-    """Decode record by record: one call for a million files would hold the GIL for nearly the leader's lease."""
-    manifest = decode(content, _EncodedManifest)
-    check_format_version(f"manifest {blob}", manifest.format_version, MANIFEST_FORMAT_VERSION)
-    return _build_loaded_manifest(Manifest([decode(record, FileRecord) for record in manifest.files]), content)
 
 
 def _check_registration(message: RegisterDataset) -> None:
@@ -143,14 +124,18 @@ class Catalog:
         self._requests = requests
         self._known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
-        self._manifests = LRUCache[str, _LoadedManifest](MANIFEST_CACHE_BYTES, lambda loaded: len(loaded.content))
+        self._manifests = LRUCache[str, LoadedManifest](MANIFEST_CACHE_BYTES, lambda loaded: len(loaded.content))
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(DATASET_PREFIX)).items():
             entry = decode(value, _Entry)
-            check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             self._entries[entry.info.name] = entry
+            if entry.format_version == 1:
+                with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
+                    await self._migrate_entry(entry)
+                continue
+            check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)
         self._known_roots = {key.removeprefix(ROOT_PREFIX) for key in await self._store.get_prefix(ROOT_PREFIX)}
@@ -198,7 +183,7 @@ class Catalog:
         """Store a data set durably, replacing any other called `name`."""
         manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
         content = await run_gil_bound(encode, manifest)
-        loaded = await run_gil_bound(_build_loaded_manifest, manifest, content)
+        loaded = await run_gil_bound(build_loaded_manifest, manifest, content)
         event_count, byte_count = sum(file.entry_count for file in files), sum(file.size for file in files)
         blobs: list[str] = []
         try:
@@ -230,6 +215,15 @@ class Catalog:
         entry_blobs = ((entry.info.manifest_blob, entry.patterns_blob) for entry in self._entries.values())
         return self._superseded_blobs.union(self.url_indexes.list_blobs(), *entry_blobs)
 
+    async def _migrate_entry(self, entry: _Entry) -> None:
+        """Replace an entry of format 1 if its files' names have credentials. Existing queries keep their manifest."""
+        if b"://" not in (content := bytes(await self._blobs.get(entry.patterns_blob))):
+            return
+        info, patterns = entry.info, await run_gil_bound(decode, content, list[FilePattern])
+        if any(strip_credentials(item.pattern) != item.pattern for item in patterns):
+            files = await run_gil_bound(assign_public_names, (await self.get_manifest(info.manifest_blob)).files)
+            await self.add_dataset(info.name, info.owner, files, info.metadata, patterns, entry.allow_duplicates)
+
     def _get_entry(self, name: str) -> _Entry:
         if name not in self._entries:
             name_by_key = {known_name.lower(): known_name for known_name in self._entries}
@@ -256,15 +250,15 @@ class Catalog:
     def _get_lock(self, key: str) -> asyncio.Lock:
         return self._locks.setdefault(key, asyncio.Lock())
 
-    async def _load_manifest(self, blob: str) -> _LoadedManifest:
+    async def _load_manifest(self, blob: str) -> LoadedManifest:
         async with self._get_lock(f"manifests/{blob}"):
             if (loaded := self._manifests.get(blob)) is None:
                 content = await self._blobs.get(blob)
-                loaded = await run_gil_bound(_decode_manifest, blob, content)
+                loaded = await run_gil_bound(decode_manifest, blob, content)
                 self._cache_manifest(blob, loaded)
             return loaded
 
-    def _cache_manifest(self, blob: str, loaded: _LoadedManifest) -> None:
+    def _cache_manifest(self, blob: str, loaded: LoadedManifest) -> None:
         if len(loaded.content) <= self._manifests.maxsize:
             self._manifests[blob] = loaded
 

@@ -93,7 +93,7 @@ def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
     return problems
 
 
-def _assign_public_names(files: Sequence[FileRecord]) -> list[FileRecord]:
+def assign_public_names(files: Sequence[FileRecord]) -> list[FileRecord]:
     """Return `files` sorted by their names without credentials. URLs that differ only in those get a number."""
     names = [strip_credentials(file.name) for file in files]
     total_counts, seen_counts, renamed_files = Counter(names), Counter[str](), []
@@ -121,14 +121,9 @@ def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_dup
                     f"the content of {file.name} differs between storage roots {first.replicas[0]} "
                     f"({_format_size(first)}) and {root} ({_format_size(file)})"
                 )
-    files = _assign_public_names([file_by_name[name] for name in sorted(file_by_name)])
+    files = assign_public_names([file_by_name[name] for name in sorted(file_by_name)])
     raise_problems(sorted(problems) + ([] if allow_duplicates else _find_duplicates(files)))
     return files
-
-
-def strip_replica_credentials(file: FileRecord) -> FileRecord:
-    replicas = tuple(map(strip_credentials, file.replicas))
-    return file if replicas == file.replicas else replace(file, replicas=replicas)
 
 
 def list_replicas(file: FileRecord) -> list[tuple[str, str]]:

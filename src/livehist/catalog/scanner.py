@@ -21,12 +21,15 @@ from livehist.catalog.scanner_pool import DescribeTask, ListTask, TaskResult, bu
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import describe_file, expand_url, list_files
+from livehist.events.index import INTERPRETATION_VERSION
 from livehist.events.index_store import IndexStore, encode_record
 from livehist.events.sources import join_location
 from livehist.model.files import FileRecord, StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
 
 MAX_CONCURRENT_URL_LOOKUPS = 8
+
+_STAMP_PREFIX = b"%d " % INTERPRETATION_VERSION  # A refresh replaces an index of another version.
 
 
 def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple[int, str]]:
@@ -60,12 +63,14 @@ def _describe_url(url: str, tree: str, known_file: FileRecord | None) -> TaskRes
     """A URL under no storage root has no index directory, so the catalog stores its stamp and its index."""
     if known_file is not None:
         with contextlib.closing(get_backend(url).open_file(url)) as handle:
-            if handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
+            if _STAMP_PREFIX + handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
                 return TaskResult(file=known_file)
     file = describe_file(url, url, tree, None, refresh=True)
     if (stored := IndexStore(url, tree, None).load()) is None:
         return TaskResult(file=file)
-    return TaskResult(file=msgspec.structs.replace(file, stamp=stored.stamp), stored_index=encode_record(stored))
+    return TaskResult(
+        file=msgspec.structs.replace(file, stamp=_STAMP_PREFIX + stored.stamp), stored_index=encode_record(stored)
+    )
 
 
 def run_task(task: ListTask | DescribeTask) -> TaskResult:

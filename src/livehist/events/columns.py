@@ -1,6 +1,7 @@
 """The columns of one chunk, each read at most once."""
 
 import contextlib
+import functools
 import threading
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn, cast
@@ -21,6 +22,7 @@ from livehist.events.formulas import evaluate_formula
 from livehist.events.index import FileIndex
 from livehist.events.leaf_lists import decode_leaf_list
 from livehist.events.schema import Branch, Layout
+from livehist.events.segments import read_verified_ranges
 from livehist.model.files import FileRecord
 
 # What `RangeDecoder` decodes to numpy arrays.
@@ -48,6 +50,9 @@ class ChunkColumns:
         self.branch_names = self.schema.names
         self.read_error: ReadError | None = None
         self._fetcher = fetcher
+        self._read_verified_ranges = functools.partial(
+            read_verified_ranges, fetcher.read_ranges, file, index.segment_checksums
+        )
         self._cache = cache
         self._used_names = used_names
         self._decoder = RangeDecoder(index, fetcher, cache.get_shared_baskets(file), start, stop)
@@ -166,7 +171,7 @@ class ChunkColumns:
                 self._used_names.add(branch.name)
             if branch.layout is Layout.LEAF_LIST:
                 return decode_leaf_list(branch.leaves, parts, self.read_layout)
-            with self._cache.open_tree(self.file, self._fetcher.read_ranges) as tree:
+            with self._cache.open_tree(self.file, self._read_verified_ranges) as tree:
                 if branch.layout is Layout.BASKET_OBJECTS:
                     array = cast(ObjectDeserializer, tree).deserialize_entries(branch.path, parts)
                 else:

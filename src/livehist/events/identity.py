@@ -14,6 +14,7 @@ from collections.abc import Iterable, Sequence
 import xxhash
 
 from livehist.events.backends.interface import ByteRange, FileHandle
+from livehist.events.segments import align_range, compute_segment_checksums
 from livehist.model.codec import Buffer
 
 END_BYTES = 512 << 10
@@ -44,7 +45,9 @@ class ContentHasher:
     Each read of `handle` has at least `readahead_bytes`, in blocks that a backend can request in parallel.
     """
 
-    def __init__(self, handle: FileHandle, readahead_bytes: int = 0) -> None:
+    def __init__(self, handle: FileHandle, readahead_bytes: int = 0, hashes_segments: bool = False) -> None:
+        self.segment_checksums = bytearray()
+        self._hashes_segments = hashes_segments
         self._handle = handle
         self._readahead_bytes = readahead_bytes
         self._digest = xxhash.xxh3_128()
@@ -72,10 +75,15 @@ class ContentHasher:
 
     def _advance_window(self, start: int, stop: int) -> None:
         stop = min(max(stop, start + self._readahead_bytes), self._handle.size)
+        if self._hashes_segments:
+            stop = sum(align_range((0, stop), self._handle.size))
         offsets = range(start, stop, _READ_BLOCK_BYTES)
         blocks = self._handle.read_ranges([(offset, min(_READ_BLOCK_BYTES, stop - offset)) for offset in offsets])
         self._window = memoryview(blocks[0] if len(blocks) == 1 else b"".join(blocks))
-        self._digest.update(self._window[self._hashed_size - start :])
+        new_content = self._window[self._hashed_size - start :]
+        self._digest.update(new_content)
+        if self._hashes_segments:
+            self.segment_checksums += compute_segment_checksums(new_content)
         self._hashed_size = stop
 
 

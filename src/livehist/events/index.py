@@ -69,6 +69,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     cluster_offsets: dict[int, list[int]]
     checksums: memoryview = memoryview(b"")
     external_files: tuple[str, ...] = ()
+    segment_checksums: memoryview = memoryview(b"")  # See `events.segments`. Empty if every branch is indexed.
 
     def get_schema(self) -> Schema:
         if (schema := _schemas.get(self.schema_key)) is None:

@@ -27,6 +27,7 @@ from livehist.events.identity import (
 from livehist.events.index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.events.planning import plan_prefetch
+from livehist.events.schema import Layout
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import ColumnPrediction, FileRecord, is_url
 from livehist.model.urls import is_http_url, split_parameters, strip_credentials
@@ -116,8 +117,8 @@ class FileSource:
         ]
         return max(candidates, key=lambda stored: stored.stamp == self.handle.stamp, default=None)
 
-    def _create_hasher(self, handle: FileHandle) -> ContentHasher:
-        return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0)
+    def _create_hasher(self, handle: FileHandle, hashes_segments: bool = False) -> ContentHasher:
+        return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0, hashes_segments)
 
     def _compute_revision(self, handle: FileHandle) -> bytes:
         if self._uses_stamp_revision:
@@ -139,7 +140,11 @@ class FileSource:
         if stored is not None and (stored.fingerprint != fingerprint or not stored.index):
             stored = None
         if stored is None and build_index is not None:
-            revision, index = self._hash_and_index_file(build_index, fingerprint)
+            new_index = build_index(
+                lambda ranges: self.handle.read_ranges(self._check_ranges(ranges)), self.handle.size, fingerprint
+            )
+            revision, new_index = self._hash_content(new_index)
+            index = memoryview(encode_record(new_index))
         else:
             revision = self._compute_revision(self.handle)
             if stored is not None and stored.revision == revision:
@@ -148,15 +153,16 @@ class FileSource:
         self._store.save(identity)
         return identity
 
-    def _hash_and_index_file(self, build_index: BuildIndex, fingerprint: bytes) -> tuple[bytes, memoryview]:
-        """Return the revision and the encoded index. Every read checks the stamp, so both describe one content."""
-        handle, hasher = self.handle, self._create_hasher(self.handle)
-        index = build_index(lambda ranges: handle.read_ranges(self._check_ranges(ranges)), handle.size, fingerprint)
+    def _hash_content(self, index: FileIndex) -> tuple[bytes, FileIndex]:
+        """Return the revision, and `index` with checksums. Every read checks the stamp, so both are of one content."""
+        schema = index.get_schema()
+        layouts = {schema[name].layout for name in schema.names if not schema[name].refusal}
+        hasher = self._create_hasher(self.handle, hashes_segments=Layout.UNINDEXED in layouts)
         read_blocks = functools.partial(
             read_across_files, self.location, index, lambda ranges: hasher.read_ranges(self._check_ranges(ranges))
         )
-        index = index.add_checksums(read_blocks)
-        return hasher.finish_revision(), memoryview(encode_record(index))
+        index, revision = index.add_checksums(read_blocks), hasher.finish_revision()
+        return revision, msgspec.structs.replace(index, segment_checksums=memoryview(hasher.segment_checksums))
 
     def _reopen_file(self) -> None:
         """Replace a stale handle, unless the content has changed. `touch` and `chmod` change only the stamp."""
@@ -206,7 +212,7 @@ class FileSource:
     def write_index(self, index: FileIndex) -> FileIndex:
         """Store and return `index`; with checksums, unless its registration did not hash the content."""
         if not self._uses_stamp_revision:
-            index = index.add_checksums(functools.partial(read_across_files, self.location, index, self.read_ranges))
+            _, index = self._hash_content(index)
         self.identity = msgspec.structs.replace(self.identity, index=memoryview(encode_record(index)))
         self._store.save(self.identity)
         return index
