@@ -106,7 +106,8 @@ class XrootdServer:
 
     def start_daemon(self, program, port, log_name):
         command = [program, *self._options, "-p", str(port), "-l", self.directory.parent / log_name]
-        return subprocess.Popen(command, cwd=self.directory.parent)
+        # xrootd resolves the address of each interface before it listens, and each lost DNS query delays it by 5 s.
+        return subprocess.Popen(command, cwd=self.directory.parent, env=os.environ | {"RES_OPTIONS": "attempts:0"})
 
     def start(self):
         self.process = self.start_daemon(self._program, self._port, "log")
