@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import psutil
 
@@ -12,21 +12,17 @@ from livehist.catalog.catalog import ADMIN_USER
 from livehist.catalog.file_service import FileService
 from livehist.catalog.url_scanner import UrlPolicy
 from livehist.client.settings import get_settings_path
-from livehist.deploy.config import EtcdConfig, MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
-from livehist.errors import InvalidRequestError
+from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
+from livehist.deploy.metadata_store import open_metadata_store
 from livehist.execution.interface import FetchArtifacts
 from livehist.execution.pool import ExecutorPool
 from livehist.execution.profile import get_profile
 from livehist.master.server import MasterServer
 from livehist.storage.blobs import DirectoryBlobStore
-from livehist.storage.sqlite import SqliteStore
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.transport.interface import Handler, Network
 from livehist.worker.server import WorkerServer
-
-if TYPE_CHECKING:
-    from livehist.storage.etcd_member import EtcdMember
 
 
 class Assembly(NamedTuple):
@@ -39,19 +35,16 @@ class Assembly(NamedTuple):
 async def assemble_node(config: NodeConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     """Build the node, and register whatever must be closed with `resources`."""
     if isinstance(config, MasterConfig):
-        return _assemble_master(config, network, resources)
+        return await _assemble_master(config, network, resources)
     if isinstance(config, SubmasterConfig):
         return _assemble_submaster(config, network, resources)
     assert isinstance(config, WorkerConfig)
     return await _assemble_worker(config, network, resources)
 
 
-def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+async def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     directory = Path(config.state_directory)
-    member = None if config.etcd is None else _create_etcd_member(config.name, config.etcd, directory / "etcd")
-    _check_metadata_store(directory, uses_etcd=member is not None)
-    metadata = SqliteStore(directory / "metadata.sqlite") if member is None else member.create_store()
-    resources.push_async_callback(metadata.close)
+    metadata, services = await open_metadata_store(config, resources)
     blobs = DirectoryBlobStore(directory / "blobs")
     server = MasterServer(
         name=config.name,
@@ -67,26 +60,9 @@ def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExi
         retention_seconds=config.retention_seconds,
         user_quota_bytes=config.user_quota_bytes,
     )
-    return Assembly(server, [server.run] if member is None else [member.run, server.run, blobs.scrub_blobs])
-
-
-def _check_metadata_store(directory: Path, *, uses_etcd: bool) -> None:
-    """With an empty metadata store, the master would delete every blob as unreferenced."""
-    database = directory / "metadata.sqlite"
-    if (other_store := database if uses_etcd else directory / "etcd").exists():
-        raise InvalidRequestError(f"{other_store} belongs to a cluster with a different number of masters")
-    if not (uses_etcd or (database.exists() and database.stat().st_size)) and any(directory.glob("blobs/[!.]*")):
-        raise InvalidRequestError(
-            f"{database} is missing or empty; restore it, or delete {directory / 'blobs'} to start an empty cluster"
-        )
-
-
-def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> "EtcdMember":
-    from livehist.storage.etcd_member import EtcdMember, EtcdPeer, EtcdTlsFiles  # Other nodes start without aiohttp.
-
-    peers = [EtcdPeer(member.name, member.host, member.client_port, member.peer_port) for member in config.members]
-    tls = EtcdTlsFiles(config.tls.certificate_file, config.tls.key_file, config.tls.ca_file)
-    return EtcdMember(name, peers, data_directory, tls, listen_peer_port=config.listen_peer_port)
+    if len(config.master_addresses) > 1:
+        services.append(blobs.scrub_blobs)
+    return Assembly(server, [*services, server.run])
 
 
 def _assemble_submaster(config: SubmasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:

@@ -8,7 +8,7 @@ from typing import Annotated, Any, ClassVar, Literal, cast
 
 import msgspec
 from msgspec import Meta, Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
 from livehist.model.files import StorageRoot, is_url
@@ -43,6 +43,21 @@ class EtcdConfig(ConfigTable, kw_only=True):
     listen_peer_port: Port | None = None
 
 
+class ExternalEtcdConfig(ConfigTable, kw_only=True):
+    endpoints: Addresses
+    tls: TlsFiles
+    key_prefix: Annotated[str, Meta(pattern=r"^[!-~]{1,64}\Z")] = "livehist"
+
+    def __post_init__(self) -> None:
+        for address in self.list_addresses():
+            if "/" in address:
+                raise InvalidRequestError(f"an endpoint must have the form https://host:port, not {address!r}")
+            split_address(address)
+
+    def list_addresses(self) -> list[str]:
+        return [endpoint.removeprefix("https://").rstrip("/") for endpoint in self.endpoints]
+
+
 class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
     role: ClassVar[Role]
 
@@ -71,7 +86,7 @@ class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
 
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         self.state_directory = resolve(self.state_directory)
-        self.tls = self.tls and TlsFiles(*map(resolve, astuple(self.tls)))
+        self.tls = self.tls and self.tls.resolve_paths(resolve)
 
     def _check_addresses(self, addresses: list[str]) -> None:
         for address in addresses:
@@ -89,6 +104,7 @@ class MasterConfig(NodeConfig, kw_only=True, tag="master"):
     retention_seconds: Annotated[float, Meta(gt=0)] | None = None
     user_quota_bytes: PositiveInt = 100 * 10**9
     etcd: EtcdConfig | None = None
+    external_etcd: ExternalEtcdConfig | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -96,15 +112,17 @@ class MasterConfig(NodeConfig, kw_only=True, tag="master"):
         if self.address not in self.master_addresses:
             raise InvalidRequestError(f"master_addresses must include this master's address {self.address}")
         check_unique("master_addresses", self.master_addresses)
-        if self.etcd is None and len(self.master_addresses) > 1:
-            raise InvalidRequestError("several master_addresses require [etcd]")
+        if self.etcd and self.external_etcd:
+            raise InvalidRequestError("set at most one of [etcd] and [external_etcd]")
+        if not (self.etcd or self.external_etcd) and len(self.master_addresses) > 1:
+            raise InvalidRequestError("several master_addresses require [etcd] or [external_etcd]")
         if self.etcd is not None and self.name not in [member.name for member in self.etcd.members]:
             raise InvalidRequestError(f"etcd.members must include this master's name {self.name!r}")
 
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)
-        if self.etcd is not None:
-            self.etcd.tls = TlsFiles(*map(resolve, astuple(self.etcd.tls)))
+        if etcd := self.etcd or self.external_etcd:
+            etcd.tls = etcd.tls.resolve_paths(resolve)
 
 
 class SiteNodeConfig(NodeConfig, kw_only=True):

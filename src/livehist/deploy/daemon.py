@@ -81,7 +81,8 @@ async def _serve_node(config: NodeConfig) -> None:
 
 
 async def _monitor_node_certificates(config: NodeConfig) -> None:
-    etcd_files = config.etcd.tls if isinstance(config, MasterConfig) and config.etcd else None
+    etcd = (config.etcd or config.external_etcd) if isinstance(config, MasterConfig) else None
+    etcd_files = etcd.tls if etcd else None
     paths = [path for files in (config.tls, etcd_files) if files for path in (files.certificate_file, files.ca_file)]
     expiry_time_by_path = read_expiry_times(paths)
     for path, expiry_time in expiry_time_by_path.items():

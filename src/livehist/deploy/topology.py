@@ -1,5 +1,6 @@
 """A short description of a whole cluster, and the node configurations that follow from it."""
 
+import functools
 import itertools
 import re
 from collections import Counter, deque
@@ -14,6 +15,7 @@ from livehist.deploy.config import (
     ConfigTable,
     EtcdConfig,
     EtcdMemberConfig,
+    ExternalEtcdConfig,
     MasterConfig,
     Name,
     NodeConfig,
@@ -70,6 +72,7 @@ class Topology(ConfigTable, kw_only=True):
     service_user: Name = "livehist"
     metrics_host: Host | None = None
     execution_log_directory: str | None = None
+    external_etcd: ExternalEtcdConfig | None = None
 
 
 def order_submaster_addresses(address_by_site: Mapping[str, str], site: str, worker_index: int = 0) -> list[str]:
@@ -98,6 +101,7 @@ class TopologyPlanner:
     def build_configs(self, admin_token: str, hidden_paths: list[str]) -> list[NodeConfig]:
         masters = self._build_masters(admin_token)
         hidden_paths = [*hidden_paths, *list_private_directories(self._state_directory)]
+        hidden_paths += [etcd.tls.key_file] if (etcd := masters[0].external_etcd) else []
         submasters = [
             SubmasterConfig(
                 **self._allocate_node("submaster", name, site.submaster),
@@ -152,13 +156,17 @@ class TopologyPlanner:
     def _build_masters(self, admin_token: str) -> list[MasterConfig]:
         nodes = [self._allocate_node("master", site, host) for site, host in self._choose_masters()]
         members = [self._build_etcd_member(node["name"], node["address"]) for node in nodes]
+        if external_etcd := self._topology.external_etcd:
+            tls = external_etcd.tls.resolve_paths(functools.partial(resolve_location, self._base_directory))
+            external_etcd = replace(external_etcd, tls=tls)
         return [
             MasterConfig(
                 **node,
                 master_addresses=[peer["address"] for peer in nodes],
                 site_names=list(self._topology.sites),
                 admin_token=admin_token,
-                etcd=EtcdConfig(members=members, tls=ETCD_TLS_FILES) if len(nodes) > 1 else None,
+                etcd=EtcdConfig(members=members, tls=ETCD_TLS_FILES) if len(nodes) > 1 and not external_etcd else None,
+                external_etcd=external_etcd,
             )
             for node in nodes
         ]

@@ -15,13 +15,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from livehist.errors import LivehistError
+from livehist.errors import InvalidRequestError, LivehistError
 from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from livehist.system.linux import set_parent_death_signal
 from livehist.transport.addresses import join_address
 
 # The releases whose options `build_arguments` knows, and whose write-ahead log `etcd_log` can read and amend.
 SUPPORTED_VERSIONS = [(3, 4), (3, 5), (3, 6), (3, 7)]
+MAX_TRANSACTION_OPERATIONS = 2 * MAX_COMMIT_KEYS
+MAX_REQUEST_BYTES = MAX_COMMIT_BYTES + (1 << 20)
 
 
 class EtcdProgram(NamedTuple):
@@ -58,8 +60,11 @@ class EtcdTlsFiles(NamedTuple):
     def create_context(self, *, is_server: bool) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
         context.verify_mode = ssl.CERT_REQUIRED
-        context.load_cert_chain(self.certificate_file, self.key_file)
-        context.load_verify_locations(self.ca_file)
+        try:
+            context.load_cert_chain(self.certificate_file, self.key_file)
+            context.load_verify_locations(self.ca_file)
+        except OSError as error:
+            raise InvalidRequestError(f"cannot load etcd's TLS files {', '.join(map(str, self))}: {error}") from error
         return context
 
 
@@ -93,8 +98,8 @@ class EtcdConfiguration:
             "pre-vote": True,  # a member that returns from a partition does not depose the leader
             # The check delays a rejoin until the peers have been connected for 5 s. Their quorum is confirmed instead.
             "strict-reconfig-check": False,
-            "max-txn-ops": 2 * MAX_COMMIT_KEYS,
-            "max-request-bytes": MAX_COMMIT_BYTES + (1 << 20),
+            "max-txn-ops": MAX_TRANSACTION_OPERATIONS,
+            "max-request-bytes": MAX_REQUEST_BYTES,
             "quota-backend-bytes": self.quota_bytes,
             "auto-compaction-mode": "periodic",
             "auto-compaction-retention": "1m",

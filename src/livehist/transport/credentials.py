@@ -1,6 +1,7 @@
 """What a process presents to its peers, and how it verifies them."""
 
 import ssl
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -15,6 +16,9 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     ca_file: str
     certificate_file: str
     key_file: str
+
+    def resolve_paths(self, resolve: Callable[[str], str]) -> "TlsFiles":
+        return TlsFiles(resolve(self.ca_file), resolve(self.certificate_file), resolve(self.key_file))
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,73 @@
+"""Opens the metadata store that a master's configuration selects.
+
+The etcd modules are imported on use, so that other nodes start without aiohttp.
+"""
+
+from collections.abc import Callable, Coroutine
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from msgspec.structs import asdict
+
+from livehist.deploy.config import EtcdConfig, ExternalEtcdConfig, MasterConfig
+from livehist.errors import InvalidRequestError
+from livehist.storage.interface import MetadataStore
+from livehist.storage.sqlite import SqliteStore
+
+if TYPE_CHECKING:
+    from livehist.storage.etcd_external import ExternalEtcdStore
+    from livehist.storage.etcd_member import EtcdMember
+
+# What each kind of store keeps in the state directory.
+_SQLITE_NAME, _ETCD_NAME, _EXTERNAL_ETCD_NAME = _STORE_NAMES = ("metadata.sqlite", "etcd", "external-etcd-id")
+
+
+async def open_metadata_store(
+    config: MasterConfig, resources: AsyncExitStack
+) -> tuple[MetadataStore, list[Callable[[], Coroutine[Any, Any, None]]]]:
+    """Return the store, which `resources` closes, and the services that it needs."""
+    name = _ETCD_NAME if config.etcd else _EXTERNAL_ETCD_NAME if config.external_etcd else _SQLITE_NAME
+    _check_state_directory(path := Path(config.state_directory, name))
+    if config.etcd:
+        member = _create_etcd_member(config.name, config.etcd, path)
+        resources.push_async_callback((member_store := member.create_store()).close)
+        return member_store, [member.run]
+    if config.external_etcd:
+        resources.push_async_callback((external_store := _create_external_store(config.external_etcd, path)).close)
+        await external_store.open(config.master_addresses)
+        return external_store, []
+    resources.push_async_callback((sqlite_store := SqliteStore(path)).close)
+    return sqlite_store, []
+
+
+def _check_state_directory(store_path: Path) -> None:
+    """With an empty metadata store, the master would delete every blob as unreferenced."""
+    for path in map(store_path.with_name, _STORE_NAMES):
+        if path != store_path and path.exists():
+            raise InvalidRequestError(
+                f"{path} belongs to a cluster with a different number of masters or another metadata store"
+            )
+    blob_directory = store_path.with_name("blobs")
+    is_empty = not (store_path.exists() and store_path.stat().st_size)
+    if store_path.name != _ETCD_NAME and is_empty and any(blob_directory.glob("[!.]*")):  # A member rejoins instead.
+        raise InvalidRequestError(
+            f"{store_path} is missing or empty; restore it, or delete {blob_directory} to start an empty cluster"
+        )
+
+
+def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> "EtcdMember":
+    from livehist.storage.etcd_member import EtcdMember, EtcdPeer, EtcdTlsFiles
+
+    peers = [EtcdPeer(**asdict(member)) for member in config.members]
+    tls = EtcdTlsFiles(**asdict(config.tls))
+    return EtcdMember(name, peers, data_directory, tls, listen_peer_port=config.listen_peer_port)
+
+
+def _create_external_store(config: ExternalEtcdConfig, id_path: Path) -> "ExternalEtcdStore":
+    from livehist.storage.etcd import EtcdStore
+    from livehist.storage.etcd_external import ExternalEtcdStore
+    from livehist.storage.etcd_process import EtcdTlsFiles
+
+    context = EtcdTlsFiles(**asdict(config.tls)).create_context(is_server=False)
+    return ExternalEtcdStore(EtcdStore(config.list_addresses(), context), config.key_prefix, id_path)

@@ -1,0 +1,90 @@
+"""A metadata store under a key prefix of an etcd cluster that the masters do not run."""
+
+import asyncio
+import logging
+import re
+import secrets
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from livehist.errors import InvalidRequestError, UnavailableError
+from livehist.storage.etcd import EtcdStore
+from livehist.storage.etcd_process import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS
+from livehist.system.durable_files import write_file
+
+logger = logging.getLogger(__name__)
+
+_ID_KEY = "cluster/v1/id"
+_MASTERS_KEY = "cluster/v1/masters"
+_RETRY_INTERVAL_SECONDS = 2.0
+_LIMIT_ERROR_PATTERN = re.compile("too many operations|larger than max|request is too large")
+
+
+class ExternalEtcdStore:
+    """Implements `MetadataStore`, once `open` has returned.
+
+    With empty or foreign metadata, a leader would delete every blob as unreferenced. So the metadata has a random ID,
+    each master keeps a copy at `id_path`, and every transaction requires it.
+    """
+
+    def __init__(self, store: EtcdStore, key_prefix: str, id_path: Path) -> None:
+        self._store = store
+        self._prefix = key_prefix.removesuffix("/") + "/"
+        self._id_path = id_path
+        self._id = id_path.read_bytes() if id_path.exists() else None
+
+    async def open(self, master_addresses: Sequence[str]) -> None:
+        """Wait for etcd. Raises `InvalidRequestError` if its limits are too low or the keys are another cluster's."""
+        while True:
+            try:
+                await self._check_limits()
+                return await self._claim_prefix(master_addresses)
+            except UnavailableError as error:
+                logger.warning("waiting for external_etcd: %s", error)
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    async def get(self, key: str) -> bytes | None:
+        return await self._store.get(self._prefix + key)
+
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]:
+        entries = await self._store.get_prefix(self._prefix + prefix)
+        return {key.removeprefix(self._prefix): value for key, value in entries.items()}
+
+    async def transact(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
+        return await self._store.transact(self._add_prefix({**conditions, _ID_KEY: self._id}), self._add_prefix(writes))
+
+    async def close(self) -> None:
+        await self._store.close()
+
+    def _add_prefix(self, entries: Mapping[str, bytes | None]) -> dict[str, bytes | None]:
+        return {self._prefix + key: value for key, value in entries.items()}
+
+    async def _check_limits(self) -> None:
+        """A transaction without writes is subject to the limits, but does not enter etcd's log."""
+        try:
+            await self.transact(dict.fromkeys(map(str, range(MAX_TRANSACTION_OPERATIONS - 1))), {})
+            await self.transact({"0": bytes(MAX_REQUEST_BYTES)}, {})
+        except UnavailableError as error:
+            if not _LIMIT_ERROR_PATTERN.search(str(error)):
+                raise
+            raise InvalidRequestError(
+                f"external_etcd must run with at least --max-txn-ops={MAX_TRANSACTION_OPERATIONS} and "
+                f"--max-request-bytes={MAX_REQUEST_BYTES}: {error}"
+            ) from error
+
+    async def _claim_prefix(self, master_addresses: Sequence[str]) -> None:
+        masters_entry = {_MASTERS_KEY: " ".join(master_addresses).encode()}
+        if self._id is None:
+            await self.transact({}, {_ID_KEY: secrets.token_hex(16).encode(), **masters_entry})
+        stored_id = await self.get(_ID_KEY)
+        if stored_id is None or self._id not in (None, stored_id):
+            raise InvalidRequestError(
+                f"key_prefix {self._prefix!r} of external_etcd does not have the metadata that {self._id_path} names; "
+                f"correct endpoints and key_prefix, or delete {self._id_path.parent} to start an empty cluster"
+            )
+        stored_addresses = (await self.get(_MASTERS_KEY) or b"").decode().split()
+        if set(stored_addresses).isdisjoint(master_addresses) and self._id is None:
+            raise InvalidRequestError(f"key_prefix {self._prefix!r} belongs to the masters at {stored_addresses}")
+        write_file(self._id_path, [stored_id])
+        self._id = stored_id
+        await self.transact({}, masters_entry)

@@ -1,0 +1,121 @@
+"""Masters that use an etcd cluster which they do not run."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import pytest
+import uvloop
+
+import livehist
+from livehist.client.settings import read_settings
+from livehist.deploy.config import ExternalEtcdConfig
+from livehist.deploy.hosting import start_configured_cluster
+from livehist.deploy.provisioning import initialize_cluster
+from livehist.deploy.topology import SiteSpec, Topology
+from livehist.errors import InvalidRequestError, LivehistError
+from livehist.events.generator import generate_dataset
+from livehist.storage.etcd import EtcdStore
+from livehist.storage.etcd_external import ExternalEtcdStore
+from livehist.transport.credentials import TlsFiles
+from tests.cluster.etcd_cluster import HOST, create_tls_files
+from tests.metadata_checks import check_metadata_store
+
+ENDPOINT = f"{HOST}:7379"
+LIMIT_OPTIONS = ["--max-txn-ops=20000", "--max-request-bytes=9437184"]
+
+
+@pytest.fixture
+def tls(tmp_path, require_program):
+    require_program("etcd")
+    return create_tls_files(tmp_path)
+
+
+@contextlib.contextmanager
+def run_etcd(directory, tls, options=LIMIT_OPTIONS):
+    command = f"""etcd --data-dir={directory}/etcd --logger=zap --log-level=error --listen-peer-urls=http://{HOST}:7380
+        --initial-advertise-peer-urls=http://{HOST}:7380 --initial-cluster=default=http://{HOST}:7380
+        --listen-client-urls=https://{ENDPOINT} --advertise-client-urls=https://{ENDPOINT} --client-cert-auth
+        --cert-file={tls.certificate_file} --key-file={tls.key_file} --trusted-ca-file={tls.ca_file}"""
+    with subprocess.Popen([*command.split(), *options], env={"PATH": os.environ["PATH"]}) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+@contextlib.asynccontextmanager
+async def open_store(tls, key_prefix, id_path, master_addresses=("a:1", "b:1")):
+    etcd = EtcdStore([ENDPOINT], tls.create_context(is_server=False))
+    store = ExternalEtcdStore(etcd, key_prefix, id_path)
+    try:
+        await store.open(master_addresses)
+        yield store, etcd
+    finally:
+        await store.close()
+
+
+async def check_refusal(expected_text, *arguments):
+    with pytest.raises(InvalidRequestError, match=expected_text):
+        await open_store(*arguments).__aenter__()
+
+
+def test_store_uses_only_its_own_keys(tmp_path, tls):
+    async def check_store():
+        async with open_store(tls, "first", tmp_path / "a") as (store, etcd):
+            await etcd.transact({}, {"first2/key": b"foreign"})
+            await check_metadata_store(store)
+            keys = {f"first/{key}" for key in await store.get_prefix("")}
+            assert (await etcd.get_prefix("")).keys() == keys | {"first2/key"}
+            async with open_store(tls, "first/", tmp_path / "b", ["b:1", "c:1"]) as (replacement, _):
+                assert await replacement.get("a%") == b"2"
+            await check_refusal("belongs to the masters", tls, "first", tmp_path / "x", ["x:1"])
+            await check_refusal("does not have the metadata", tls, "second", tmp_path / "a")
+            await etcd.transact({}, dict.fromkeys(keys))
+            assert not await store.transact({}, {"key": b"value"})
+
+    with run_etcd(tmp_path, tls):
+        uvloop.run(check_store())
+
+
+@pytest.mark.parametrize("option", LIMIT_OPTIONS)
+def test_default_limit_is_refused(tmp_path, tls, option):
+    with run_etcd(tmp_path, tls, [option]):
+        uvloop.run(check_refusal(" and ".join(LIMIT_OPTIONS), tls, "first", tmp_path / "a"))
+
+
+def count_events(events):
+    return {"count": len(events)}
+
+
+def test_cluster_survives_an_etcd_restart_and_the_loss_of_its_leader(tmp_path, tls):
+    def start_cluster(external_etcd):
+        site = SiteSpec(submaster=HOST, workers=[HOST], slot_count=1, local_roots={"disk": "data"})
+        topology = Topology(
+            sites={"cern": site}, masters=[HOST] * 3, state_directory="state", external_etcd=external_etcd
+        )
+        initialize_cluster(topology, tmp_path / "config", tmp_path)
+        return start_configured_cluster(tmp_path / "config", tmp_path / "run")
+
+    generate_dataset({"cern": tmp_path / "data"}, "dy", file_count=2, event_count=50, process_count=1)
+    files = TlsFiles("certificate.pem", "certificate.pem", "key.pem")
+    with contextlib.ExitStack() as stack:
+        with run_etcd(tmp_path, tls):
+            cluster = stack.enter_context(
+                start_cluster(ExternalEtcdConfig(endpoints=[f"https://{ENDPOINT}"], tls=files))
+            )
+            settings = read_settings(tmp_path / "config/client.toml")
+            client = stack.enter_context(livehist.connect(settings.url, settings.token, settings.ca_file))
+            client.register_dataset("dy", "dy/*.root")
+            query = client.submit(count_events, "dy")
+            assert query.result(120).outputs == {"count": 100}
+            leader_name = client.get_cluster_status().leader
+        os.kill(next(node.pid for node in cluster.nodes if node.name == leader_name), signal.SIGKILL)
+        stack.enter_context(run_etcd(tmp_path, tls))
+        for later_query in (client.get_query(query.id), client.submit(count_events, "dy")):
+            assert later_query.result(120).outputs == {"count": 100}
+    assert not any(tmp_path.glob("state/masters/*/etcd"))
+    with pytest.raises(LivehistError, match="another metadata store"), start_cluster(None):
+        pass
+    assert not any(tmp_path.glob("state/masters/*/etcd"))
