@@ -1,4 +1,4 @@
-"""numba's compiler pipeline, with a lowering that avoids mispredicted branches. It does not change any result.
+"""numba's compiler pipeline, with checked arithmetic and a lowering that avoids mispredicted branches.
 
 An event's lists have a few items and its cuts are random, so those branches take most of the time of a loop.
 journal/compiled-analyses.md has the gain of each measure.
@@ -7,11 +7,13 @@ journal/compiled-analyses.md has the gain of each measure.
 from collections.abc import Container
 from typing import Any
 
+import numba
 from llvmlite import ir as llvm_ir
-from numba.core import cgutils, compiler, ir, lowering, typed_passes, types
+from numba.core import cgutils, compiler, ir, typed_passes, types, untyped_passes
 from numba.core.analysis import compute_cfg_from_blocks
 from numba.core.compiler_machinery import register_pass
 
+from livehist.compiled.arithmetic import CheckedLower, CheckedTypingContext, get_checked_ufunc_loops
 from livehist.compiled.array_types import ListIteratorType
 from livehist.compiled.direct_fill import emit_direct_fill, emit_select
 from livehist.compiled.if_conversion import find_conditional_bodies
@@ -25,10 +27,8 @@ _SHORT_LOOP_HINTS = (
 )
 
 
-class _EventLoopLower(lowering.Lower):
-    # These are set while a `ConditionalBody` is lowered.
-    _condition: Any = None
-    _merged_names: Container[str] = ()
+class _EventLoopLower(CheckedLower):
+    _merged_names: Container[str] = ()  # Set, with `_condition`, while a `ConditionalBody` is lowered.
 
     def pre_lower(self) -> None:
         super().pre_lower()
@@ -97,11 +97,33 @@ class _LoweringPass(typed_passes.NativeLowering):
     lowering_class = _EventLoopLower
 
 
-class EventLoopCompiler(compiler.CompilerBase):
+@register_pass(mutates_CFG=True, analysis_only=False)
+class _NestedFunctionPass(untyped_passes.MakeFunctionToJitFunction):
+    """Compiles the nested functions that numba does not inline, such as a sort key, like the enclosing function."""
+
+    _name = "livehist_nested_functions"
+
+    def run_pass(self, state: Any) -> Any:
+        assignments = [item for block in state.func_ir.blocks.values() for item in block.find_insts(ir.Assign)]
+        definitions = [item for item in assignments if getattr(item.value, "op", None) == "make_function"]
+        is_mutated = super().run_pass(state)
+        for definition in definitions:
+            if isinstance(definition.value, ir.Global):
+                definition.value.value = create_checked_dispatcher(definition.value.value.py_func)
+        return is_mutated
+
+
+class _EventLoopCompiler(compiler.CompilerBase):
     def define_pipelines(self) -> list[Any]:
+        self.state.typingctx = CheckedTypingContext(self.state.typingctx)
+        self.state.targetctx.get_ufunc_info = get_checked_ufunc_loops  # The context is this compilation's own copy.
+        replacements = {replacement.__base__: replacement for replacement in (_LoweringPass, _NestedFunctionPass)}
         pipeline = compiler.DefaultPassBuilder.define_nopython_pipeline(self.state)
-        pipeline.passes = [
-            (_LoweringPass if step is typed_passes.NativeLowering else step, name) for step, name in pipeline.passes
-        ]
+        pipeline.passes = [(replacements.get(step, step), name) for step, name in pipeline.passes]
         pipeline.finalize()
         return [pipeline]
+
+
+def create_checked_dispatcher(function: Any, **options: Any) -> Any:
+    # The numpy error model makes a float division by zero give inf or NaN, as it does in awkward code.
+    return numba.njit(function, boundscheck=True, error_model="numpy", pipeline_class=_EventLoopCompiler, **options)

@@ -7,13 +7,12 @@ from collections.abc import Callable, Hashable, Iterable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-import numba
 import numpy as np
 import xxhash
 from numba.core.registry import cpu_target
 from numba.extending import is_jitted
 
-from livehist.compiled.pipeline import EventLoopCompiler
+from livehist.compiled.pipeline import create_checked_dispatcher
 
 SOURCE_ATTRIBUTE = "__livehist_source__"  # The undecorated function, on the result of `jit`.
 _MAX_INLINED_BYTECODE_BYTES = 1000
@@ -132,12 +131,11 @@ def create_dispatcher(function: FunctionType, dispatchers: dict[FunctionType, An
     names = _list_names(function.__code__)
     cells = tuple(CellType() for _ in function.__closure__ or ())
     copy = FunctionType(function.__code__, {"__name__": __name__}, None, function.__defaults__, cells)
-    # The numpy error model makes a division by zero give inf or NaN, as it does in awkward code.
-    options: Any = {"error_model": "numpy", "no_cfunc_wrapper": True, "no_cpython_wrapper": bool(dispatchers)}
+    options: Any = {"no_cfunc_wrapper": True, "no_cpython_wrapper": bool(dispatchers)}
     namespace = _select_items(function.__globals__, names.global_names)
     # Inlining nested helpers too would multiply the code at each level.
     options["forceinline"] = _is_short_leaf(function, namespace.values())
-    dispatchers[function] = numba.njit(copy, boundscheck=True, pipeline_class=EventLoopCompiler, **options)
+    dispatchers[function] = create_checked_dispatcher(copy, **options)
     for name, value in namespace.items():
         copy.__globals__[name] = _replace_helpers(value, names.attribute_names, dispatchers)
     for cell, original in zip(cells, function.__closure__ or (), strict=True):

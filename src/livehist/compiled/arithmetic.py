@@ -1,0 +1,222 @@
+"""Makes numba's type inference and lowering use the checked operations, and check its implicit conversions.
+
+Only the user's functions are affected: numba's own library code relies on wraparound, for example in its hashes.
+"""
+
+import functools
+import itertools
+import math
+import operator
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numba.core import cgutils, errors, ir, lowering, types
+from numba.np import ufunc_db
+
+from livehist.compiled.counters import find_counter_increments
+from livehist.compiled.emitter import Emitter, Operand, is_integer
+from livehist.compiled.operations import COMPARISONS, find_operation
+
+# numba's versions of these functions are correct only if integer arguments are converted to this type.
+_ARGUMENT_TYPES = {range: types.int64, math.gcd: types.int64, math.hypot: types.float64}
+
+
+def _list_item_types(container_type: Any) -> list[Any]:
+    if isinstance(container_type, types.BaseTuple):
+        return list(container_type.types)  # type: ignore[attr-defined]
+    return [container_type.iterator_type.yield_type] if isinstance(container_type, types.IterableType) else []
+
+
+def _is_searched_as_signed(container_type: Any, value_type: Any) -> bool:
+    """Return whether `value in container` converts a uint64 to int64, instead of comparing float64 values."""
+    return value_type == types.uint64 and all(
+        getattr(item, "signed", False) for item in _list_item_types(container_type)
+    )
+
+
+def _is_compared_as_float(*value_types: Any) -> bool:
+    """Return whether numba converts an integer to a float to compare values of `value_types`."""
+    are_numbers = all(isinstance(item, types.Number) for item in value_types) and any(map(is_integer, value_types))
+    return are_numbers and np.result_type(*(types.unliteral(item).name for item in value_types)).kind == "f"
+
+
+def _emit_array_power(emit_power: Any, context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    emitter = Emitter(context, builder, "in numpy.power")
+    exponent = emitter.widen_integer(Operand(values[1], signature.args[1]))
+    emitter.raise_if(emitter.is_negative(exponent), ValueError, "integer to a negative power; use a float base")
+    return emit_power(context, builder, signature, values)
+
+
+def get_checked_ufunc_loops(ufunc: Any) -> Any:
+    """Return numba's loops of `ufunc` by type codes. A negative power of an integer raises, as it does in numpy."""
+    loops = ufunc_db.get_ufunc_info(ufunc)
+    signed_codes = [codes for codes in loops if ufunc is np.power and np.dtype(codes[1]).kind == "i"]
+    return loops | {codes: functools.partial(_emit_array_power, loops[codes]) for codes in signed_codes}
+
+
+def _replace_integer_powers(node: Any, type_by_name: Any) -> tuple[Any, bool]:
+    """Return a fused array expression with `numpy.power` for `**` of integers, and whether it has only integers."""
+    if isinstance(node, ir.Const):
+        return node, isinstance(node.value, int)
+    if isinstance(node, ir.Var):
+        return node, is_integer(getattr(type_by_name[node.name], "dtype", type_by_name[node.name]))
+    children, are_integers = zip(*(_replace_integer_powers(child, type_by_name) for child in node[1]), strict=True)
+    return (np.power if node[0] is operator.pow and all(are_integers) else node[0], children), all(are_integers)
+
+
+class _ContextProxy:
+    def __init__(self, context: Any) -> None:
+        self._context = context
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._context, name)
+
+
+class CheckedTypingContext(_ContextProxy):
+    def resolve_function_type(self, function: Any, arguments: Any, keywords: Any) -> Any:
+        argument_types = [*arguments, *dict(keywords).values()]
+        if operation := find_operation(function, argument_types):
+            return operation.result_type(*argument_types)
+        key: Any = getattr(function, "typing_key", None)
+        if key in _ARGUMENT_TYPES:
+            arguments = tuple(_ARGUMENT_TYPES[key] if is_integer(item) else item for item in arguments)
+        elif key is operator.contains and _is_searched_as_signed(*arguments):
+            arguments = arguments[0], types.int64
+        elif key in (str, repr) and any(isinstance(item, types.Float | types.Boolean) for item in arguments):
+            raise errors.TypingError("numba cannot convert a float or a bool to a string; convert it to int first")
+        return self._context.resolve_function_type(function, arguments, keywords)
+
+    def unify_pairs(self, first: Any, second: Any) -> Any:
+        unified = type(self._context).unify_pairs(self, first, second)
+        # numba's common type of uint64 and a signed integer is float64.
+        return types.int64 if unified == types.float64 and is_integer(first) and is_integer(second) else unified
+
+    def unify_types(self, *value_types: Any) -> Any:
+        return type(self._context).unify_types(self, *value_types)
+
+
+class _CheckedTargetContext(_ContextProxy):
+    emitter: Emitter | None = None  # That of the current statement.
+    must_be_exact = False
+
+    def cast(self, builder: Any, value: Any, value_type: Any, result_type: Any) -> Any:
+        # numba converts a literal, a tuple or an optional value by calling this method again for its parts.
+        if self.emitter and value_type != result_type and not isinstance(value_type, types.Literal):
+            self.emitter.check_conversion(Operand(value, value_type), result_type, self.must_be_exact)
+        return type(self._context).cast(self, builder, value, value_type, result_type)
+
+
+class CheckedLower(lowering.Lower):
+    _condition: Any = None  # While statements are executed speculatively, whether their effects apply.
+
+    def pre_lower(self) -> None:
+        super().pre_lower()
+        self._counter_increments = find_counter_increments(self.func_ir, self.fndesc.typemap)
+        self._unchecked_context: Any = self.context
+        self.context: Any = _CheckedTargetContext(self.context)
+
+    def lower_inst(self, statement: Any) -> None:
+        location = f"in {self.func_ir.func_id.func_name}, line {statement.loc.line}"
+        self.context.emitter = Emitter(self._unchecked_context, self.builder, location, self._condition)
+        self.context.must_be_exact = not self._converts_in_python(statement)
+        super().lower_inst(statement)
+
+    def _converts_in_python(self, statement: Any) -> bool:
+        """Return whether Python too would convert between integers and floats. It does not when it stores a value."""
+        if isinstance(statement, ir.SetItem | ir.StaticSetItem):
+            return not isinstance(self.typeof(statement.target.name), types.List | types.ListType | types.DictType)
+        kind = getattr(getattr(statement, "value", None), "op", None)
+        if kind != "call":
+            return kind in ("unary", "binop", "inplace_binop") or isinstance(statement, ir.SetAttr | ir.Branch)
+        function = self.typeof(statement.value.func.name)
+        is_container_method = isinstance(getattr(function, "this", None), types.List | types.Set)
+        return not is_container_method and getattr(function, "typing_key", None) is not range
+
+    def _load_operand(self, variable: Any) -> Operand:
+        return Operand(self.loadvar(variable.name), self.typeof(variable.name))
+
+    def _load_call(self, expression: Any) -> tuple[Any, list[Operand]]:
+        """Return the function that `expression` applies, if any, and its operands."""
+        if expression.op in ("binop", "inplace_binop"):
+            return expression.fn, [self._load_operand(expression.lhs), self._load_operand(expression.rhs)]
+        if expression.op == "unary":
+            return expression.fn, [self._load_operand(expression.value)]
+        if expression.op in ("getitem", "static_getitem") and isinstance(
+            self.typeof(expression.value.name), types.DictType
+        ):
+            key = expression.index if expression.op == "getitem" else expression.index_var
+            return operator.getitem, [self._load_operand(expression.value), self._load_operand(key)]
+        if expression.op == "build_map":
+            return dict, [self._load_operand(variable) for item in expression.items for variable in item]
+        if expression.op != "call":
+            return None, []
+        operands = list(map(self._load_operand, [*expression.args, *dict(expression.kws).values()]))
+        if expression.vararg is not None:
+            operands += self.context.emitter.unpack_tuple(self._load_operand(expression.vararg))
+        return self.typeof(expression.func.name), operands
+
+    def lower_expr(self, result_type: Any, expression: Any) -> Any:
+        if expression.op == "arrayexpr":
+            expression.expr = _replace_integer_powers(expression.expr, self.fndesc.typemap)[0]
+        function, operands = self._load_call(expression)
+        if id(expression) in self._counter_increments:
+            return self.builder.add(*(self.context.cast(self.builder, *operand, types.int64) for operand in operands))
+        if (operation := find_operation(function, [operand.type for operand in operands])) is None:
+            self._check_container_operands(function, operands, result_type)
+            result = super().lower_expr(result_type, expression)
+            if isinstance(
+                receiver := getattr(function, "this", None), types.DictType
+            ):  # `get` unifies with its default.
+                self._check_comparison(Operand(result, result_type), [receiver.value_type])
+            return result
+        operands = list(map(self.context.emitter.unwrap_operand, operands))
+        result = operation.emit(self.context.emitter, operation.function, operands, operation.result_type)
+        return self.context.cast(self.builder, result, operation.result_type, result_type)
+
+    def lower_setitem(self, container: Any, key: Any, value: Any, signature: Any) -> Any:
+        variables = [key, value] if isinstance(signature.args[0], types.DictType) else [value]
+        self._check_stored_items(signature.args[0], map(self._load_operand, variables), self.context.must_be_exact)
+        return super().lower_setitem(container, key, value, signature)
+
+    def _check_container_operands(self, function: Any, operands: list[Operand], result_type: Any) -> None:
+        """Check the conversions that the code of numba's containers will make."""
+        receiver, name = getattr(function, "this", None), getattr(function, "typing_key", None)
+        if function is dict:
+            self._check_stored_items(result_type, operands)
+        elif isinstance(receiver, types.DictType):
+            self._check_stored_items(receiver, operands if name == (types.DictType, "setdefault") else operands[:1])
+        elif function in (operator.contains, operator.getitem) and isinstance(
+            operands[0].type, types.DictType | types.Set
+        ):
+            self._check_stored_items(operands[0].type, operands[1:])
+        elif function is operator.contains and not _is_searched_as_signed(operands[0].type, operands[1].type):
+            self._check_comparison(operands[1], _list_item_types(operands[0].type))
+        elif isinstance(receiver, types.List | types.BaseTuple) and operands:  # `count`, `index` and `remove`.
+            self._check_comparison(operands[0], _list_item_types(receiver))
+        elif function in COMPARISONS and isinstance(operands[0].type, types.BaseTuple):
+            for first, second in itertools.permutations(operands):
+                self._check_comparison(first, [second.type])
+
+    def _check_stored_items(self, container_type: Any, items: Iterable[Operand], must_be_exact: bool = True) -> None:
+        """For a dict, `items` alternate between keys and values."""
+        names = ("key_type", "value_type") if isinstance(container_type, types.DictType) else ("dtype",)
+        for item, name in zip(items, itertools.cycle(names)):
+            if isinstance(stored_type := getattr(container_type, name, None), types.Number | types.Boolean):
+                emitter = self.context.emitter
+                emitter.check_conversion(emitter.unwrap_operand(item), stored_type, must_be_exact)
+
+    def _check_comparison(self, operand: Operand, other_types: list[Any]) -> None:
+        """Raise if numba would round an integer in `operand` to compare it with a value of one of `other_types`."""
+        if isinstance(operand.type, types.Optional):
+            optional = self.context.make_helper(self.builder, operand.type, operand.value)
+            with self.builder.if_then(cgutils.as_bool_bit(self.builder, optional.valid)):
+                self._check_comparison(Operand(optional.data, operand.type.type), other_types)
+        for other_type in dict.fromkeys(other_types):
+            if isinstance(operand.type, types.BaseTuple) and isinstance(other_type, types.BaseTuple):
+                for item, item_type in zip(
+                    self.context.emitter.unpack_tuple(operand), _list_item_types(other_type), strict=False
+                ):
+                    self._check_comparison(item, [item_type])
+            elif _is_compared_as_float(operand.type, other_type):
+                self.context.emitter.check_exact_as_float(operand)
