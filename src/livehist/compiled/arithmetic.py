@@ -83,8 +83,8 @@ class CheckedTypingContext(_ContextProxy):
             arguments = tuple(_ARGUMENT_TYPES[key] if is_integer(item) else item for item in arguments)
         elif key is operator.contains and _is_searched_as_signed(*arguments):
             arguments = arguments[0], types.int64
-        elif key in (str, repr) and any(isinstance(item, types.Float | types.Boolean) for item in arguments):
-            raise errors.TypingError("numba cannot convert a float or a bool to a string; convert it to int first")
+        elif key in (str, repr) and any(isinstance(item, types.Float) for item in arguments):
+            raise errors.TypingError("numba cannot convert a float to a string; convert it to int first")
         return self._context.resolve_function_type(function, arguments, keywords)
 
     def unify_pairs(self, first: Any, second: Any) -> Any:
