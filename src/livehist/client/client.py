@@ -185,9 +185,13 @@ class Client:
 
     def list_queries(self, limit: int = 100) -> list[QueryInfo]:
         """Return the caller's queries, newest first. Warns if some are unreadable."""
-        listing = self._connection.call(messages.ListQueries(limit=limit)).get_message(messages.Queries)
+        listing = self.fetch_query_listing(limit)
         _warn_if_unreadable(listing.unreadable_count, "listed")
         return listing.queries
+
+    def fetch_query_listing(self, limit: int = 100) -> messages.Queries:
+        """Like `list_queries`, with the number of unreadable queries in place of the warning."""
+        return self._connection.call(messages.ListQueries(limit=limit)).get_message(messages.Queries)
 
     def delete_queries(self, *, older_than: timedelta, user: str | None = None) -> int:
         """Delete the caller's queries that ended more than `older_than` ago, and return their number.

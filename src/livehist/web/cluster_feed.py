@@ -12,14 +12,15 @@ class ClusterFeed(Feed):
         self._client = client
 
     def _poll_cluster(self) -> None:
-        status = self._client.get_cluster_status()
+        status, listing = self._client.get_cluster_status(), self._client.fetch_query_listing()
         positions = compute_queue_positions(status)
         message = {
             "leader": status.leader,
             "term": status.term,
             "sites": status.sites,
             "active_queries": [summarize_query(info, positions.get(info.id)) for info in status.queries],
-            "ended_queries": [summarize_query(info) for info in self._client.list_queries() if info.status.is_final],
+            "ended_queries": [summarize_query(info) for info in listing.queries if info.status.is_final],
+            "unreadable_count": listing.unreadable_count,
         }
         self._publish_message("cluster", message)
         self._closed.wait(POLL_INTERVAL_SECONDS)

@@ -39,7 +39,10 @@ def compute_queue_positions(status: ClusterStatus) -> dict[str, int]:
 
 def summarize_query(info: QueryInfo, queue_position: int | None = None) -> dict[str, Any]:
     names = ("id", "name", "user", "status", "sequence", "submitted_at", "event_count", "total_event_count")
-    return {name: getattr(info, name) for name in names} | {"queue_position": queue_position}
+    return {name: getattr(info, name) for name in names} | {
+        "queue_position": queue_position,
+        "expires_at": info.expires_at,
+    }
 
 
 def summarize_view(view: View, queue_position: int | None, events_per_second: float | None) -> dict[str, Any]:

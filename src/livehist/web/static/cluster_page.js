@@ -22,15 +22,21 @@ function buildSiteStatusTable(sites) {
 
 function buildQueryTable(queries) {
   if (!queries.length) return createElement("p.lh-note", {}, "None.");
+  const hasExpiry = queries.some((query) => query.expires_at);
   const rows = queries.map((query) => [
-    createElement("a", { href: `?query=${encodeURIComponent(query.id)}`, title: query.id }, query.name || query.id),
+    // A query that this user may not read has no name.
+    query.name
+      ? createElement("a", { href: `?query=${encodeURIComponent(query.id)}`, title: query.id }, query.name)
+      : query.id,
     query.user,
     [createBadge(query.status), query.queue_position ? ` position ${query.queue_position}` : ""],
     new Date(1000 * query.submitted_at).toLocaleString(),
     formatCount(query.total_event_count),
     createFraction(query.event_count, query.total_event_count),
+    ...(hasExpiry ? [new Date(1000 * query.expires_at).toLocaleString()] : []),
   ]);
-  return createTable(["Query", "User", "Status", "Submitted", "Events", "Covered"], rows);
+  const headers = ["Query", "User", "Status", "Submitted", "Events", "Covered"];
+  return createTable(hasExpiry ? [...headers, "Expires"] : headers, rows);
 }
 
 function listWorkerRows(sites) {
@@ -44,11 +50,13 @@ function listWorkerRows(sites) {
 export class ClusterPage {
   #leader = createElement("small");
   #errorNotice = createNotice("error");
+  #listingNotice = createNotice("error");
   #renderers;
 
   constructor(root) {
     root.classList.add("livehist");
     root.append(createElement("div.lh-title", {}, createElement("h1", {}, "Cluster"), this.#leader), this.#errorNotice);
+    root.append(this.#listingNotice);
     const addCard = (title, buildChildren) => {
       const container = createElement("div.lh-scroll");
       root.append(createCard(title, container));
@@ -67,6 +75,9 @@ export class ClusterPage {
       this.#errorNotice.textContent = message;
     } else {
       this.#leader.textContent = `leader ${message.leader} · term ${message.term}`;
+      this.#listingNotice.textContent = message.unreadable_count
+        ? `Up to ${formatCount(message.unreadable_count)} archived queries are unreadable and not listed.`
+        : "";
       this.#renderers.sites(message.sites);
       this.#renderers.activeQueries(message.active_queries);
       this.#renderers.endedQueries(message.ended_queries);
