@@ -130,11 +130,12 @@ def test_query_survives_the_death_of_its_reader_processes(cluster, tmp_path):
         return []
 
     def count_events(events):
-        while events.metadata["entrystart"] and not (tmp_path / "killed").exists():
+        events.Muon_pt.tolist()
+        while not (tmp_path / "killed").exists():
             time.sleep(0.01)
-        return len(events.Muon_pt.tolist()) if events.metadata["entrystart"] else len(events)
+        return len(events.tolist())
 
-    query = cluster.connect("user_b").submit(count_events, "sample", chunk_size=len(COLUMNS) // 2)
+    query = cluster.connect("user_b").submit(count_events, "sample")
     deadline = time.monotonic() + 60
     while not (readers := list_readers()):
         assert time.monotonic() < deadline

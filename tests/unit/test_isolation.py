@@ -11,7 +11,7 @@ from livehist.system.isolation import LANDLOCK, MOUNT_NAMESPACE
 
 NOBODY_ID = 65534
 SCRIPT = """
-import contextlib, encodings.unicode_escape, json, os, sys
+import contextlib, json, os, sys
 from livehist.system import isolation
 from livehist.system.access_rules import Rules
 from livehist.system.linux import call_libc, set_process_option

@@ -105,6 +105,8 @@ class _ReaderSource(RemoteSource):
     def _call_server(self, request: ReadRemote) -> memoryview:
         try:
             return super()._call_server(request)
+        except ReadError:
+            raise
         except OSError as error:
             raise ReadError(f"the reader process failed: {error}") from error
 

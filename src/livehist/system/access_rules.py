@@ -85,7 +85,7 @@ class Rules:
         return [path for path, path_access in self.access_by_path.items() if path_access is access]
 
     def _get_access(self, path: Path) -> Access:
-        ancestors = [ancestor for ancestor in self.access_by_path if path.is_relative_to(ancestor)]
+        ancestors = [other for other in self.access_by_path if path.parts[: len(other.parts)] == other.parts]
         return self.access_by_path[ancestors[-1]] if ancestors else Access.READ_ONLY
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
 from livehist.system.landlock import apply_landlock_rules
 from livehist.system.linux import call_libc, set_process_option
-from livehist.system.mounts import apply_mount_rules, list_devices
+from livehist.system.mounts import DEVICES, apply_mount_rules
 
 MOUNT_NAMESPACE, LANDLOCK = "mount namespace", "Landlock"
 MECHANISMS = [MOUNT_NAMESPACE, LANDLOCK]
@@ -40,7 +40,7 @@ def isolate_process(mechanisms: Container[str], rules: Rules) -> None:
         hidden_paths = [path for path in hidden_paths if not path.is_dir()]
         writable_paths.append(SHARED_MEMORY_DIRECTORY)
     if LANDLOCK in mechanisms:
-        apply_landlock_rules(hidden_paths, rules.list_paths(Access.READ_ONLY), writable_paths + list_devices())
+        apply_landlock_rules(hidden_paths, rules.list_paths(Access.READ_ONLY), writable_paths + DEVICES)
     _drop_capabilities()
     set_process_option(_PR_SET_DUMPABLE, 0)
 

@@ -2,6 +2,7 @@
 
 import glob
 import os
+import re
 from pathlib import Path
 
 from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
@@ -9,14 +10,13 @@ from livehist.system.linux import call_libc
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER = 0x20000, 0x8000000, 0x10000000
 _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC, _MS_SLAVE = 1, 32, 1 << 12, 1 << 14, 1 << 19
-_LOCKED_FLAG_BY_OPTION = {b"nosuid": 2, b"nodev": 4, b"noexec": 8}  # A user namespace may not clear these.
+_LOCKED_FLAG_BY_OPTION = {"nosuid": 2, "nodev": 4, "noexec": 8}  # A user namespace may not clear these.
 _DEVICE_PATTERNS = ("full", "null", "nvidia*", "random", "urandom", "zero")
 _TARGET_BY_DEVICE_LINK = {"fd": "/proc/self/fd", "stdin": "fd/0", "stdout": "fd/1", "stderr": "fd/2"}
+_OCTAL_ESCAPE = re.compile(r"\\([0-7]{3})")
 
-
-def list_devices() -> list[Path]:
-    """Return the devices that a confined process may use. They exclude disks and terminals."""
-    return [Path(path) for pattern in _DEVICE_PATTERNS for path in glob.glob(f"/dev/{pattern}")]
+# Those that a confined process may use. They exclude disks and terminals.
+DEVICES = [Path(path) for pattern in _DEVICE_PATTERNS for path in glob.glob(f"/dev/{pattern}")]
 
 
 def _mount(source: str, target: Path, flags: int, file_system: str = "none") -> None:
@@ -45,11 +45,11 @@ def _bind_descriptor(descriptor: int, target: Path) -> None:
 
 
 def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
-    rows = [line.split() for line in Path("/proc/self/mounts").read_bytes().splitlines()]
+    rows = [os.fsdecode(line).split(" ") for line in Path("/proc/self/mounts").read_bytes().split(b"\n") if line]
     for escaped_path, options in {row[1]: row[3] for row in rows}.items():
-        path = Path(os.fsdecode(escaped_path.decode("unicode_escape").encode("latin-1")))
+        path = Path(_OCTAL_ESCAPE.sub(lambda match: chr(int(match[1], 8)), escaped_path))
         if path not in excluded_paths:
-            locked_flags = sum(_LOCKED_FLAG_BY_OPTION.get(option, 0) for option in options.split(b","))
+            locked_flags = sum(_LOCKED_FLAG_BY_OPTION.get(option, 0) for option in options.split(","))
             try:
                 _mount("none", path, _MS_REMOUNT | _MS_BIND | _MS_RDONLY | locked_flags)
             except OSError:
@@ -58,10 +58,10 @@ def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
 
 
 def apply_mount_rules(rules: Rules) -> None:
-    """Enforce `rules`, and replace /dev with one that has only `list_devices` and private shared memory."""
+    """Enforce `rules`, and replace /dev with one that has only `DEVICES` and private shared memory."""
     _enter_namespaces()
     access_by_path = (
-        {Path("/dev"): Access.HIDDEN} | dict.fromkeys(list_devices(), Access.READ_ONLY) | rules.access_by_path
+        {Path("/dev"): Access.HIDDEN} | dict.fromkeys(DEVICES, Access.READ_ONLY) | rules.access_by_path
     )
     # Opened first, because a path inside a hidden directory cannot be resolved afterwards.
     descriptors = {path: os.open(path, os.O_PATH) for path in access_by_path if access_by_path[path] != Access.HIDDEN}
