@@ -294,6 +294,8 @@ class ExecutorPool:
                 self._template = None
             if self._template is None:
                 self._template = TemplateProcess()
+                if any(is_url(root.location) for root in self._roots.values()):
+                    self._template.reader_fork_server.start()
                 self.isolation = (await self._template.configure(self._settings)).isolation
             return self._template
 

@@ -10,13 +10,13 @@ from livehist.execution.protocol import READ_CHANNEL_COUNT, OpenFile
 
 
 class ReaderForkServer:
-    """Starts with the first read of a URL, and again if it has died."""
+    """Holds the imports of the reader processes."""
 
     def __init__(self) -> None:
         self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
-    def fork_reader(self) -> socket.socket:
-        """Return a connection to a new reader process, which is killed when the connection closes."""
+    def start(self) -> socket.socket:
+        """Start the server unless it is running, and return its control socket."""
         if self._server is None or self._server[0].poll() is not None:
             self.close()
             control, peer = socket.socketpair()
@@ -29,10 +29,14 @@ class ReaderForkServer:
                     process_group=0,
                 )
             self._server = process, control
+        return self._server[1]
+
+    def fork_reader(self) -> socket.socket:
+        """Return a connection to a new reader process, which is killed when the connection closes."""
         connection, peer = socket.socketpair()
         connection.setblocking(False)
         with peer:
-            socket.send_fds(self._server[1], [b"\0"], [peer.fileno()])
+            socket.send_fds(self.start(), [b"\0"], [peer.fileno()])
         return connection
 
     def close(self) -> None:
