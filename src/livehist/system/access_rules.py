@@ -47,6 +47,8 @@ _DEFAULT_CREDENTIAL_PATHS = (
     "/tmp/tmux-{user_id}",
     "/tmp/vt_u{user_id}",
     "/tmp/x509up_u{user_id}",
+    "~/.globus",
+    "~/.xrd",
 )
 
 
@@ -102,8 +104,8 @@ def list_home_directories() -> list[str]:
 
 
 def list_credential_paths() -> list[str]:
-    """Return where storage clients look for this account's credentials, apart from its home directory."""
+    """Return where storage clients look for this account's credentials."""
     values = [os.environ.get(name, "").removeprefix("FILE:").removeprefix("DIR:") for name in _CREDENTIAL_VARIABLES]
-    defaults = [path.format(user_id=os.geteuid()) for path in _DEFAULT_CREDENTIAL_PATHS]
+    defaults = [os.path.expanduser(path.format(user_id=os.geteuid())) for path in _DEFAULT_CREDENTIAL_PATHS]
     # Containers often set XDG_RUNTIME_DIR to /tmp, and disable a credential with /dev/null.
     return sorted({os.path.abspath(value) for value in values if value}.union(defaults) - {"/tmp", os.devnull})

@@ -60,9 +60,7 @@ def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
 def apply_mount_rules(rules: Rules) -> None:
     """Enforce `rules`, and replace /dev with one that has only `DEVICES` and private shared memory."""
     _enter_namespaces()
-    access_by_path = (
-        {Path("/dev"): Access.HIDDEN} | dict.fromkeys(DEVICES, Access.READ_ONLY) | rules.access_by_path
-    )
+    access_by_path = {Path("/dev"): Access.HIDDEN} | dict.fromkeys(DEVICES, Access.READ_ONLY) | rules.access_by_path
     # Opened first, because a path inside a hidden directory cannot be resolved afterwards.
     descriptors = {path: os.open(path, os.O_PATH) for path in access_by_path if access_by_path[path] != Access.HIDDEN}
     for path, access in sorted(access_by_path.items()):
