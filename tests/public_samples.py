@@ -6,6 +6,7 @@ import awkward as ak
 import uproot
 
 RNTUPLE_NAME = "Run2012BC_DoubleMuParked_Muons_1000evts_rntuple_v1-0-0-0.root"
+MISREAD_SUFFIXES = (".fBits", ".jetLink")  # uproot returns wrong values; unit/test_public_files.py checks them.
 TREE_BY_FILE = {
     "nano_dy.root": "Events",
     "nano_dimuon.root": "Events",
@@ -33,6 +34,7 @@ def read_reference(path, tree_name):
         tree = file[tree_name]
         # The Delphes file has two branches named "Particle". Of equal paths, the first applies.
         branches = dict(reversed(tree.items(recursive=isinstance(tree, uproot.TTree))))
+        branches = {name: branch for name, branch in branches.items() if not name.endswith(MISREAD_SUFFIXES)}
         arrays = dict.fromkeys(branches)
         for name, branch in branches.items():
             with contextlib.suppress(Exception):

@@ -144,16 +144,23 @@ template <> void randomize(Record& record) {{
     {format_members("randomize(record.{name}_list[index]);")}
   }}
 }}
-template <class T> void randomize_branch(TBranchElement* branch) {{ randomize(*(T*)branch->GetObject()); }}
+void* get_object(TBranch* branch) {{
+  auto element = dynamic_cast<TBranchElement*>(branch);
+  return element ? element->GetObject() : *(void**)branch->GetAddress();
+}}
+template <class T> void randomize_branch(TBranch* branch) {{ randomize(*(T*)get_object(branch)); }}
 template <class T> void randomize_field(ROOT::REntry& entry, const char* name) {{
   randomize(*(T*)entry.GetPtr<void>(name).get());
 }}
 void add_branch(TTree* tree, const char* name, const char* type, int split_level) {{
-  if (TString(type) == "TLorentzVector") tree->Branch(name, new TLorentzVector);
+  if (TString(name) == "p4") tree->Branch(name, new TLorentzVector);  // Bronch would create a TBranchObject.
   else tree->Bronch(name, type, new void*(TClass::GetClass(type)->New()), 32000, split_level);
 }}
-std::string encode_branch(TBranchElement* branch) {{
-  return TBufferJSON::ConvertToJSON(branch->GetObject(), TClass::GetClass(branch->GetClassName())).Data();
+void allocate_object(TBranch* branch) {{
+  branch->SetAddress(new void*(TClass::GetClass(branch->GetClassName())->New()));
+}}
+std::string encode_branch(TBranch* branch) {{
+  return TBufferJSON::ConvertToJSON(get_object(branch), TClass::GetClass(branch->GetClassName())).Data();
 }}
 """
 
@@ -200,6 +207,7 @@ def write_tree(path, compression, has_offset_map, is_embedded):
         tree.Branch("n", count, "n/I")
         tree.Branch("c_string", text, "c_string/C")
         buffers = add_leaves(tree)
+        ROOT.add_branch(tree, "branch_object", "TLorentzVector", 0)
         objects = [(name, type_name, 0) for name, type_name in CONTAINERS.items()]
         objects += [("split.", "Record", 99), ("hits", "vector<Hit>", 99), ("tracks", "vector<Track>", 99)]
         objects += [("unsplit", "Record", 0), ("unsplit_hit", "Hit", 0), ("unsplit_track", "Track", 0)]
@@ -214,7 +222,7 @@ def write_tree(path, compression, has_offset_map, is_embedded):
                     value = generator.uniform(0 if code in "bsilg" else -120, 120)
                     value = value % (MAX_LIST_SIZE + 1) if code == "count" else value
                     buffer[index] = value if code in "FDfd" else value > 0 if code == "O" else int(value)
-            for name, type_name, _ in objects:
+            for name, type_name, _ in [*objects, ("branch_object", "TLorentzVector", 0)]:
                 ROOT.randomize_branch[type_name](tree.GetBranch(name))
             tree.Fill()
             if (entry + 1) % CLUSTER_SIZE == 0:
@@ -233,7 +241,7 @@ def drop_bookkeeping(members):
 
 def read_branch(branch):
     """Return the current entry. The values of a leaf are flattened."""
-    if isinstance(branch, ROOT.TBranchElement):
+    if branch.GetClassName():
         return json.loads(str(ROOT.encode_branch(branch)), object_hook=drop_bookkeeping)
     leaves = list(branch.GetListOfLeaves())
     if isinstance(leaves[0], ROOT.TLeafC):
@@ -246,6 +254,8 @@ def read_tree(path):
     columns = {}
     with ROOT.TFile(path) as file:
         tree = file.Get("Events")
+        if branch := tree.GetBranch("branch_object"):
+            ROOT.allocate_object(branch)
         for entry in range(tree.GetEntries()):
             tree.GetEntry(entry)
             for branch in tree.GetListOfBranches():
@@ -366,7 +376,7 @@ def write_relations(path):
         extra.AddFriend(create_tree("Nested", ENTRY_COUNT, nested=300))
         extra.AddFriend(tree)
         tree.AddFriend(extra)
-        tree.AddFriend(create_tree("Scores", ENTRY_COUNT, score=400), "model")
+        tree.AddFriend(create_tree("Scores", ENTRY_COUNT, score=400), "model").SetTitle(path)  # Its file name.
         tree.AddFriend(create_tree("Shorter", ENTRY_COUNT - 1, shorter=0))
         indexed = create_tree("Indexed", ENTRY_COUNT, x=3, indexed=0)
         indexed.BuildIndex("x")

@@ -25,11 +25,6 @@ def open_file(path, index_directory):
         yield record, lambda start, stop: reader.open_chunk(source, record, start, stop)
 
 
-def is_misread_by_uproot(name):
-    """The next two tests check these branches."""
-    return name.endswith((".fBits", ".jetLink"))
-
-
 def test_object_bits_agree_with_unique_identifiers(public_files, tmp_path):
     with open_file(public_files / "uproot-issue513.root", tmp_path) as (record, open_chunk):
         chunk = open_chunk(1, record.entry_count)
@@ -52,8 +47,6 @@ def test_every_column_equals_the_reference(public_files, tmp_path, file_name):
         random_ranges = np.sort(np.random.default_rng(1).integers(0, record.entry_count + 1, (2, 2))).tolist()
         chunks = [open_chunk(start, stop) for start, stop in [(0, record.entry_count), *random_ranges]]
         for name, expected in reference.items():
-            if is_misread_by_uproot(name):
-                continue
             if expected is None:
                 with pytest.raises(InvalidRequestError, match=f"{file_name} has an unsupported type"):
                     chunks[0].read_column(name)

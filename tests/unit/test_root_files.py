@@ -9,6 +9,7 @@ from pathlib import Path
 import awkward as ak
 import numpy as np
 import pytest
+import uproot
 from msgspec.structs import astuple, replace
 
 from livehist.errors import InvalidRequestError, ReadError
@@ -144,7 +145,7 @@ def test_short_branch_is_refused_by_name():
     path = str(DIRECTORY / "relations.root")
     record = describe_file(path, "sample.root", "Short", None)
     assert read_column(path, record, "x").tolist() == list(range(11))
-    with pytest.raises(InvalidRequestError, match=r"'late' .* only 0 of the tree's 11 entries"):
+    with pytest.raises(ReadError, match=r"'late' .* lacks 11 of the tree's 11 entries"):
         read_column(path, record, "late")
 
 
@@ -181,3 +182,9 @@ def test_index_without_interpretation_version_is_rebuilt(tmp_path):
     assert str(read_column(path, record, "float_half_scalar", index_directory=tmp_path).type) == "11 * float32"
     register_file(path, tmp_path)
     assert decode_record(store.load().index, FileIndex) == index
+
+
+def test_generated_classes_are_not_shared_between_files():
+    path = DIRECTORY / "zstd.root"
+    read_column(path, register_file(path), "unsplit_hit")
+    assert "Hit" not in uproot.classes

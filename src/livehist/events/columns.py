@@ -166,6 +166,8 @@ class ChunkColumns:
             except ValueError as error:
                 raise InvalidRequestError(f"{subject} is an alias of {branch.expression!r}: {error}") from error
         with self._guard_read(), translate_errors(subject):
+            if count := branch.missing_entry_count:  # A fault of this file only, so the query continues with others.
+                raise ReadError(f"{subject} lacks {count} of the tree's {self.file.entry_count} entries")
             parts = [] if branch.values is None else self._decoder.extract_entries(branch)
             if parts:
                 self._used_names.add(branch.name)

@@ -87,6 +87,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expression: str = ""
     refusal: str = ""
     is_listed: bool = True
+    missing_entry_count: int = 0  # How many entries fewer than its tree the branch has.
 
 
 class Schema:

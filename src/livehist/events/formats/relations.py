@@ -22,6 +22,12 @@ class Friend(NamedTuple):
     refusal: str
 
 
+def _read_original_name(file: Any) -> str:
+    """Return the name with which the file was created. Its first key has it."""
+    chunk, cursor = file.chunk(file.fBEGIN, file.fBEGIN + file.fNbytesName), uproot.source.cursor.Cursor(file.fBEGIN)
+    return str(uproot.reading.ReadOnlyKey(chunk, cursor, {}, file, None, read_strings=True).fName)
+
+
 def list_friends(main_tree: Any) -> list[Friend]:
     """Return the direct and indirect friends that are in the tree's own file, in ROOT's order of lookup."""
     directory, entry_count = main_tree.file.root_directory, main_tree.num_entries
@@ -30,7 +36,9 @@ def list_friends(main_tree: Any) -> list[Friend]:
     def visit_friends(tree: Any, inherited_refusal: str) -> Iterator[Friend]:
         for element in read_relations(tree).friends:
             name, file_name, tree_name = (str(element.member(key)) for key in ("fName", "fTitle", "fTreeName"))
-            paths = [] if file_name else [tree_name, posixpath.join(posixpath.dirname(tree.object_path), tree_name)]
+            if file_name and file_name != _read_original_name(main_tree.file):
+                continue
+            paths = [tree_name, posixpath.join(posixpath.dirname(tree.object_path), tree_name)]
             friend = next((directory[path] for path in paths if path in directory), None)
             if not isinstance(friend, uproot.TTree) or friend.object_path in visited_paths:
                 continue

@@ -48,11 +48,18 @@ def read_relations(tree: Any) -> TreeRelations:
     return TreeRelations(list(friends or []), has_index)
 
 
+def _find_baskets_cursor(branch: Any) -> Any:
+    """Return a cursor at `fBaskets`, or None for a version of TBranch that uproot reads through its streamer."""
+    if hasattr(branch, "_cursor_baskets"):
+        return branch._cursor_baskets.copy()
+    return _find_baskets_cursor(branch.bases[0]) if branch.bases else None
+
+
 def read_basket_file_name(branch: Any) -> str:
     """Return the name that was passed to `TBranch::SetFile`, or "" if the baskets are in the tree's file."""
     if branch.has_member("fFileName"):
         return str(branch.member("fFileName"))
-    cursor, chunk = branch._cursor_baskets.copy(), branch.tree.chunk
+    cursor, chunk = _find_baskets_cursor(branch), branch.tree.chunk
     cursor.skip_over(chunk, {})
     cursor.skip(3 + _BASKET_ROW_SIZE * branch.member("fMaxBaskets"))  # Each array follows a one-byte marker.
     return str(cursor.string(chunk, {}))
@@ -60,11 +67,11 @@ def read_basket_file_name(branch: Any) -> str:
 
 def read_embedded_baskets(branch: Any, first_index: int) -> Iterator[tuple[bytes, int]]:
     """Yield the encoded content and the entry count of the baskets in `fBaskets[first_index:]`."""
-    if not hasattr(branch, "_cursor_baskets"):  # A version of TBranch that uproot reads through its streamer.
+    cursor, chunk = _find_baskets_cursor(branch), branch.tree.chunk
+    if cursor is None:
         for basket in branch.embedded_baskets:
             yield encode_basket(basket.data.tobytes(), basket.num_entries, basket.byte_offsets), basket.num_entries
         return
-    cursor, chunk = branch._cursor_baskets.copy(), branch.tree.chunk
     cursor.skip(_ARRAY_HEADER_SIZE)
     basket_count = cursor.field(chunk, _WORD, {})
     cursor.skip(_WORD.size)  # fLowerBound

@@ -138,8 +138,7 @@ class _TreeIndexer:
             described = replace(base, form=form, layout=Layout.BASKET_OBJECTS, values=values)
         entry_count = max((stop for _, _, stop in self._baskets[base.path]), default=0)
         if entry_count < self._entry_count:  # ROOT does not record at which entry a branch was added.
-            refusal = f"has only {entry_count} of the tree's {self._entry_count} entries"
-            return Branch(base.name, base.path, described.form, refusal=refusal)
+            return Branch(base.name, base.path, described.form, missing_entry_count=self._entry_count - entry_count)
         return described
 
     def _describe_split_object(self, base: Branch, branch: Any) -> Branch:
