@@ -82,6 +82,19 @@ def process(events):
     hist.Hist.total = getattr(hist.Hist, "total", create())
     return hist.Hist.total.fill(events.x)
 """,
+    "library function attribute": """
+def process(events): return vars(numpy.ones).setdefault("total", create()).fill(events.x)
+""",
+    "enum member": """
+Year = enum.Enum("Year", "FIRST")
+def process(events): return vars(Year.FIRST).setdefault("total", create()).fill(events.x)
+""",
+    "environment": """
+import os
+def process(events):
+    os.environ["CALLS"] = os.getenv("CALLS", "") + "x"
+    return create().fill(events.x, weight=len(os.environ["CALLS"]))
+""",
     "histogram view": """
 total = create()
 view = total.view()
@@ -129,13 +142,26 @@ def test_counter_is_reset_and_is_refused_after_a_trial_call(project, load, initi
     analysis = getattr(project, load)(f"{PRELUDE}{imports}X = {initial_value}\ndef process(events): {body}")
     assert project.compute_outputs(analysis) == 30
     analysis(ak.Array([{"x": 1}]))
-    with pytest.raises(QueryFailedError, match=r"modifies (X|a ndarray)"):
+    with pytest.raises(QueryFailedError, match=r"modifies or returns (X|a ndarray)"):
+        project.compute_outputs(analysis)
+
+
+def test_returned_table_with_the_counts_of_another_data_set_is_refused(project):
+    analysis = project.load_cell("""
+        counts = {"trial": {"all": 0}, "dy": {"all": 0}}
+        def process(events, dataset="dy"):
+            counts[dataset]["all"] += len(events)
+            return {"counts": counts}
+    """)
+    assert project.compute_outputs(analysis) == {"counts": {"trial": {"all": 0}, "dy": {"all": 30}}}
+    analysis([1], "trial")
+    with pytest.raises(QueryFailedError, match=r"counts\['trial'\]\['all'\]"):
         project.compute_outputs(analysis)
 
 
 def test_returned_collection_with_the_items_of_a_trial_call_is_refused(project):
     analysis = project.load_cell("runs = {99}\ndef process(events): runs.add(int(events.x[0])); return {'runs': runs}")
-    with pytest.raises(QueryFailedError, match="modifies runs"):
+    with pytest.raises(QueryFailedError, match="modifies or returns runs"):
         project.compute_outputs(analysis)
 
 
@@ -197,6 +223,7 @@ def test_reused_buffer_in_the_outputs_keeps_the_values_of_its_chunk(project):
     ("initial_value", "body", "is_imported_again"),
     [
         ("threading.local()", "X.count = getattr(X, 'count', 0) + 1; return X.count", False),
+        ("__import__('pandas').DataFrame({'scale': [1]}, ['dy'])", "return X.loc['dy', 'scale']", False),
         ("itertools.count(1)", "return next(X)", True),
         ("(count for count in range(1, 9))", "return next(X)", True),
         ("io.StringIO()", "X.write('x'); return X.tell()", True),
@@ -214,6 +241,27 @@ def test_extension_object_is_reset(project, capsys, initial_value, body, is_impo
 def test_state_in_an_installed_package_is_reset(project, header):
     analysis = project.load_cell(header + "\n iniconfig.__all__.append('x'); return iniconfig.__all__.count('x')")
     assert project.compute_outputs(analysis) == 3
+
+
+def test_state_in_a_module_on_an_added_search_path_is_reset(project):
+    project.write_file("library/counter.py", "counts = [0]")
+    analysis = project.load_cell("""
+        import sys
+        def process(events):
+            sys.path.insert(0, "library")
+            from counter import counts
+            counts[0] += len(events)
+            return counts[0]
+    """)
+    assert project.compute_outputs(analysis, files=["library"]) == 30
+
+
+@pytest.mark.parametrize("case", ["closure", "default argument", "function attribute", "instance", "rebound global"])
+def test_copy_of_a_histogram_that_a_trial_call_filled_is_refused(project, case):
+    analysis = project.load_cell(PRELUDE + STATEFUL_ANALYSES[case])
+    analysis(ak.Array([{"x": 1}]))
+    with pytest.raises(QueryFailedError, match=r"modifies or returns \S*total, which had entries"):
+        project.compute_outputs(lambda events: analysis(events).copy())
 
 
 def test_large_table_keeps_its_identity_and_is_restored(project):

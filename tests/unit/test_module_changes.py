@@ -236,7 +236,7 @@ def test_accumulator_beside_a_timestamp_is_counted_once(project, initial_value, 
     analysis = load_analysis(project, source, "config.count(events)")
     assert project.compute_outputs(analysis) == 30
     analysis(ak.Array([{"x": 1}]))
-    with pytest.raises(QueryFailedError, match=r"modifies config\.X"):
+    with pytest.raises(QueryFailedError, match=r"modifies or returns config\.X"):
         project.compute_outputs(analysis)
 
 

@@ -42,3 +42,11 @@ def test_each_query_reads_an_unshipped_file_again(project):
     for scale in (2, 3):
         project.write_file("scale.txt", str(scale))
         assert project.compute_outputs(analysis) == 3 * scale
+
+
+@pytest.mark.parametrize("path", ["'tables/out.txt'", "pathlib.Path(__file__).with_name('out.txt')"])
+def test_file_beside_the_shipped_files_is_refused_by_name(project, path):
+    project.write_file("tables/scale.txt")
+    analysis = project.load_module(f"import pathlib\ndef process(events): return pathlib.Path({path}).write_text('x')")
+    with pytest.raises(QueryFailedError, match=r"out\.txt"):
+        project.compute_outputs(analysis, files=["tables"])

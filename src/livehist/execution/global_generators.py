@@ -10,7 +10,7 @@ from collections import Counter
 from typing import Any
 
 import numpy as np
-from numba._helperlib import rnd_get_np_state_ptr, rnd_get_py_state_ptr, rnd_seed  # type: ignore[attr-defined]
+from numba._helperlib import rnd_get_np_state_ptr, rnd_get_py_state_ptr, rnd_get_state, rnd_seed  # type: ignore[attr-defined]
 from numpy.random import bit_generator, mtrand
 
 from livehist.model.chunks import Chunk
@@ -72,8 +72,9 @@ def _install_entropy_source() -> None:
 
 
 def get_global_state() -> list[object]:
-    """Return a value that changes when Python code draws from a global generator or creates one without a seed."""
-    return [random.getstate(), np.random.get_state(legacy=False), _ENTROPY_SOURCE.call_counts.total()]
+    """Return a value that changes when the analysis draws from a global generator or creates one without a seed."""
+    numba_states = map(rnd_get_state, (rnd_get_py_state_ptr(), rnd_get_np_state_ptr()))
+    return [random.getstate(), np.random.get_state(legacy=False), *numba_states, _ENTROPY_SOURCE.call_counts.total()]
 
 
 def compute_seed(chunk: Chunk) -> bytes:

@@ -8,15 +8,19 @@ from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 
+from livehist.execution.local_modules import is_local_path
+
 
 class ImportHook:
     """Finds the modules in `directory` ahead of installed ones.
 
     Each outermost import of a source file in the main thread runs inside the context `observe_import(name)`.
+    `local_package_names` are the packages that are neither shipped nor installed: an analysis can extend `sys.path`.
     """
 
     def __init__(self, directory: Path, observe_import: Callable[[str], AbstractContextManager[None]]) -> None:
         self.shipped_names: dict[str, None] = {}
+        self.local_package_names: set[str] = set()
         self._directory = str(directory)
         self._observe_import = observe_import
         self._is_importing = False
@@ -24,6 +28,9 @@ class ImportHook:
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: object = None) -> ModuleSpec | None:
         specification = self._find_shipped_module(name, path) or PathFinder.find_spec(name, path)
+        origin = None if specification is None or name in self.shipped_names else specification.origin
+        if origin is not None and is_local_path(name, origin):
+            self.local_package_names.add(name.partition(".")[0])
         is_observed = not self._is_importing and threading.current_thread() is threading.main_thread()
         if is_observed and specification is not None and type(loader := specification.loader) is SourceFileLoader:
             vars(loader)["exec_module"] = lambda module: self._execute_module(loader, module)

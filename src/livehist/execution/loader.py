@@ -3,6 +3,7 @@
 import gc
 import importlib
 import linecache
+import os
 import pickle
 import sys
 from collections.abc import Container, Iterator
@@ -22,7 +23,7 @@ from livehist.execution.pickling import AnalysisUnpickler
 from livehist.execution.protocol import ANALYSIS_FILE, FILES_DIRECTORY, AnalysisArtifact
 from livehist.execution.random_state import mix_seed
 from livehist.execution.snapshot import Origin, Snapshot
-from livehist.execution.state_records import MappingRecord, Record, list_changed_keys
+from livehist.execution.state_records import EnvironmentRecord, MappingRecord, Record, list_changed_keys
 from livehist.execution.working_directory import WorkingDirectory
 from livehist.model.codec import decode
 
@@ -108,6 +109,7 @@ class AnalysisLoader:
             apply_settings(importlib.import_module(name), literals)
         analysis = AnalysisUnpickler(self._artifact.pickled_analysis).load()
         self._extend_snapshot(analysis)
+        self.snapshot.origins[EnvironmentRecord(os.environ)] = Origin.MODULE
         if not self._has_reported_reload:
             gc.freeze()  # The state lasts as long as the process.
         self._working_directory.accept_files()
@@ -119,7 +121,7 @@ class AnalysisLoader:
         The state of a package with extension modules is partly out of reach, and resetting the rest could corrupt it.
         """
         modules: dict[str, ModuleType] = {}
-        for package_name in self._package_names & sys.modules.keys():
+        for package_name in (self._package_names | self._import_hook.local_package_names) & sys.modules.keys():
             members = {
                 name: module
                 for name, module in sys.modules.copy().items()

@@ -3,7 +3,6 @@
 import ctypes
 import datetime
 import decimal
-import enum
 import functools
 import gc
 import itertools
@@ -31,8 +30,6 @@ _STATELESS_TYPES = (
     datetime.date,
     datetime.timedelta,
     decimal.Decimal,
-    enum.Enum,
-    enum.EnumType,
     logging.Handler,
     logging.Logger,
     np.dtype,
@@ -90,7 +87,8 @@ _BUILTIN_SLOT_NAMES = {
 }
 # Extension types whose whole state `iter_records` and `iter_referents` cover.
 _TRANSPARENT_TYPES = (*_IMMUTABLE_TYPES, *_BUILTIN_SLOT_NAMES, CachedFunction, threading.local, np.random.Generator)
-_EXTENSION_CHILD_TYPES = (type, types.FunctionType, dict, list, set, np.ndarray, boost_histogram.Histogram)
+_PICKLING_METHODS = ("__getstate__", "__reduce__", "__reduce_ex__")
+EXTENSION_CHILD_TYPES = (type, types.FunctionType, *dict(_RECORD_TYPES))
 
 
 class LibraryObjects:
@@ -143,28 +141,37 @@ def get_attribute_dict(value: object) -> dict[str, Any] | None:
     return vars(value) if issubclass(type(value), threading.local) else None
 
 
-def _has_native_state(value: Any) -> bool:
-    """Return whether `value` is larger than its Python attributes explain, or holds a pointer like an xgboost model."""
-    value_type: Any = type(value)
-    if issubclass(value_type, _TRANSPARENT_TYPES):
+@functools.lru_cache(maxsize=4096)
+def _is_extension_type(value_type: Any) -> bool:
+    """Return whether instances have state that is not in attributes, and that only a pickle shows."""
+    if issubclass(value_type, (types.ModuleType, type, *_TRANSPARENT_TYPES, *dict(_RECORD_TYPES))) or is_stateless(
+        value_type
+    ):
         return False
     offsets = (value_type.__dictoffset__, value_type.__weakrefoffset__)
     pointer_count = len(_get_slot_descriptors(value_type)) + sum(offset > 0 for offset in offsets)
-    if value_type.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P"):
+    return bool(value_type.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P"))
+
+
+def is_extension_object(value: Any) -> bool:
+    """Also true for a wrapper that defines the pickling of its extension object, like an xgboost `Booster`."""
+    value_type: Any = type(value)
+    if _is_extension_type(value_type):
         return True
-    return ctypes.c_void_p in map(type, (get_attribute_dict(value) or {}).values())
+    if issubclass(value_type, (*_TRANSPARENT_TYPES, *dict(_RECORD_TYPES))):
+        return False
+    defines_pickling = any(getattr(value_type, name) is not getattr(object, name) for name in _PICKLING_METHODS)
+    return defines_pickling and any(map(_is_extension_type, map(type, (get_attribute_dict(value) or {}).values())))
 
 
-def iter_records(value: Any, includes_extensions: bool) -> Iterator[records.Record]:
-    """Yield the records of the instance `value`. Raises if it is an extension object that cannot be pickled."""
+def iter_records(value: Any) -> Iterator[records.Record]:
+    """Yield the records of the instance `value`, which is not an extension object."""
     value_type: Any = type(value)
     if descriptors := _get_slot_descriptors(value_type):
         yield records.SlotRecord(value, descriptors)
-    if record_type := next((item for base, item in _RECORD_TYPES if issubclass(value_type, base)), None):
-        if record_type is not records.ArrayRecord or value.flags.writeable:
-            yield record_type(value)
-    elif includes_extensions and value_type is not ctypes.c_void_p and _has_native_state(value):
-        yield records.ExtensionRecord(value, (*_EXTENSION_CHILD_TYPES, *GENERATOR_TYPES))
+    record_type = next((item for base, item in _RECORD_TYPES if issubclass(value_type, base)), None)
+    if record_type is not None and (record_type is not records.ArrayRecord or value.flags.writeable):
+        yield record_type(value)
 
 
 def iter_referents(value: Any) -> Iterator[Any]:

@@ -350,7 +350,8 @@ class ExecutorPool:
 async def _remove_executor(executor: ExecutorProcess) -> None:
     await executor.reap(wait_seconds=0)
     if executor.scratch_directory is not None:
-        await asyncio.to_thread(shutil.rmtree, executor.scratch_directory, ignore_errors=True)
+        with suppress(RuntimeError):  # No thread starts while the interpreter exits; `close` then deletes everything.
+            await asyncio.to_thread(shutil.rmtree, executor.scratch_directory, ignore_errors=True)
 
 
 def _pop_last(key_by_item: dict[T, _JobKey], key: _JobKey) -> T | None:

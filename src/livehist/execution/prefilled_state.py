@@ -8,7 +8,7 @@ import io
 import numbers
 from collections.abc import Callable, Iterator, Mapping, Sized
 from contextlib import redirect_stderr, redirect_stdout
-from types import CellType, FunctionType
+from types import FunctionType
 from typing import Any
 
 import boost_histogram
@@ -96,11 +96,13 @@ def _holds_object(value: Any, target: object) -> bool:
 
 def _describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0) -> str:
     """Return an expression such as `totals['dy']` or `processor.cutflow`."""
-    if type(record.owner) is CellType:
-        for function in (other.owner for other in snapshot.origins if type(other.owner) is FunctionType):
-            for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-                if cell is record.owner:
-                    return name
+    for function in (other.owner for other in snapshot.origins if type(other.owner) is FunctionType):
+        code = function.__code__
+        names = (*code.co_freevars, *reversed(code.co_varnames[: code.co_argcount]))
+        values = (*(function.__closure__ or ()), *reversed(function.__defaults__ or ()))
+        for name, value in zip(names, values, strict=False):
+            if value is record.owner:
+                return name
     parents = (
         _describe_entry(other, other_key, snapshot, depth + 1)
         for other in snapshot.origins
@@ -125,13 +127,10 @@ class PrefilledStateGuard:
     def run_analysis(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
         """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state."""
         outputs = run_chunk()
+        self._check_returned_containers(outputs)
         if not (entries := self._list_entries()):
             return outputs
         snapshot, names = self._loader.snapshot, self._list_names(entries)
-        output_ids = {id(value) for _, value, _ in _iter_output_nodes(outputs)}
-        for record, key in entries:
-            if id(record.owner) in output_ids and _has_grown(record, snapshot):
-                raise _build_refusal(self._list_names([(record, key)]))
         if not names <= self._accepted_names:
             with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
                 outputs = self._probe_state(run_chunk, reset_state, outputs, names)
@@ -140,6 +139,27 @@ class PrefilledStateGuard:
         }
         self._accepted_names |= names
         return outputs
+
+    def _check_returned_containers(self, outputs: Any) -> None:
+        """Refuse old entries beside modified ones, such as those of another data set. A probe would not show them."""
+        snapshot, changed_records = self._loader.snapshot, self._loader.list_changed_records()
+        changed_ids = {id(record.owner) for record in changed_records if snapshot.origins[record] is Origin.CLIENT}
+        if not changed_ids:
+            return
+        pickled = {id(record.owner): record for record, origin in snapshot.origins.items() if origin is Origin.CLIENT}
+        nodes = {path: value for path, value, _ in _iter_output_nodes(outputs) if id(value) in pickled}
+        changed_paths = [path for path, value in nodes.items() if id(value) in changed_ids]
+        accumulator_paths = {path[:length] for path in changed_paths for length in range(len(path) + 1)} & nodes.keys()
+        for path, value in nodes.items():
+            record = pickled[id(value)]
+            if accumulator_paths.isdisjoint(path[:length] for length in range(len(path) + 1)):
+                continue
+            if _has_grown(record, snapshot):
+                raise _build_refusal(self._list_names([(record, _ALL_ENTRIES)]))
+            for key, item in record.saved.items() if isinstance(record, records.DictRecord) else ():
+                is_unchanged = dict.get(value, key) is item and id(item) not in changed_ids
+                if is_unchanged and isinstance(item, numbers.Number | np.ndarray | list | set) and _has_entries(item):
+                    raise _build_refusal(self._list_names([(record, key)]))
 
     def _list_entries(self) -> list[_Entry]:
         snapshot, entries = self._loader.snapshot, []
@@ -186,7 +206,7 @@ class PrefilledStateGuard:
 
 def _build_refusal(names: set[str]) -> AnalysisRefusedError:
     return AnalysisRefusedError(
-        f"it modifies {', '.join(sorted(names))}, which had entries at submission, for example from a trial call, and "
-        "its outputs depend on them, so every chunk would count them again. Create that state inside the analysis, "
-        "or empty it before submitting: run its cell again, or call importlib.reload on its module."
+        f"it modifies or returns {', '.join(sorted(names))}, which had entries at submission, for example from a "
+        "trial call, so every chunk would count them again. Create that state inside the analysis, or empty it before "
+        "submitting: run its cell again, or call importlib.reload on its module."
     )

@@ -80,7 +80,7 @@ class Snapshot:
         self._tables: list[_Table] = []
         self._generator_records: list[Record] = []
         self._code_strings: set[str] = set()
-        self._recorded_library_names: dict[Any, set[str]] = {}  # By module or class.
+        self._recorded_library_names: dict[Any, set[str]] = {}  # By module, class or function.
 
     def __contains__(self, value: object) -> bool:
         return id(value) in self._objects
@@ -117,7 +117,7 @@ class Snapshot:
     def add_library_attributes(self, modules: Iterable[ModuleType]) -> None:
         """Save what the analysis's code names in `modules`, and in the library modules and classes that it holds."""
         owners = [*modules, *self._recorded_library_names]
-        for owner in owners:  # Grows by the named submodules and classes.
+        for owner in owners:  # Grows by the named submodules, classes and functions.
             recorded_names = self._recorded_library_names.setdefault(owner, set())
             if names := self._code_strings - recorded_names - set(_INTERPRETER_GLOBALS):
                 recorded_names |= names
@@ -154,6 +154,8 @@ class Snapshot:
         return child.problem is not None and not isinstance(record, records.LibraryAttributeRecord)
 
     def _is_library_namespace(self, value: Any) -> bool:
+        if type(value) is FunctionType:
+            return value in self._library_objects
         if issubclass(type(value), type):
             value = None if value.__module__ == "__main__" else sys.modules.get(value.__module__)
         return issubclass(type(value), ModuleType) and vars(value) in self._library_objects
@@ -165,7 +167,7 @@ class Snapshot:
                 del objects[key]
         self._objects |= objects
         for key in self._library_objects.select_ids(objects.keys()):
-            if not issubclass(type(objects[key]), type | ModuleType):
+            if not issubclass(type(objects[key]), type | ModuleType | FunctionType):
                 del objects[key]
         return list(objects.values())
 
@@ -180,26 +182,38 @@ class Snapshot:
             return []
         if issubclass(value_type, ModuleType):
             return self.add_namespace(vars(value), origin)
+        if issubclass(value_type, enum.EnumType):
+            return list(value)
         if issubclass(value_type, type):
             self.origins[records.AttributeRecord(value)] = origin
             return [value_type, *value.__bases__, *vars(value).values()]
         children: list[Any] = []
         if value_type is FunctionType:
             children += self.add_namespace(value.__globals__, origin)
-            if origin is not Origin.PACKAGE and value.__globals__ not in self._library_objects:
+            if origin is Origin.PACKAGE:  # A package has thousands of functions, and a record each would be slow.
+                return [*children, value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)]
+            if value.__globals__ not in self._library_objects:
                 self._code_strings.update(_iter_code_strings(value.__code__))
         try:
-            children += object_graph.iter_referents(value)
-            if (attributes := object_graph.get_attribute_dict(value)) is not None:
-                self.attribute_dict_ids.add(id(attributes))
-                children.append(attributes)
-            for record in object_graph.iter_records(value, includes_extensions=origin is not Origin.PACKAGE):
-                children += record.list_children()
-                if isinstance(record, records.GeneratorRecord):
-                    self._generator_records.append(record)
-                else:
-                    self.origins[record] = origin
+            children += self._add_instance(value, origin)
         except Exception as error:
             if origin is not Origin.PACKAGE:
-                self.problem = str(error)
+                self.problem = f"changes to a {value_type.__qualname__} object cannot be detected: {error}"
         return children
+
+    def _add_instance(self, value: Any, origin: Origin) -> Iterator[Any]:
+        if object_graph.is_extension_object(value):
+            if origin is not Origin.PACKAGE:
+                self.origins[extension := records.ExtensionRecord(value, object_graph.EXTENSION_CHILD_TYPES)] = origin
+                yield from extension.list_children()
+            return
+        yield from object_graph.iter_referents(value)
+        if (attributes := object_graph.get_attribute_dict(value)) is not None:
+            self.attribute_dict_ids.add(id(attributes))
+            yield attributes
+        for record in object_graph.iter_records(value):
+            yield from record.list_children()
+            if isinstance(record, records.GeneratorRecord):
+                self._generator_records.append(record)
+            else:
+                self.origins[record] = origin

@@ -7,18 +7,20 @@ import array
 import copy
 import io
 import operator
+import os
 import pickle
 import random
 from abc import ABC, abstractmethod
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
 COLLECTION_TYPES = (list, set, deque)
 BUFFER_TYPES = (bytearray, array.array)
+_INTERPRETER_CACHE_NAMES = ("__annotations__", "__annotations_cache__", "__slotnames__")
 _MISSING = object()
 
 
@@ -105,13 +107,16 @@ class SlotRecord(MappingRecord):
 
 
 class AttributeRecord(MappingRecord):
-    """The attributes of a class or module."""
+    """The attributes of a class, module or function."""
 
     def read_contents(self) -> dict[str, Any]:
-        return vars(self.owner).copy()  # type: ignore[no-any-return]
+        contents: dict[str, Any] = vars(self.owner).copy()
+        for name in _INTERPRETER_CACHE_NAMES:
+            contents.pop(name, None)
+        return contents
 
     def write_contents(self, contents: dict[str, Any]) -> None:
-        base: Any = type if isinstance(self.owner, type) else ModuleType
+        base: Any = next(base for base in (type, ModuleType, FunctionType) if isinstance(self.owner, base))
         for name in list_changed_keys(self.read_contents(), contents):
             if name in contents:
                 base.__setattr__(self.owner, name, contents[name])
@@ -120,7 +125,7 @@ class AttributeRecord(MappingRecord):
 
 
 class LibraryAttributeRecord(AttributeRecord):
-    """Those attributes of a library's class or module that are among the `names` in the analysis's code."""
+    """Those attributes of a library's object that are among the `names` in the analysis's code."""
 
     def __init__(self, owner: object, names: set[str]) -> None:
         self._names, self._namespace = names, vars(owner)
@@ -140,6 +145,15 @@ class LibraryAttributeRecord(AttributeRecord):
                 return True
             self._attribute_count = len(self._namespace)
         return not all(map(operator.is_, map(self._namespace.get, self.saved), self.saved.values()))
+
+
+class EnvironmentRecord(MappingRecord):
+    def read_contents(self) -> dict[bytes, bytes]:
+        return dict(self.owner._data)  # Unlike `os.environ.copy`, this does not decode each variable.
+
+    def write_contents(self, contents: dict[bytes, bytes]) -> None:
+        os.environb.clear()
+        os.environb.update(contents)
 
 
 class CollectionRecord(Record):
