@@ -37,7 +37,7 @@ _MEMORY_SAMPLE_INTERVAL = 0.25
 
 
 def _build_environment(module, interpreter):
-    environment = build_profile_environment() if module == "livehist_loop" else dict(os.environ)
+    environment = os.environ | (build_profile_environment() if module == "livehist_loop" else {})
     if module != "livehist_cluster":  # The cluster runs at its defaults.
         environment |= TUNING_VARIABLES
     search_path = os.pathsep.join([str(Path(interpreter).parent), os.environ["PATH"]])

@@ -54,6 +54,22 @@ def test_refusal_cannot_be_caught(project, monkeypatch):
         project.compute_outputs(read_cut)
 
 
+def test_top_level_of_a_module_may_read_a_variable_only_if_the_client_has_run_it(project, monkeypatch):
+    monkeypatch.setenv("SCALE", "5")
+    project.write_file("config.py", "import os\nSCALE = int(os.getenv('SCALE', '1'))")
+    analysis = project.load_cell("def process(events):\n    import config\n    return config.SCALE")
+    with pytest.raises(livehist.QueryFailedError, match="SCALE is set on the client"):
+        project.compute_outputs(analysis)
+    assert project.compute_outputs(analysis, environment={"SCALE": "2"}) == 6
+    assert analysis(None) == 5
+    assert project.compute_outputs(analysis) == 15
+
+
+def test_declared_variable_reaches_the_top_level_of_an_imported_module(project):
+    analysis = project.load_module("import os\nSCALE = int(os.getenv('SCALE', '1'))\ndef process(events): return SCALE")
+    assert project.compute_outputs(analysis, environment={"SCALE": "2"}) == 6
+
+
 def test_installed_library_may_read_only_variables_that_describe_the_machine(project, monkeypatch):
     def build_analysis(name):
         monkeypatch.setenv(name, "1")

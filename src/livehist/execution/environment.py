@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
 from livehist.execution.failures import AnalysisRefusedError
-from livehist.execution.local_modules import is_local_path
+from livehist.execution.local_modules import get_module_name, is_local_path
 from livehist.execution.profile import build_profile_environment
 from livehist.model.codec import encode
 from livehist.model.queries import Code
@@ -53,10 +53,14 @@ _ACCESSOR_MODULES = frozenset({__name__, "collections", "collections.abc", "os",
 
 
 class QueryEnvironment(Struct, frozen=True):
-    """The artifact that `Code.environment_digest` names. `withheld_names` are the client's undeclared variables."""
+    """The artifact that `Code.environment_digest` names. `withheld_names` are the client's undeclared variables.
+
+    The top level of `imported_modules` may read those: the client has run it too, and ships the globals that differ.
+    """
 
     variables: dict[bytes, bytes] = {}
     withheld_names: list[bytes] = []
+    imported_modules: list[str] = []
 
 
 def _check_variables(variables: Variables) -> None:
@@ -80,6 +84,7 @@ def attach_environment(
     environment = QueryEnvironment(
         {os.fsencode(name): os.fsencode(value) for name, value in sorted(variables.items()) if value is not None},
         sorted(map(os.fsencode, os.environ.keys() - variables.keys())),
+        sorted(sys.modules.keys() & {get_module_name(path) for path, _ in code.files if path.endswith(".py")}),
     )
     if len(content := encode(environment)) > MAX_ENVIRONMENT_BYTES:
         raise InvalidRequestError(f"environment has {len(content)} bytes; the limit is {MAX_ENVIRONMENT_BYTES}")
@@ -105,18 +110,18 @@ def _iter_strings(constant: object) -> Iterator[str]:
             yield from _iter_strings(item)
 
 
-def _get_module_name(frame: FrameType) -> str:
+def _get_frame_module(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__"))
 
 
 def _is_user_frame(frame: FrameType) -> bool:
     filename = frame.f_code.co_filename
-    return not filename.startswith("<frozen ") and is_local_path(_get_module_name(frame), filename)
+    return not filename.startswith("<frozen ") and is_local_path(_get_frame_module(frame), filename)
 
 
 def _iter_calling_frames() -> Iterator[FrameType]:
     frames = traceback.walk_stack(sys._getframe(1))
-    return (frame for frame, _ in frames if _get_module_name(frame) not in _ACCESSOR_MODULES)
+    return (frame for frame, _ in frames if _get_frame_module(frame) not in _ACCESSOR_MODULES)
 
 
 class EnvironmentGuard:
@@ -129,7 +134,7 @@ class EnvironmentGuard:
         os.environb.update(environment.variables)
         time.tzset()
         self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()
-        self._is_loading = False
+        self._imported_modules = environment.imported_modules
         self._error: AnalysisRefusedError | None = None
         guard = self
 
@@ -149,16 +154,9 @@ class EnvironmentGuard:
         os.environ.__class__ = os.environb.__class__ = GuardedEnviron
 
     @contextmanager
-    def check_reads(self, *, is_loading: bool = False) -> Iterator[None]:
-        """Raise `AnalysisRefusedError` if the block did, even if the analysis caught it.
-
-        With `is_loading`, shipped modules may read any variable: their globals then get the client's values.
-        """
-        self._is_loading = is_loading
-        try:
-            yield
-        finally:
-            self._is_loading = False
+    def check_reads(self) -> Iterator[None]:
+        """Raise `AnalysisRefusedError` if the block read a withheld variable, even if the analysis caught it."""
+        yield
         if self._error is not None:
             raise self._error
 
@@ -166,9 +164,9 @@ class EnvironmentGuard:
         if name not in self._withheld_names or (frame := next(_iter_calling_frames(), None)) is None:
             return
         if _is_user_frame(frame):
-            is_allowed = self._is_loading
+            is_allowed = self._is_repeating_client_import()
         else:
-            package = _get_module_name(frame).partition(".")[0]
+            package = _get_frame_module(frame).partition(".")[0]
             is_allowed = package in ("livehist", *sys.stdlib_module_names) or bool(_MACHINE_VARIABLE.fullmatch(name))
         if not is_allowed:
             self._refuse_variable(name)
@@ -176,12 +174,16 @@ class EnvironmentGuard:
     def _check_iteration(self) -> None:
         """A lookup in a copy is undetectable, so refuse a name, or a prefix such as "CUT_", in the copier's code."""
         frame = next(_iter_calling_frames(), None)
-        if frame is not None and _is_user_frame(frame) and not self._is_loading:
+        if frame is not None and _is_user_frame(frame) and not self._is_repeating_client_import():
             strings = set(_iter_strings(frame.f_code)) - {"_"}
             prefixes = tuple(string for string in strings if string.endswith("_") and string.strip("_"))
             for name in sorted(self._withheld_names):
                 if name in strings or name.startswith(prefixes):
                     self._refuse_variable(name)
+
+    def _is_repeating_client_import(self) -> bool:
+        frame = next((frame for frame in _iter_calling_frames() if frame.f_code.co_name == "<module>"), None)
+        return frame is not None and _get_frame_module(frame) in self._imported_modules
 
     def _refuse_variable(self, name: str) -> None:
         self._error = AnalysisRefusedError(

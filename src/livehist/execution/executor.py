@@ -186,7 +186,7 @@ class Executor:
 
     def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: _PacketSum, usage: Usage) -> None:
         def reset_state() -> None:
-            with self._environment_guard.check_reads(is_loading=True):
+            with self._environment_guard.check_reads():
                 self._loader.reset_state(compute_seed(chunk))
 
         def run_chunk() -> Any:
