@@ -6,7 +6,7 @@ INSTALLED := $(VENV)/.installed
 UV := $(VENV)/bin/uv
 LOCK := requirements.lock
 
-.PHONY: demo test lint install lock demo-conda demo-lowest
+.PHONY: demo test lint install lock demo-conda demo-lowest test-lowest
 
 demo: $(INSTALLED)
 	$(VENV)/bin/livehist demo
@@ -34,6 +34,12 @@ demo-conda: $(INSTALLED)
 demo-lowest: $(INSTALLED)
 	$(UV) venv --quiet --clear --python $(VENV)/bin/python build/lowest
 	$(call run_demo,build/lowest,--resolution lowest-direct)
+
+# Run this after changing a lower bound. The test tools, which have none, get their newest versions.
+test-lowest: demo-lowest
+	$(UV) pip install --quiet --python build/lowest --resolution lowest-direct --editable '.[coffea,parquet,xrootd]'
+	$(UV) pip install --quiet --python build/lowest --editable '.[dev]'
+	build/lowest/bin/pytest -n auto --dist loadscope $(PYTEST_ARGS)
 
 # Installs the package, without extras, into the environment $(1) with the options $(2), and runs the demo.
 define run_demo
