@@ -323,9 +323,12 @@ class Catalog:
 
     async def _load_previous_files(self, entry: _Entry, patterns: list[FilePattern]) -> list[FileRecord]:
         """Return the files of `entry` if `patterns` repeat its registration, and otherwise none."""
-        if await self._blobs.get(entry.patterns_blob) != await run_gil_bound(encode, patterns):
+        try:
+            if await self._blobs.get(entry.patterns_blob) != await run_gil_bound(encode, patterns):
+                return []
+            return (await self.get_manifest(entry.info.manifest_blob)).files
+        except UnavailableError:  # Registering again is the only way to replace a lost blob.
             return []
-        return (await self.get_manifest(entry.info.manifest_blob)).files
 
     async def _refresh_dataset(
         self, request: RefreshDataset, user: str | None, scan: ClusterScan, commit: Commit
