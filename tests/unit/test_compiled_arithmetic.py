@@ -107,6 +107,11 @@ def test_random_nested_expressions_equal_python():
     compare_with_python(expressions, ["uint64", "int64"], lambda a, b, _: max(a, abs(b)) > 100)
 
 
+def generate_squares(stop):
+    for value in range(stop - 2, stop):
+        yield value * value
+
+
 def store_item(container, key, value):
     container[key] = value
     return container[key]
@@ -133,6 +138,7 @@ def store_item(container, key, value):
         (lambda x: {1: x}.get(1, -1), np.uint64(2**53 + 1), OverflowError),
         (lambda x: x in {-1: 1}, 2**64 - 1, OverflowError),
         (lambda x: sorted([1, x], key=lambda item: item * item), 2**32, OverflowError),
+        (lambda x: sum(generate_squares(x)), 2**32, OverflowError),
         (lambda x: sum(x), ak.Array([2**62, 2**62]), OverflowError),
         (lambda x: x[0] * 2, ak.Array([2**62, None]), OverflowError),
         (lambda x: f"pt > {x}", 2.5, numba.TypingError),
@@ -157,6 +163,7 @@ def multiply_with_wraparound(left, right):
         (lambda x: (np.multiply(x, x), multiply_with_wraparound(x, x)), 2**32, (0, 0)),
         (lambda x: (1 / x, -1.0 / x, ~(x == 0)), 0, (math.inf, -math.inf, False)),
         (lambda x: store_item(np.zeros(1, np.int8), 0, x), -2.5, -2),
+        (lambda x: list(generate_squares(x)), 4, [4, 9]),
         (lambda x: x * 0.5 + math.sqrt(x), 2**60, 2**59 + 2**30),
     ],
 )

@@ -110,8 +110,8 @@ class _CheckedTargetContext(_ContextProxy):
 class CheckedLower(lowering.Lower):
     _condition: Any = None  # While statements are executed speculatively, whether their effects apply.
 
-    def pre_lower(self) -> None:
-        super().pre_lower()
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
         self._counter_increments = find_counter_increments(self.func_ir, self.fndesc.typemap)
         self._unchecked_context: Any = self.context
         self.context: Any = _CheckedTargetContext(self.context)
