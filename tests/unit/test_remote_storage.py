@@ -273,3 +273,15 @@ def test_xrootd_url_glob_keeps_its_parameters(xrootd_server, pattern, parameters
         (xrootd_server.directory / f"dy/{name}.root").touch()
     expected = [f"{xrootd_server.url}dy/{name}.root{parameters}" for name in "ab"]
     assert expand_url(xrootd_server.url + pattern + parameters) == expected
+
+
+@pytest.mark.parametrize("pattern", ["*/data/*.root", "*/data/a.root", "*/data/nested/*.root"])
+def test_broken_xrootd_link_as_a_literal_directory_is_reported(xrootd_server, pattern):
+    for name in ("intact/data/nested", "other"):
+        (xrootd_server.directory / name).mkdir(parents=True)
+    for name in ("intact/data/a.root", "intact/data/nested/a.root"):
+        (xrootd_server.directory / name).touch()
+    assert len(list_files(xrootd_server.url, pattern)) == 1
+    (xrootd_server.directory / "other/data").symlink_to("absent")
+    with pytest.raises(ReadError, match=r"other/data/?: it is a broken symbolic link"):
+        list_files(xrootd_server.url, pattern)

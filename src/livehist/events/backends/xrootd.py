@@ -42,6 +42,10 @@ class _NotFoundError(ReadError):
     """The server has no file or directory at the URL."""
 
 
+class _NotAuthorizedError(ReadError):
+    """The server denies access to the URL."""
+
+
 def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_count: int = 0) -> Any:
     status, response = method(*arguments, timeout=math.ceil(compute_timeout(byte_count)))
     if status.ok and status.code == _PARTIAL_SUCCESS:
@@ -52,7 +56,7 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_
     if status.errno == _NOT_FOUND:
         raise _NotFoundError(f"cannot open {strip_credentials(url)}: {message}")
     if status.errno == _NOT_AUTHORIZED:
-        raise ReadError(f"cannot read {strip_credentials(url)}: {message}")
+        raise _NotAuthorizedError(f"cannot read {strip_credentials(url)}: {message}")
     raise TransientError(message)
 
 
@@ -135,8 +139,33 @@ def _is_directory(status: Any) -> bool:
     return bool(status.flags & StatInfoFlags.IS_DIR)
 
 
+def _split_url(location: str) -> tuple[str, str]:
+    """Return the URL of the parent directory and the base name, which is empty for the server's root directory."""
+    if not URL(location).path.strip("/"):
+        return location, ""
+    path, parameters = split_parameters(location)
+    parent, _, name = path.rstrip("/").rpartition("/")
+    return f"{parent}/{parameters}", name
+
+
+def _check_directory_links(location: str) -> None:
+    """Raise `ReadError` if the directory or an ancestor is a broken link: its parent lists it, but it has no status."""
+    parent, name = _split_url(location)
+    try:
+        if not name or _query_file_system(location, "stat") is not None:
+            return
+        listing = _query_file_system(parent, "dirlist")
+    except _NotAuthorizedError:  # The directory is above the exported path or the token's scope.
+        return
+    if listing is None:
+        _check_directory_links(parent)
+    elif any(entry.name == name for entry in listing):
+        raise ReadError(f"cannot list {strip_credentials(location)}: it is a broken symbolic link")
+
+
 def is_file(location: str) -> bool:
-    status = _query_file_system(location, "stat")
+    if (status := _query_file_system(location, "stat")) is None:
+        _check_directory_links(_split_url(location)[0])
     return status is not None and not _is_directory(status)
 
 
@@ -165,7 +194,8 @@ def _locate_directory(location: str, data_server_count: int | None) -> list[str]
 
 def _list_server_directory(url: str) -> list[DirectoryEntry]:
     """Only a listing of names is complete: one with statuses omits an entry that cannot be stat'ed, or ends at it."""
-    names = [entry.name for entry in _query_file_system(url, "dirlist") or ()]
+    if not (names := [entry.name for entry in _query_file_system(url, "dirlist") or ()]):
+        _check_directory_links(url)
     statuses = {}
     with contextlib.suppress(ReadError):
         statuses = {entry.name: entry.statinfo for entry in _query_file_system(url, "dirlist", DirListFlags.STAT) or ()}
