@@ -394,6 +394,14 @@ def write_relations(path):
     return columns
 
 
+def write_external_friend(path):
+    with ROOT.TFile(path, "RECREATE") as file:
+        tree = create_tree("Events", ENTRY_COUNT, x=0)
+        with ROOT.TMemFile("scale_factors.root", "RECREATE"):
+            tree.AddFriend(create_tree("Factors", ENTRY_COUNT, sf=2))
+            file.Write()
+
+
 def write_external_baskets(path, basket_path):
     with ROOT.TFile(path, "RECREATE") as file:
         tree = ROOT.TTree("Events", "")
@@ -417,6 +425,7 @@ def write_files():
     for name, options in TREE_FILES.items():
         write_tree(f"{name}.root", *options)
     write_external_baskets("external.root", "external_baskets.root")
+    write_external_friend("external_friend.root")
     expected = {
         "tree": read_tree("zstd.root"),
         "external": read_tree("external.root"),

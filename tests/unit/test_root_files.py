@@ -141,6 +141,17 @@ def test_misaligned_friend_or_unsupported_alias_is_refused(related_events, name,
     assert name not in related_events.tolist()[0]
 
 
+def test_friend_in_another_file_is_refused_by_name():
+    path = DIRECTORY / "external_friend.root"
+    with open_chunk(path, register_file(path)) as chunk:
+        events = chunk.build_events({})
+        events["y"] = events.x + 1
+        assert events[events.x > 9].tolist() == [{"x": 10, "y": 11}]
+        for selection in (events, events[events.x > 9]):
+            with pytest.raises(InvalidRequestError, match=r"'sf' .* friend 'Factors' in scale_factors\.root"):
+                getattr(selection, "sf", 1.0)
+
+
 def test_short_branch_is_refused_by_name():
     path = str(DIRECTORY / "relations.root")
     record = describe_file(path, "sample.root", "Short", None)

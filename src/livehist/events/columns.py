@@ -21,7 +21,7 @@ from livehist.events.forms import BranchNotFoundError, parse_form
 from livehist.events.formulas import evaluate_formula
 from livehist.events.index import FileIndex
 from livehist.events.leaf_lists import decode_leaf_list
-from livehist.events.schema import Branch, Layout
+from livehist.events.schema import WILDCARD_NAME, Branch, Layout
 from livehist.events.segments import read_verified_ranges
 from livehist.model.files import FileRecord
 
@@ -73,12 +73,14 @@ class ChunkColumns:
 
     def get_branch(self, name: str) -> Branch:
         if name not in self.schema:
-            raise BranchNotFoundError(name, self.file.name, self.branch_names)
+            self.reject_name(name, self.branch_names)
         return self.schema[name]
 
     def _check_refusal(self, name: str) -> None:
         """Raise `InvalidRequestError` if `name` is a branch, friend's branch or alias that cannot be read."""
-        if name in self.schema and (refusal := self.schema[name].refusal):
+        # Libraries probe arrays for attributes with a leading underscore, such as `_repr_html_`.
+        key = name if name in self.schema or name.startswith("_") else WILDCARD_NAME
+        if key in self.schema and (refusal := self.schema[key].refusal):
             raise InvalidRequestError(f"branch {name!r} of {self.file.name} {refusal}")
 
     def reject_name(self, name: str, field_names: Sequence[str]) -> NoReturn:

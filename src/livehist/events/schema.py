@@ -11,6 +11,9 @@ PAGE_CHECKSUM_SIZE = 8
 VECTOR_HEADER_SIZE = 10  # A byte count, a class version and an item count.
 MAX_SCHEMA_COUNT = 32  # Cached per process.
 
+# The refusal of a branch with this name applies to every name that the schema lacks.
+WILDCARD_NAME = "*"
+
 
 class Layout(enum.IntEnum):
     """How a branch is stored."""

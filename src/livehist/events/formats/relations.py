@@ -12,10 +12,14 @@ from livehist.events.formats.tree_record import read_relations
 from livehist.events.forms import UNKNOWN_FORM, parse_form
 from livehist.events.formulas import evaluate_formula
 from livehist.events.schema import Branch, Layout
+from livehist.model.urls import strip_credentials
 
 
 class Friend(NamedTuple):
-    """`refusal` says why the entries of `tree` do not correspond to those of the main tree, or is empty."""
+    """`refusal` says why the entries of `tree` do not correspond to those of the main tree, or is empty.
+
+    `tree` is None for a friend in another file.
+    """
 
     name: str
     tree: Any
@@ -29,7 +33,7 @@ def _read_original_name(file: Any) -> str:
 
 
 def list_friends(main_tree: Any) -> list[Friend]:
-    """Return the direct and indirect friends that are in the tree's own file, in ROOT's order of lookup."""
+    """Return the direct and indirect friends, in ROOT's order of lookup."""
     directory, entry_count = main_tree.file.root_directory, main_tree.num_entries
     visited_paths = {main_tree.object_path}
 
@@ -37,6 +41,8 @@ def list_friends(main_tree: Any) -> list[Friend]:
         for element in read_relations(tree).friends:
             name, file_name, tree_name = (str(element.member(key)) for key in ("fName", "fTitle", "fTreeName"))
             if file_name and file_name != _read_original_name(main_tree.file):
+                origin = f"the friend {name!r} in {strip_credentials(file_name)}"
+                yield Friend(name, None, f"may come from {origin}, but a friend in another file cannot be read")
                 continue
             paths = [tree_name, posixpath.join(posixpath.dirname(tree.object_path), tree_name)]
             friend = next((directory[path] for path in paths if path in directory), None)

@@ -17,7 +17,7 @@ from livehist.events.formats.relations import Friend, add_aliases, list_friends
 from livehist.events.formats.tree_record import read_basket_file_name, read_embedded_baskets
 from livehist.events.forms import UNKNOWN_FORM, parse_form
 from livehist.events.index import IndexBuilder
-from livehist.events.schema import VECTOR_HEADER_SIZE, Branch, Layout, Leaf, Stream
+from livehist.events.schema import VECTOR_HEADER_SIZE, WILDCARD_NAME, Branch, Layout, Leaf, Stream
 
 
 @functools.lru_cache(maxsize=256)
@@ -194,7 +194,8 @@ class ParsedTTree:
             taken_names = {*branch_by_path, *(branch.name for branch in branch_by_path.values())}
             while any(taken_name.startswith(f"{name}.") for taken_name in taken_names):
                 name += "_"
-            branch_by_path |= _map_branches(friend.tree, f"{name}.")
+            if friend.tree is not None:
+                branch_by_path |= _map_branches(friend.tree, f"{name}.")
             friends.append(friend._replace(name=name))
         return friends, branch_by_path
 
@@ -207,6 +208,10 @@ class ParsedTTree:
         builder.cluster_boundaries = indexer.find_cluster_boundaries()
         branch_by_name = {branch.name: branch for branch in indexer.list_branches()}
         for friend in self._friends_and_branches[0]:
+            if friend.tree is None:
+                refused = Branch(WILDCARD_NAME, WILDCARD_NAME, UNKNOWN_FORM, refusal=friend.refusal, is_listed=False)
+                branch_by_name.setdefault(WILDCARD_NAME, refused)
+                continue
             prefix = f"{friend.name}."
             for branch in _TreeIndexer(friend.tree, prefix, builder).list_branches():
                 for name in (branch.name.removeprefix(prefix), branch.name):
