@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from livehist.catalog import read_queue, remote, scanner, scanner_pool
 from livehist.catalog.file_service import FileService
 from livehist.catalog.patterns import make_relative
+from livehist.catalog.url_scanner import UrlPolicy, UrlScanner
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file
 from livehist.events.generator import write_file
@@ -205,3 +206,37 @@ def test_url_is_not_fetched_on_a_kernel_without_isolation(network, tmp_path, mon
         with pytest.raises(RegistrationError, match="allow_unconfined_executors"):
             asyncio.run(network.call("server:1", DescribeFiles(EXTERNAL_ROOT), payload, timeout=60))
         assert server.response_sizes == []
+
+
+# Makes a confined process print which of the node's secrets it can read.
+ACCESS_REPORT_HOOK = """
+import contextlib, os, pathlib, sys
+from livehist.system import isolation
+
+def isolate_and_report(*arguments, isolate_process=isolation.isolate_process):
+    isolate_process(*arguments)
+    secrets = [os.getenv("BEARER_TOKEN")]
+    for name in ("home/private", "token"):
+        with contextlib.suppress(OSError):
+            secrets.append((pathlib.Path(__file__).parent / name).read_text())
+    print("readable secrets:", list(filter(None, secrets)), file=sys.stderr)
+
+isolation.isolate_process = isolate_and_report
+"""
+
+
+def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_program, capfd):
+    (tmp_path / "sitecustomize.py").write_text(ACCESS_REPORT_HOOK)
+    (tmp_path / "home").mkdir()
+    for name in ("home/private", "token"):
+        (tmp_path / name).write_text(name)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.setenv("BEARER_TOKEN_FILE", str(tmp_path / "token"))
+    monkeypatch.setenv("BEARER_TOKEN", "variable")
+    with start_https_server(tmp_path, monkeypatch, require_program) as server:
+        write_file(server.directory / "a.root", seed=1, file_index=0, event_count=10)
+        task = scanner_pool.DescribeTask(root=None, name=f"{server.url}/a.root", tree="Events", refresh=True)
+        [result] = asyncio.run(UrlScanner(1, [], [], UrlPolicy.REQUIRE_ISOLATION).run_tasks([task]))
+    assert result.file.entry_count == 10
+    assert "readable secrets: []" in capfd.readouterr().err

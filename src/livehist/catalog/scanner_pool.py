@@ -7,6 +7,7 @@ import select
 import socket
 import sys
 from asyncio.subprocess import PIPE, Process
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -50,16 +51,18 @@ def build_exit_result(exit_code: int | None) -> TaskResult:
     return TaskResult(error=f"the scanner process ended with status {status}", has_process_ended=True)
 
 
-async def start_scanner_process(module: str, stdin: int = PIPE, working_directory: str | None = None) -> Process:
+async def start_scanner_process(
+    module: str, stdin: int = PIPE, environment: Mapping[str, str] = os.environ, descriptors: Sequence[int] = ()
+) -> Process:
     # A new session keeps a terminal's Ctrl-C from the scanner; it ends when its standard input closes.
     return await asyncio.create_subprocess_exec(
         *(sys.executable, "-P", "-m", module),
         stdin=stdin,
         stdout=PIPE,
         limit=MAX_RESULT_BYTES,
-        cwd=working_directory,
+        pass_fds=descriptors,
         # A process that forks must have no other thread.
-        env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "JE_ARROW_MALLOC_CONF": "background_thread:false"},
+        env={**environment, "OPENBLAS_NUM_THREADS": "1", "JE_ARROW_MALLOC_CONF": "background_thread:false"},
         start_new_session=True,
     )
 

@@ -2,13 +2,15 @@
 
 Any user can name such a URL and choose its content, and uproot generates and runs code from a file's class
 descriptions. So each request gets new processes that are confined like executors: the scan can do only what that
-user's analysis could do.
+user's analysis could do. It reads through a `url_reader` process, which alone has the node's storage credentials.
 """
 
 import asyncio
 import contextlib
 import enum
 import os
+import socket
+from asyncio.subprocess import Process
 from collections.abc import Sequence
 
 import msgspec
@@ -22,6 +24,8 @@ from livehist.catalog.scanner_pool import (
     start_scanner_process,
 )
 from livehist.errors import UnavailableError
+from livehist.execution.environment import build_template_environment
+from livehist.system.access_rules import list_credential_paths, list_home_directories
 
 
 class UrlPolicy(enum.Enum):
@@ -36,10 +40,17 @@ class UrlScan(Struct):
     """The standard input of `url_scanner_process`, which writes one line with a `TaskResult` per task."""
 
     parent_pid: int
+    reader_descriptor: int
     hidden_paths: Sequence[str]
     readable_paths: Sequence[str]
     tasks: Sequence[ListTask | DescribeTask]
     requires_isolation: bool
+
+
+async def _kill_process(process: Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.communicate()
 
 
 class UrlScanner:
@@ -50,7 +61,7 @@ class UrlScanner:
     ) -> None:
         self._policy = policy
         self._free_slots = asyncio.Semaphore(process_count)
-        self._hidden_paths = hidden_paths
+        self._hidden_paths = [*hidden_paths, *list_home_directories(), *list_credential_paths()]
         self._readable_paths = readable_paths
 
     async def run_tasks(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
@@ -60,17 +71,34 @@ class UrlScanner:
         results: list[TaskResult] = []
         async with self._free_slots:
             while remaining_tasks := tasks[len(results) :]:
-                results += await self._run_process(remaining_tasks)
+                async with contextlib.AsyncExitStack() as processes:
+                    results += await self._run_process(remaining_tasks, processes)
         return results
 
-    async def _run_process(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
-        # A working directory inside a hidden path would stay readable.
-        process = await start_scanner_process("livehist.catalog.url_scanner_process", working_directory="/")
+    async def _run_process(
+        self, tasks: Sequence[ListTask | DescribeTask], processes: contextlib.AsyncExitStack
+    ) -> list[TaskResult]:
+        scanner_socket, reader_socket = socket.socketpair()
+        with scanner_socket, reader_socket:
+            reader = await start_scanner_process("livehist.catalog.url_reader", reader_socket.fileno())
+            processes.push_async_callback(_kill_process, reader)
+            descriptor = scanner_socket.fileno()
+            process = await start_scanner_process(
+                "livehist.catalog.url_scanner_process",
+                environment=build_template_environment(),
+                descriptors=[descriptor],
+            )
+            processes.push_async_callback(_kill_process, process)
         assert process.stdin is not None and process.stdout is not None
         results = []
         try:
             scan = UrlScan(
-                os.getpid(), self._hidden_paths, self._readable_paths, tasks, self._policy is not UrlPolicy.ALLOW
+                os.getpid(),
+                descriptor,
+                self._hidden_paths,
+                self._readable_paths,
+                tasks,
+                self._policy is not UrlPolicy.ALLOW,
             )
             process.stdin.write(msgspec.json.encode(scan))
             process.stdin.close()
@@ -81,8 +109,4 @@ class UrlScanner:
             results.append(TaskResult(error=f"the scanner process gave no result within {DESCRIBE_TIMEOUT:g} s"))
         except (asyncio.IncompleteReadError, asyncio.LimitOverrunError, msgspec.DecodeError):
             results.append(TaskResult(error="the scanner process crashed or gave a malformed result"))
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
-        await process.wait()
         return results

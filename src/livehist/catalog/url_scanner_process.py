@@ -26,7 +26,10 @@ def main() -> None:
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     # Imported here because its libraries start threads, and only a single-threaded process can be confined.
     from livehist.catalog.scanner import run_task
+    from livehist.catalog.url_reader import ReaderBackend
+    from livehist.events.backends.interface import set_url_backend
 
+    set_url_backend(ReaderBackend(scan.reader_descriptor))
     for task in scan.tasks:
         result = _REFUSAL if scan.requires_isolation and not mechanisms else run_task(task)
         results.write(msgspec.json.encode(result) + b"\n")
