@@ -34,3 +34,8 @@ Only the last was built.
 
 The simulator used to tolerate a delayed copy that resumed a query. It now fails if a status changes after the request
 for it has been answered.
+
+## Cost
+
+Three masters on one busy 32-core machine, from killing the leader to a client's next answer, three runs each: 3.08 to
+3.11 s with an empty log, then 3.33 to 3.47 s with 10,000 outcomes. That is why the log is no larger.

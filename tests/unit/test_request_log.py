@@ -4,6 +4,7 @@ import pytest
 
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.model.client_messages import DeletedQueries, Mutation
+from livehist.model.codec import encode
 from livehist.storage import request_log
 from livehist.storage.election import Election
 from tests.unit.storage_fakes import MemoryMetadataStore, run_with_virtual_clock
@@ -59,9 +60,12 @@ async def test_request_is_executed_again_only_if_its_leader_failed_before_the_co
     assert await service.send_request("a") == 1
 
 
+@pytest.mark.parametrize(
+    ("name", "limit"), [("MAX_OUTCOME_COUNT", 4), ("MAX_OUTCOME_BYTES", 3 * len(encode(DeletedQueries(1))))]
+)
 @run_with_virtual_clock
-async def test_busy_user_displaces_only_their_own_oldest_outcomes(monkeypatch):
-    monkeypatch.setattr(request_log, "MAX_OUTCOME_COUNT", 4)
+async def test_busy_user_displaces_only_their_own_oldest_outcomes(monkeypatch, name, limit):
+    monkeypatch.setattr(request_log, name, limit)
     service = await CountingService().start_leader()
     await service.send_request("a", "bob")
     for request_id in "abcdef":

@@ -18,7 +18,9 @@ from livehist.storage.fenced import Entries, FencedStore
 
 REQUEST_PREFIX = "requests/"
 OUTCOME_FORMAT_VERSION = 1
-MAX_OUTCOME_COUNT = 10_000  # A new leader reads them all before it answers.
+# A new leader reads all outcomes before it answers.
+MAX_OUTCOME_COUNT = 10_000
+MAX_OUTCOME_BYTES = 8 << 20
 MAX_ERROR_LENGTH = 4000
 
 
@@ -39,21 +41,26 @@ class _Outcome(Struct, frozen=True, array_like=True):
     response: bytes
     error: tuple[str, str] | None
 
+    @property
+    def byte_count(self) -> int:
+        return len(self.response) + sum(map(len, self.error or ()))
+
 
 class RequestLog:
     def __init__(self, store: FencedStore) -> None:
         self._store = store
         self._outcomes: dict[str, _Outcome] = {}  # By key.
         self._keys_by_user: defaultdict[str, deque[str]] = defaultdict(deque)  # Oldest first.
+        self._byte_count = 0
         self._sequences = itertools.count()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
-        for key, value in (await self._store.get_prefix(REQUEST_PREFIX)).items():
-            self._outcomes[key] = decode(value, _Outcome)
-            check_format_version(key, self._outcomes[key].format_version, OUTCOME_FORMAT_VERSION)
-        for key, outcome in sorted(self._outcomes.items(), key=lambda item: item[1].sequence):
-            self._keys_by_user[outcome.user].append(key)
+        entries = await self._store.get_prefix(REQUEST_PREFIX)
+        outcomes = ((key, decode(value, _Outcome)) for key, value in entries.items())
+        for key, outcome in sorted(outcomes, key=lambda item: item[1].sequence):
+            check_format_version(key, outcome.format_version, OUTCOME_FORMAT_VERSION)
+            self._add_outcome(key, outcome)
             self._sequences = itertools.count(outcome.sequence + 1)
 
     async def execute_once(self, user: str, request: Mutation, handler: Handler) -> Message:
@@ -89,13 +96,17 @@ class RequestLog:
     ) -> None:
         outcome = _Outcome(OUTCOME_FORMAT_VERSION, next(self._sequences), user, encode(response or Done()), error)
         await self._store.commit({**writes, **dict.fromkeys(self._evict_outcomes()), key: encode(outcome)})
+        self._add_outcome(key, outcome)
+
+    def _add_outcome(self, key: str, outcome: _Outcome) -> None:
         self._outcomes[key] = outcome
-        self._keys_by_user[user].append(key)
+        self._keys_by_user[outcome.user].append(key)
+        self._byte_count += outcome.byte_count
 
     def _evict_outcomes(self) -> list[str]:
         """Remove the oldest outcomes of the user who has the most, so that a busy user displaces only their own."""
         keys = []
-        while len(self._outcomes) >= MAX_OUTCOME_COUNT:
+        while len(self._outcomes) >= MAX_OUTCOME_COUNT or self._byte_count > MAX_OUTCOME_BYTES:
             keys.append(max(self._keys_by_user.values(), key=len).popleft())
-            del self._outcomes[keys[-1]]
+            self._byte_count -= self._outcomes.pop(keys[-1]).byte_count
         return keys
