@@ -12,7 +12,6 @@ from livehist.model.client_messages import (
     CreateToken,
     GetView,
     MissingArtifacts,
-    Mutation,
     Submit,
     ViewHeader,
 )
@@ -45,7 +44,7 @@ class QueryClient:
     async def run(self):
         query = self._query
         admin_network = SimulatedNetwork(self._world, self._network.host, ADMIN_TOKEN)
-        await self._call_leader(CreateToken(query.user, self._token), network=admin_network)
+        await self._call_leader(self._assign_id(CreateToken(query.user, self._token)), network=admin_network)
         await asyncio.sleep(query.submit_delay)
         await self._submit_query()
         async with asyncio.TaskGroup() as tasks:
@@ -56,7 +55,9 @@ class QueryClient:
     async def _submit_query(self):
         query = self._query
         metadata = {name: {} for name in query.datasets}
-        request = Submit(query.id, "simulated", Code(query.digest), metadata, query.options, CLIENT_PROFILE)
+        request = self._assign_id(
+            Submit(query.id, "simulated", Code(query.digest), metadata, query.options, CLIENT_PROFILE)
+        )
         response = await self._call_leader(request, [encode({})])
         if isinstance(response.message, MissingArtifacts):
             response = await self._call_leader(request, [encode({query.digest: query.artifact})])
@@ -67,7 +68,7 @@ class QueryClient:
             await asyncio.sleep(delay)
             self._checker.record_action(self._query.id, action)
             with contextlib.suppress(InvalidRequestError):
-                response = await self._call_leader(ControlQuery(self._query.id, action))
+                response = await self._call_leader(self._assign_id(ControlQuery(self._query.id, action)))
                 self._record_info(response.message.queries[0])
             self._checker.record_answer(self._query.id, action)
 
@@ -89,14 +90,16 @@ class QueryClient:
         with contextlib.suppress(UnavailableError):
             await self._call_master(self._network, address, GetView(self._query.id))
 
+    def _assign_id(self, request):
+        """Replace the random request ID by a deterministic one."""
+        return replace(request, request_id=next(self._request_ids))
+
     def _record_info(self, info):
         self._checker.check_info(info)
         if self._info is None or info.sequence > self._info.sequence:
             self._info = info
 
     async def _call_leader(self, request, payload=(), network=None):
-        if isinstance(request, Mutation):
-            request = replace(request, request_id=next(self._request_ids))
         while True:
             address = self._address
             with contextlib.suppress(UnavailableError):
