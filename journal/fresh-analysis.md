@@ -41,7 +41,9 @@ The client cannot know the initial value of a notebook's global. Refusing every 
 did for modules, also refuses memo caches and buffers. Comparing two consecutive calls refuses every analysis that returns
 a timing, or that fills an empty histogram. The probe therefore carries over only the non-empty entries that changed, and
 compares only the outputs on which two calls from the initial state agree. It runs once per entry and executor. It cannot
-see a trial's value that no chunk modifies, which looks like a constant, or a running maximum.
+see a trial's value that no chunk modifies, which looks like a constant. A running maximum is such a value. Refusing each
+`Max` that equals a client's number would refuse a constant floor, so that number is set to minus infinity for one call: only
+a running maximum is then overwritten with the new output.
 
 ## Executors per query
 

@@ -11,6 +11,7 @@ from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 PRELUDE = """
 import collections, dataclasses, enum, functools, hist, io, itertools, numpy, threading, time, types
+import awkward, ctypes, decimal, livehist
 def create():
     return hist.Hist.new.Reg(3, 0, 30).Double()
 """
@@ -77,6 +78,7 @@ totals[0] = create()
 def process(events): return totals[0].fill(events.x)
 """,
     "library attribute": "def process(events): return vars(numpy).setdefault('total', create()).fill(events.x)",
+    "library container": "def process(events): return awkward.behavior.setdefault('total', create()).fill(events.x)",
     "library class attribute": """
 def process(events):
     hist.Hist.total = getattr(hist.Hist, "total", create())
@@ -117,6 +119,8 @@ COUNTERS = [
     ("[0]", "X[0] += len(events); return X[0]"),
     ("0", "global X; X += len(events); return X"),
     ("set()", "new = set(events.x.tolist()) - X; X.update(new); return len(new)"),
+    ("''", "global X; X += 'x' * len(events); return len(X)"),
+    ("ctypes.c_long()", "X.value += len(events); return X.value"),
     ("bytearray(1)", "X[0] += len(events); return X[0]"),
     ("numpy.zeros(1)", "X[0] += len(events); return X[0]"),
     ("types.SimpleNamespace(count=0)", "X.count += len(events); return X.count"),
@@ -144,6 +148,53 @@ def test_counter_is_reset_and_is_refused_after_a_trial_call(project, load, initi
     analysis(ak.Array([{"x": 1}]))
     with pytest.raises(QueryFailedError, match=r"modifies or returns (X|a ndarray)"):
         project.compute_outputs(analysis)
+
+
+def test_process_settings_are_reset(project):
+    analysis = project.load_module("""
+        import decimal, numpy
+        decimal.getcontext().prec = 10
+        def process(events):
+            settings = decimal.getcontext().prec, numpy.geterr()["divide"], numpy.get_printoptions()["precision"]
+            decimal.getcontext().prec += 1
+            numpy.seterr(divide="raise")
+            numpy.set_printoptions(precision=2)
+            return list(settings)
+    """)
+    assert project.compute_outputs(analysis) == [10, "warn", 8] * 3
+
+
+def test_count_of_a_trial_call_in_the_global_behavior_is_refused(project, monkeypatch):
+    body = "awkward.behavior['count'] += len(events); return awkward.behavior['count']"
+    analysis = project.load_cell(f"import awkward\ndef process(events): {body}")
+    monkeypatch.setitem(ak.behavior, "count", 0)
+    assert project.compute_outputs(analysis) == 30
+    analysis([1])
+    with pytest.raises(QueryFailedError, match=r"behavior\['count'\]"):
+        project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize(
+    ("initial_value", "body", "expected"),
+    [
+        ("-1", "global X; X = max(X, *events.x); return livehist.Max(X)", 29),
+        ("[999]", "X[0] = min(X[0], *events.x); return livehist.Min(X)", 0),
+        ("numpy.zeros(1, int)", "X[0] = max(X[0], *events.x); return livehist.Max(X)", 29),
+    ],
+)
+def test_running_extremum_is_refused_after_a_trial_call(project, load, initial_value, body, expected):
+    analysis = getattr(project, load)(f"{PRELUDE}X = {initial_value}\ndef process(events): {body}")
+    assert project.compute_outputs(analysis).value == expected
+    analysis(ak.Array({"x": [-100, 100]}))
+    with pytest.raises(QueryFailedError, match="modifies or returns X"):
+        project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize("floor", ["[100]", "numpy.array([100])"])
+def test_constant_bound_of_an_extremum_is_accepted(project, floor):
+    analysis = project.load_cell(f"{PRELUDE}X = {floor}\ndef process(events): return livehist.Max([*X, *events.x])")
+    assert project.compute_outputs(analysis).value == 100
 
 
 def test_returned_table_with_the_counts_of_another_data_set_is_refused(project):

@@ -22,6 +22,12 @@ def _get_global_behavior() -> dict[Any, Any]:
     return getattr(sys.modules.get("awkward"), "behavior", {})
 
 
+def list_behavior_data() -> list[tuple[dict[Any, Any], Any]]:
+    """Return the global behavior with each key whose value is data, as opposed to a class or function."""
+    behavior = _get_global_behavior()
+    return [(behavior, key) for key, value in behavior.items() if not callable(value)]
+
+
 def _is_livehist_class(value: Any) -> bool:
     return isinstance(value, type) and value.__module__.startswith("livehist.")
 

@@ -3,7 +3,6 @@
 import gc
 import importlib
 import linecache
-import os
 import pickle
 import sys
 from collections.abc import Container, Iterator
@@ -13,6 +12,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from livehist.execution.behaviors import list_behavior_data
 from livehist.execution.function_caches import FunctionCaches
 from livehist.execution.global_generators import get_global_state, seed_global_generators
 from livehist.execution.import_hook import ImportHook
@@ -23,7 +23,7 @@ from livehist.execution.pickling import AnalysisUnpickler
 from livehist.execution.protocol import ANALYSIS_FILE, FILES_DIRECTORY, AnalysisArtifact
 from livehist.execution.random_state import mix_seed
 from livehist.execution.snapshot import Origin, Snapshot
-from livehist.execution.state_records import EnvironmentRecord, MappingRecord, Record, list_changed_keys
+from livehist.execution.state_records import MappingRecord, Record, create_process_records, list_changed_keys
 from livehist.execution.working_directory import WorkingDirectory
 from livehist.model.codec import decode
 
@@ -109,7 +109,7 @@ class AnalysisLoader:
             apply_settings(importlib.import_module(name), literals)
         analysis = AnalysisUnpickler(self._artifact.pickled_analysis).load()
         self._extend_snapshot(analysis)
-        self.snapshot.origins[EnvironmentRecord(os.environ)] = Origin.MODULE
+        self.snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
         if not self._has_reported_reload:
             gc.freeze()  # The state lasts as long as the process.
         self._working_directory.accept_files()
@@ -146,6 +146,9 @@ class AnalysisLoader:
             snapshot.add_values([variable.get_value()], Origin.CLIENT)
         snapshot.add_values(module_values, Origin.MODULE)
         snapshot.add_values([analysis], Origin.CLIENT)
+        for behavior, key in list_behavior_data() if self.analysis is None else ():
+            snapshot.client_bindings.add((id(behavior), key))
+            snapshot.add_values([behavior[key]], Origin.CLIENT)
         library_names = {"__main__", "builtins", *self._artifact.libraries} - packages.keys()
         snapshot.add_library_attributes(sys.modules[name] for name in sorted(library_names) if name in sys.modules)
 

@@ -72,11 +72,16 @@ _IMMUTABLE_TYPES = (
     *(types.BuiltinMethodType, types.MappingProxyType, types.MethodType, types.MethodWrapperType),
     *(type(view) for view in (vars().keys(), vars().values(), vars().items())),
 )
+_CTYPES_NUMBER_TYPES = (
+    *(ctypes.c_int8, ctypes.c_int16, ctypes.c_int32, ctypes.c_int64, ctypes.c_float, ctypes.c_double),
+    *(ctypes.c_uint8, ctypes.c_uint16, ctypes.c_uint32, ctypes.c_uint64, ctypes.c_longdouble),
+)
 _RECORD_TYPES: tuple[tuple[Any, type[records.Record]], ...] = (
     (dict, records.DictRecord),
     (set, records.SetRecord),
     (records.COLLECTION_TYPES, records.CollectionRecord),
     (records.BUFFER_TYPES, records.BufferRecord),
+    (_CTYPES_NUMBER_TYPES, records.CtypesNumberRecord),
     (np.ndarray, records.ArrayRecord),
     (boost_histogram.Histogram, records.HistogramRecord),
     (GENERATOR_TYPES, records.GeneratorRecord),
@@ -133,6 +138,13 @@ def _get_slot_descriptors(value_type: type) -> dict[str, Any]:
         for name, member in vars(base).items()
         if type(member) is types.MemberDescriptorType
     }
+
+
+def is_restorable_container(value: Any) -> bool:
+    """Return whether `value`, a library's global, is a container that the import system does not own."""
+    if issubclass(type(value), dict):
+        return value is not sys.modules and not dict.__contains__(value, "__spec__")
+    return issubclass(type(value), records.COLLECTION_TYPES)
 
 
 def get_attribute_dict(value: object) -> dict[str, Any] | None:

@@ -5,9 +5,10 @@ timings. Such state is refused only if the outputs change when it is carried ove
 """
 
 import io
+import math
 import numbers
 from collections.abc import Callable, Iterator, Mapping, Sized
-from contextlib import redirect_stderr, redirect_stdout
+from contextlib import redirect_stderr, redirect_stdout, suppress
 from types import FunctionType
 from typing import Any
 
@@ -15,12 +16,14 @@ import boost_histogram
 import numpy as np
 
 from livehist.execution import state_records as records
+from livehist.execution.aliases import SCALAR_TYPES
 from livehist.execution.failures import AnalysisRefusedError
 from livehist.execution.loader import AnalysisLoader
 from livehist.execution.object_graph import get_attribute_dict
 from livehist.execution.snapshot import Origin, Snapshot
 from livehist.execution.state_records import Record
 from livehist.execution.value_digests import compute_digest
+from livehist.outputs.extrema import Extremum, Max
 
 _MAX_DEPTH = 8
 _CONFIRMATION_COUNT = 5  # A rounded timing can differ in one probe by chance.
@@ -61,15 +64,49 @@ def _get_kind(value: object) -> type:
     return numbers.Number if isinstance(value, numbers.Number) else type(value)
 
 
+def _is_prefilled(old: Any, new: Any) -> bool:
+    """A string counts only if it was extended, since one that was replaced may be a flag."""
+    if isinstance(old, str | bytes):
+        return type(new) is type(old) and 0 < len(old) < len(new) and old in (new[: len(old)], new[-len(old) :])
+    return _has_entries(old)
+
+
+def _find_number(record: Record, number: float | None) -> list[Any]:
+    """Return the keys or indexes at which the owner of `record` now has `number`, or a `Max` or `Min` of it."""
+    if type(record) is records.ArrayRecord and record.saved.dtype.kind in "iuf":
+        return list(map(tuple, np.argwhere(record.get_array() == number)))
+    if not isinstance(record, records.MappingRecord) and not isinstance(record.owner, list):
+        return []
+    contents = record.read_contents()
+    items = contents.items() if isinstance(contents, dict) else enumerate(contents)
+    values = ((key, item.value if isinstance(item, Extremum) else item) for key, item in items)
+    return [key for key, value in values if isinstance(value, int | float | np.number) and value == number]
+
+
+def _clear_extremum(record: Record, keys: list[Any], is_maximum: bool) -> float:
+    """Write at `keys`, and return, the limit that any number replaces."""
+    contents, limit = record.read_contents(), -math.inf if is_maximum else math.inf
+    if isinstance(contents, np.ndarray) and contents.dtype.kind != "f":
+        limit = np.iinfo(contents.dtype).min if is_maximum else np.iinfo(contents.dtype).max
+    for key in keys:
+        contents[key] = type(contents[key])(limit) if isinstance(contents[key], Extremum) else limit
+    record.write_contents(contents)
+    return limit
+
+
+def _get_entry_key(record: Record, key: Any) -> Any:
+    return key if isinstance(record, records.MappingRecord) else _ALL_ENTRIES
+
+
 def _list_prefilled_keys(record: Record, snapshot: Snapshot) -> list[Any]:
     if _has_grown(record, snapshot):
         return [_ALL_ENTRIES]
     if isinstance(record, records.MappingRecord):
-        keys = records.list_changed_keys(record.saved, record.read_contents())
-        return [key for key in keys if _has_entries(record.saved.get(key))]
+        keys = records.list_changed_keys(record.saved, contents := record.read_contents())
+        return [key for key in keys if _is_prefilled(record.saved.get(key), contents.get(key))]
     if isinstance(record, records.CollectionRecord):
-        replaced = [old for old, new in zip(record.saved, record.read_contents(), strict=False) if old is not new]
-        return [_ALL_ENTRIES] if _has_entries(replaced) else []
+        pairs = zip(record.saved, record.read_contents(), strict=False)
+        return [_ALL_ENTRIES] if any(old is not new and _is_prefilled(old, new) for old, new in pairs) else []
     return [_ALL_ENTRIES] if _has_entries(record.saved) else []
 
 
@@ -85,6 +122,22 @@ def _iter_output_nodes(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple
 def _compute_leaf_digests(outputs: Any) -> dict[tuple[Any, ...], bytes]:
     nodes = _iter_output_nodes(outputs)
     return {path: compute_digest(value if is_leaf else len(value)) for path, value, is_leaf in nodes}
+
+
+def _read_extrema(outputs: Any, depth: int = 0) -> dict[tuple[tuple[Any, ...], bool], float | None]:
+    """Return the value of each `Max` and `Min` in `outputs`, by its path and whether it is a `Max`."""
+    if isinstance(outputs, Extremum):
+        return {((), isinstance(outputs, Max)): outputs.value}
+    if not isinstance(outputs, Mapping | tuple):  # Lists are concatenated, so their items are not merged.
+        return {}
+    if set(map(type, outputs.values() if isinstance(outputs, Mapping) else outputs)).issubset(SCALAR_TYPES):
+        return {}  # Avoids a call per key of a large counter.
+    items = outputs.items() if isinstance(outputs, Mapping) else enumerate(outputs)
+    return {
+        ((key, *path), is_maximum): value
+        for key, item in (items if depth < _MAX_DEPTH else ())
+        for (path, is_maximum), value in _read_extrema(item, depth + 1).items()
+    }
 
 
 def _holds_object(value: Any, target: object) -> bool:
@@ -121,12 +174,13 @@ def _describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0
 class PrefilledStateGuard:
     def __init__(self, loader: AnalysisLoader) -> None:
         self._loader = loader
+        self._checked_extrema: set[object] = set()
         self._accepted_entries: set[_Entry] = set()
         self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
 
     def run_analysis(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
         """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state."""
-        outputs = run_chunk()
+        outputs = self._check_extrema(run_chunk, reset_state, run_chunk())
         self._check_returned_containers(outputs)
         if not (entries := self._list_entries()):
             return outputs
@@ -139,6 +193,46 @@ class PrefilledStateGuard:
         }
         self._accepted_names |= names
         return outputs
+
+    def _check_extrema(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any) -> Any:
+        """Refuse a `Max` or `Min` whose value the client left in a variable that a more extreme value would replace.
+
+        Such a value affects the result only if no chunk exceeds it, so one chunk per output is checked.
+        """
+        for output_key, number in _read_extrema(outputs).items():
+            if output_key in self._checked_extrema or not number or not math.isfinite(number):
+                continue
+            self._checked_extrema.add(output_key)
+            if not (keys_by_record := self._find_client_number(number)):
+                continue
+            names: set[str] = set()
+            limits = []
+            self._loader.restore_records(kept_records=())
+            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+                with suppress(Exception):  # A constant, unlike a running extremum, may have to be finite.
+                    for record, keys in keys_by_record.items():
+                        keys[:] = set(keys).intersection(_find_number(record, number))
+                        limits.append(_clear_extremum(record, keys, is_maximum=output_key[1]))
+                    new_number = _read_extrema(run_chunk())[output_key]
+                    if new_number != number and new_number not in limits:
+                        for record, keys in keys_by_record.items():
+                            replaced_keys = set(keys).intersection(_find_number(record, new_number))
+                            names |= self._list_names([(record, _get_entry_key(record, key)) for key in replaced_keys])
+                reset_state()
+                outputs = run_chunk()
+            if names and _read_extrema(outputs).get(output_key) == number:
+                raise _build_refusal(names)
+        return outputs
+
+    def _find_client_number(self, number: float) -> dict[Record, list[Any]]:
+        snapshot, keys_by_record = self._loader.snapshot, {}
+        for record, origin in snapshot.origins.items():
+            keys = _find_number(record, number)
+            if origin is not Origin.CLIENT:
+                keys = [key for key in keys if (id(record.owner), key) in snapshot.client_bindings]
+            if keys:
+                keys_by_record[record] = keys
+        return keys_by_record
 
     def _check_returned_containers(self, outputs: Any) -> None:
         """Refuse old entries beside modified ones, such as those of another data set. A probe would not show them."""

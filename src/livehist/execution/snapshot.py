@@ -77,6 +77,7 @@ class Snapshot:
         self._library_objects = library_objects
         self._objects: dict[int, object] = {}  # Holding each object keeps its ID unique.
         self._parent_objects: dict[int, object] = {} if parent is None else parent._objects
+        self._library_container_ids: set[int] = set()
         self._tables: list[_Table] = []
         self._generator_records: list[Record] = []
         self._code_strings: set[str] = set()
@@ -105,7 +106,7 @@ class Snapshot:
         return [value for name, value in namespace.items() if name not in _INTERPRETER_GLOBALS]
 
     def add_values(self, values: Iterable[Any], origin: Origin) -> None:
-        while level := self._select_new_objects(values):
+        while level := self._select_new_objects(values, origin):
             children: list[Iterable[Any]] = []
             if len(rows := [value for value in level if type(value) in (dict, list)]) >= _MIN_TABLE_ROW_COUNT:
                 self._tables.append(_Table(rows, origin))
@@ -122,6 +123,7 @@ class Snapshot:
             if names := self._code_strings - recorded_names - set(_INTERPRETER_GLOBALS):
                 recorded_names |= names
                 self.origins[record := records.LibraryAttributeRecord(owner, names)] = Origin.PACKAGE
+                self._add_library_containers(record.list_children())
                 self.add_values(record.list_children(), Origin.PACKAGE)
                 owners += filter(self._is_library_namespace, record.list_children())
 
@@ -160,7 +162,15 @@ class Snapshot:
             value = None if value.__module__ == "__main__" else sys.modules.get(value.__module__)
         return issubclass(type(value), ModuleType) and vars(value) in self._library_objects
 
-    def _select_new_objects(self, values: Iterable[Any]) -> list[Any]:
+    def _add_library_containers(self, values: Iterable[Any]) -> None:
+        """Save those of `values`, which the analysis names or holds, that are containers like `ak.behavior`."""
+        for value in filter(object_graph.is_restorable_container, values):
+            if value in self._library_objects and id(value) not in self._library_container_ids:
+                self._library_container_ids.add(id(value))
+                children = self._add_object(value, Origin.PACKAGE)
+                self.add_values(itertools.filterfalse(callable, children), Origin.PACKAGE)
+
+    def _select_new_objects(self, values: Iterable[Any], origin: Origin) -> list[Any]:
         objects = {id(value): value for value in values if type(value) not in SCALAR_TYPES}
         for known_objects in (self._objects, self._parent_objects):
             for key in objects.keys() & known_objects.keys():
@@ -168,7 +178,9 @@ class Snapshot:
         self._objects |= objects
         for key in self._library_objects.select_ids(objects.keys()):
             if not issubclass(type(objects[key]), type | ModuleType | FunctionType):
-                del objects[key]
+                value = objects.pop(key)
+                if origin is not Origin.PACKAGE:
+                    self._add_library_containers([value])
         return list(objects.values())
 
     def _add_object(self, value: Any, origin: Origin) -> list[Any]:

@@ -5,11 +5,13 @@ A record is shallow: it holds references to the objects inside its `owner`, and 
 
 import array
 import copy
+import decimal
 import io
 import operator
 import os
 import pickle
 import random
+import sys
 from abc import ABC, abstractmethod
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -154,6 +156,41 @@ class EnvironmentRecord(MappingRecord):
     def write_contents(self, contents: dict[bytes, bytes]) -> None:
         os.environb.clear()
         os.environb.update(contents)
+
+
+class SettingRecord(Record):
+    """A setting of the process that is not in a Python object. `owner` is the function that reads it."""
+
+    def __init__(self, get_setting: Callable[[], Any], set_setting: Callable[[Any], object]) -> None:
+        self._set_setting = set_setting
+        super().__init__(get_setting)
+
+    def read_contents(self) -> Any:
+        return self.owner()
+
+    def write_contents(self, contents: Any) -> None:
+        self._set_setting(contents)
+
+
+def create_process_records() -> list[Record]:
+    return [
+        EnvironmentRecord(os.environ),
+        SettingRecord(np.geterr, lambda modes: np.seterr(**modes)),
+        SettingRecord(np.get_printoptions, lambda options: np.set_printoptions(**options)),
+        SettingRecord(sys.getrecursionlimit, sys.setrecursionlimit),
+        SettingRecord(
+            lambda: decimal.getcontext().__reduce__()[1],
+            lambda arguments: decimal.setcontext(decimal.Context(*arguments)),
+        ),
+    ]
+
+
+class CtypesNumberRecord(Record):
+    def read_contents(self) -> Any:
+        return self.owner.value
+
+    def write_contents(self, contents: Any) -> None:
+        self.owner.value = contents
 
 
 class CollectionRecord(Record):
