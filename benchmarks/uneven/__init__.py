@@ -1,0 +1,1 @@
+"""Uneven data and open traffic, on one machine or on many. Every result is checked."""

@@ -1,0 +1,99 @@
+"""Reach a cluster, submit a query and watch it as an analyst would. Only the public API is used."""
+
+import contextlib
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+import livehist
+from benchmarks.uneven.edits import build_edited_analysis
+from benchmarks.uneven.layout import SITE_COUNT, add_layout_arguments, format_file_name, get_worker_root
+from livehist.errors import LivehistError, NotFoundError
+
+
+@dataclass
+class QueryRun:
+    """Times are in seconds since Unix time `submitted_at`. `progress` has (time, fraction of events) of each view."""
+
+    submitted_at: float
+    status: str = "refused"
+    seconds: float = 0.0
+    progress: list[tuple[float, float]] = field(default_factory=list)
+    timeline: list[tuple[float, str]] = field(default_factory=list)
+    usage: object = None
+
+    @property
+    def max_gap(self):
+        """The longest wait for more coverage, from submission to the end."""
+        return np.diff([0.0, *(seconds for seconds, _ in self.progress), self.seconds]).max()
+
+
+def add_cluster_arguments(parser):
+    add_layout_arguments(parser)
+    parser.add_argument("--checksums", type=Path, required=True, help="written by benchmarks.uneven.reference")
+    parser.add_argument("--local", type=Path, metavar="DIRECTORY", help="start a cluster on the roots in DIRECTORY")
+    parser.add_argument("--metrics", nargs="*", default=[], metavar="HOST:PORT", help="nodes whose load to report")
+
+
+@contextlib.contextmanager
+def open_cluster(directory, layout):
+    """Yield the administrator's arguments for `connect`. Without `directory`, LIVEHIST_CONFIG has them."""
+    if directory is None:
+        yield {}
+        return
+    indexes = np.arange(layout.worker_count).reshape(SITE_COUNT, -1)
+    roots = {f"site{site}": [get_worker_root(directory, index) for index in row] for site, row in enumerate(indexes)}
+    with livehist.LocalCluster(dict.fromkeys(roots), layout.workers_per_site, worker_roots=roots) as cluster:
+        yield {"url": cluster.url, "token": cluster.token}
+
+
+def register_files(client, name, file_indexes):
+    try:
+        return client.get_dataset(name)
+    except NotFoundError:
+        return client.register_dataset(name, list(map(format_file_name, file_indexes)))
+
+
+def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None, **options):
+    """Return the run and the final view, or None for a query without a result.
+
+    `outputs` limits the live views to some keys. The query is cancelled after `cancel_after` seconds.
+    """
+    analysis = build_edited_analysis(name)
+    run, view, sequence, event_count = QueryRun(time.time()), None, -1, 0
+    try:
+        query = client.submit(analysis, dataset, **options)
+    except LivehistError as error:
+        print(f"{name} was refused: {error}")
+        return run, None
+    while view is None or not view.status.is_final:
+        if (remaining_seconds := run.submitted_at + cancel_after - time.time()) <= 0:
+            query.cancel()
+        view = query.get_view(sequence, min(max(remaining_seconds, 0.1), 10), outputs)
+        if view is None:
+            continue
+        if view.status in ("complete", "incomplete") and outputs is not None:
+            view = query.get_view()
+        has_progress = view.event_count > event_count and view.outputs is not None  # Decoding counts too.
+        run.seconds, sequence, event_count = time.time() - run.submitted_at, view.sequence, view.event_count
+        if has_progress:
+            run.progress.append((run.seconds, view.event_count / view.total_event_count))
+            if on_view is not None:
+                on_view(view)
+    run.status, run.usage, run.timeline = str(view.status), view.info.usage, query.get_timeline()
+    if view.status in ("failed", "incomplete"):
+        print(f"{name} ended {view.status}: {(view.info.error or view.missing[0].reason)[-300:]}")
+    return run, view if view.status in ("complete", "incomplete") else None
+
+
+def describe_usage(usages, slot_count):
+    def sum_field(name):
+        return sum(getattr(usage, name) for usage in usages)
+
+    parts = ("cpu", "slot", "startup", "read", "merge")
+    seconds = ", ".join(f"{name} {sum_field(f'{name}_seconds') / slot_count:.2f}" for name in parts)
+    byte_counts = np.array([sum_field(f"{name}_bytes") for name in ("node", "site", "remote")])
+    node, site, remote = byte_counts / max(1, byte_counts.sum())
+    return f"seconds per slot: {seconds}; bytes from node {node:.0%}, site {site:.0%}, other sites {remote:.0%}"
