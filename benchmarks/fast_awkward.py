@@ -13,8 +13,8 @@ from benchmarks.engines.launcher import TUNING_VARIABLES
 from benchmarks.engines.queries import get_analysis
 from benchmarks.reference import check_outputs
 from benchmarks.workloads import HeavyAnalysis, process_light
+from livehist.environment.profile import build_profile_environment
 from livehist.events.generator import write_file
-from livehist.execution.profile import build_profile_environment
 from livehist.fast_awkward import patches
 
 RUN_COUNT = 9

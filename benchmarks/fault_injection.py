@@ -54,7 +54,7 @@ def throttle_executors(workers):
             slice_seconds = time.monotonic() - resumed_at
 
     children = _list_children(worker.pid for worker in workers)
-    template_pids = [pid for pid in children if "livehist.execution" in psutil.Process(pid).cmdline()]
+    template_pids = [pid for pid in children if "livehist.executor" in psutil.Process(pid).cmdline()]
     if len(template_pids) != len(workers):
         raise RuntimeError(f"found {len(template_pids)} executor templates, expected {len(workers)}")
     is_ended = threading.Event()

@@ -9,7 +9,7 @@ import loky
 import numpy as np
 import uproot
 
-from livehist.execution.profile import build_profile_environment
+from livehist.environment.profile import build_profile_environment
 
 STEP_SIZE = 125_000
 # Plain addition rounds differently from an exact sum. One event more or less changes a bin by far more than this.

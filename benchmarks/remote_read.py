@@ -20,13 +20,13 @@ from livehist.catalog.file_service import FileService
 from livehist.deploy.allocator import configure_allocator
 from livehist.deploy.certificates import CertificateAuthority
 from livehist.events.files import describe_file
-from livehist.execution.bundle import build_bundle
-from livehist.execution.pool import ExecutorPool
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
+from livehist.shipping.bundle import build_bundle
 from livehist.transport.credentials import TlsFiles, load_node_credentials
 from livehist.transport.tcp import TcpNetwork
+from livehist.worker.executors.pool import ExecutorPool
 
 FILE_COUNT = 49
 REPEAT_COUNT = 5

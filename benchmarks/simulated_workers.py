@@ -26,8 +26,7 @@ from benchmarks.workloads import WEIGHT_VARIATION_COUNT
 from livehist.deploy.allocator import configure_allocator
 from livehist.deploy.config import load_config
 from livehist.deploy.files import raise_file_limit
-from livehist.execution.interface import PacketResult
-from livehist.execution.profile import get_profile
+from livehist.environment.profile import get_profile
 from livehist.model.catalog_messages import DescribeFiles, Descriptions, ListFiles, Listing
 from livehist.model.codec import decode, encode
 from livehist.model.control_messages import Directive, Report
@@ -38,6 +37,7 @@ from livehist.outputs.tree import Outputs
 from livehist.transport.credentials import Credentials
 from livehist.transport.interface import Reply
 from livehist.transport.tcp import TcpNetwork
+from livehist.worker.executors.interface import PacketResult
 from livehist.worker.server import WorkerServer
 
 EVENTS_PER_FILE = 40_000

@@ -14,7 +14,6 @@ from pyroaring import BitMap
 
 from benchmarks.fault_injection import SLOWDOWN_FACTOR
 from livehist.deploy.topology import order_submaster_addresses
-from livehist.execution.interface import PacketResult
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import GetView, Submit
 from livehist.model.codec import encode
@@ -22,6 +21,7 @@ from livehist.model.files import FileRecord
 from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
 from livehist.outputs.partial import Partial, warm_up
 from livehist.outputs.tree import Outputs
+from livehist.worker.executors.interface import PacketResult
 from tests.simulation.analysis import compute_checksum, decode_partial, get_nominal_size
 from tests.simulation.cluster import ADMIN_TOKEN, PROFILE, Cluster
 from tests.simulation.kernel import Clock

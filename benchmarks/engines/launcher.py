@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.datasets import create_links
-from livehist.execution.profile import build_profile_environment
+from livehist.environment.profile import build_profile_environment
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # The module and the form of the analyses of each engine.

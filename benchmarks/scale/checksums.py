@@ -16,7 +16,7 @@ import numpy as np
 from benchmarks.reference import compute_sum
 from benchmarks.scale.shards import EVENTS_PER_FILE, parse_file_index, write_scale_file
 from benchmarks.workloads import HeavyAnalysis, process_light, process_typical
-from livehist.execution.profile import build_profile_environment
+from livehist.environment.profile import build_profile_environment
 
 ANALYSES = {"light": process_light, "typical": process_typical, "heavy": HeavyAnalysis(scale_count=1)}
 PROJECTION_COUNT = 2

@@ -11,7 +11,7 @@ from benchmarks.uneven.blocks import flatten_collections, sample_pool
 from benchmarks.uneven.checksums import compute_checksum
 from benchmarks.uneven.edits import build_edited_analysis
 from benchmarks.uneven.layout import BLOCK_SIZE, HEAVY_BLOCKS
-from livehist.execution.profile import build_profile_environment
+from livehist.environment.profile import build_profile_environment
 
 DEFAULT_ANALYSES = ("scan", "dimuon", "medium", "regions", "variations", "combinatorics", "typical", "variations_200mb")
 

@@ -10,7 +10,7 @@ _MODULE_BY_NAME = {
     "Query": "livehist.client.query",
     "LocalCluster": "livehist.deploy.local_cluster",
     "set_decompression_cache": "livehist.events.frame_cache",
-    "run_local": "livehist.execution.local",
+    "run_local": "livehist.local.run",
     "jit": "livehist.compiled.decorator",
     "show": "livehist.web.widget",
     "Column": "livehist.outputs.column",

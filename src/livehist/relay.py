@@ -6,8 +6,8 @@ from typing import Protocol
 from cachetools import LRUCache
 
 from livehist import metrics
+from livehist.environment.profile import check_profile
 from livehist.errors import OutputError, VersionMismatchError
-from livehist.execution.profile import check_profile
 from livehist.model.codec import decode
 from livehist.model.control_messages import Directive
 from livehist.model.node_messages import GetArtifacts

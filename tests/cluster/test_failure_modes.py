@@ -16,8 +16,8 @@ import pytest
 import uproot
 
 import livehist
+from livehist.environment import profile
 from livehist.errors import VersionMismatchError
-from livehist.execution import profile
 from tests.event_files import build_columns, write_parquet, write_rntuple, write_ttree
 from tests.storage_servers import start_https_server
 from tests.unit.execution_fixtures import create_project  # noqa: F401

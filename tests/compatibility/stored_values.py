@@ -5,7 +5,7 @@ from contextlib import closing
 
 import msgspec
 
-from livehist.execution.profile import get_profile
+from livehist.environment.profile import get_profile
 
 
 def convert_to_json(value):

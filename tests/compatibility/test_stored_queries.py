@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import livehist
-from livehist.execution.profile import get_profile
+from livehist.environment.profile import get_profile
 from tests.compatibility import pickled_analyses  # noqa: F401  It defines the stored accumulator class.
 from tests.compatibility.stored_values import convert_to_json, replace_library_versions
 

@@ -8,11 +8,11 @@ from pyroaring import BitMap
 
 from livehist.catalog.remote import read_remote_ranges
 from livehist.errors import LivehistError, OutputError, ReadError
-from livehist.execution.interface import PacketResult
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.outputs.partial import Partial
 from livehist.transport.interface import Reply
+from livehist.worker.executors.interface import PacketResult
 from tests.simulation.analysis import analyze_chunk
 from tests.simulation.kernel import Violation
 

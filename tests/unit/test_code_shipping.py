@@ -9,10 +9,10 @@ import time
 import pytest
 
 from livehist.errors import InvalidRequestError, QueryFailedError
-from livehist.execution import bundle_files
-from livehist.execution.bundle import build_bundle
-from livehist.execution.protocol import AnalysisHeader
+from livehist.executor.protocol import AnalysisHeader
 from livehist.model.codec import decode
+from livehist.shipping import bundle_files
+from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 
@@ -133,7 +133,7 @@ def test_registry_that_another_module_fills_is_not_a_setting(project):
 def test_digest_is_equal_in_different_processes(project):
     source = """
         import dataclasses, hist, livehist, numba
-        from livehist.execution.bundle import build_bundle
+        from livehist.shipping.bundle import build_bundle
         TRIGGERS = {"IsoMu24", "IsoMu27", "Mu50", "Ele32"}
         @numba.njit
         def double(value): return 2 * value

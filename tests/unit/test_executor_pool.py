@@ -26,14 +26,14 @@ from livehist.catalog.file_service import FileService
 from livehist.errors import UnavailableError
 from livehist.events.files import describe_file
 from livehist.events.reader import MAX_READAHEAD_COUNT
-from livehist.execution.bundle import build_bundle
-from livehist.execution.pool import ExecutorPool
-from livehist.execution.processes import MAX_PRINTED_BYTES
 from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Code, FailureKind, Job, QueryOptions
+from livehist.shipping.bundle import build_bundle
 from livehist.tasks import run_all
 from livehist.transport.interface import Request, Response
+from livehist.worker.executors.pool import ExecutorPool
+from livehist.worker.executors.processes import MAX_PRINTED_BYTES
 
 MEMORY_LIMIT_BYTES = 512 << 20
 MAX_IDLE_COUNT = 4

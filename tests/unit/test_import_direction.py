@@ -47,5 +47,5 @@ def test_packages_import_only_from_rows_above_their_own():
 
 
 def test_submitting_client_does_not_import_numba():
-    source = "import sys, livehist.client.client, livehist.execution.bundle; print('numba' in sys.modules)"
+    source = "import sys, livehist.client.client, livehist.shipping.bundle; print('numba' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", source], text=True).strip() == "False"

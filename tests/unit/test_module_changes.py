@@ -11,7 +11,7 @@ import pytest
 
 from livehist.cli import analysis as cli_analysis
 from livehist.errors import InvalidRequestError, QueryFailedError
-from livehist.execution.bundle import build_bundle
+from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 PRELUDE = "import collections, dataclasses, functools, hist, numba, numpy, pathlib, threading, types\n"

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 import livehist
+from livehist.environment.profile import build_profile_environment, check_client_profile, check_profile, get_profile
 from livehist.errors import VersionMismatchError
-from livehist.execution.numba_cache import SharingDispatcher
-from livehist.execution.profile import build_profile_environment, check_client_profile, check_profile, get_profile
+from livehist.executor.numba_cache import SharingDispatcher
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 

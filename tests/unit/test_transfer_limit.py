@@ -3,8 +3,8 @@ import asyncio
 import numpy as np
 import pytest
 
-from livehist.execution import transfer_limit
-from livehist.execution.transfer_limit import TransferLimit
+from livehist.worker.executors import transfer_limit
+from livehist.worker.executors.transfer_limit import TransferLimit
 
 
 async def receive_payload():

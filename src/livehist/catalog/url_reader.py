@@ -14,9 +14,9 @@ from msgspec import Struct
 
 from livehist.errors import InvalidRequestError, LivehistError, ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, FileHandle, StaleHandleError, get_backend
-from livehist.execution.channel import BlockingChannel
 from livehist.model.codec import Buffer
 from livehist.model.files import is_url
+from livehist.system.channel import BlockingChannel
 
 
 class _Request(Struct):

@@ -24,7 +24,7 @@ from livehist.catalog.scanner_pool import (
     start_scanner_process,
 )
 from livehist.errors import UnavailableError
-from livehist.execution.environment import build_template_environment
+from livehist.executor.environment import build_template_environment
 from livehist.system.access_rules import list_credential_paths, list_home_directories
 
 

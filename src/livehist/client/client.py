@@ -161,9 +161,9 @@ class Client:
         `options` are the fields of `QueryOptions`.
         """
         # Imported here because clients that only inspect the cluster should start quickly.
-        from livehist.execution.bundle import build_bundle
-        from livehist.execution.environment import attach_environment
-        from livehist.execution.profile import get_profile
+        from livehist.environment.profile import get_profile
+        from livehist.executor.environment import attach_environment
+        from livehist.shipping.bundle import build_bundle
 
         metadata_by_dataset, query_options = _build_metadata_by_dataset(datasets), _build_options(options)
         code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)

@@ -14,14 +14,14 @@ from livehist.catalog.url_scanner import UrlPolicy
 from livehist.client.settings import get_settings_path
 from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.deploy.metadata_store import open_metadata_store
-from livehist.execution.interface import FetchArtifacts
-from livehist.execution.pool import ExecutorPool
-from livehist.execution.profile import get_profile
+from livehist.environment.profile import get_profile
 from livehist.master.server import MasterServer
 from livehist.storage.blobs import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.transport.interface import Handler, Network
+from livehist.worker.executors.interface import FetchArtifacts
+from livehist.worker.executors.pool import ExecutorPool
 from livehist.worker.server import WorkerServer
 
 

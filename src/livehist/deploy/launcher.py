@@ -15,7 +15,7 @@ import psutil
 from livehist.deploy.config import load_config
 from livehist.deploy.daemon import run_node
 from livehist.deploy.service_process import serve_parent
-from livehist.execution.profile import get_profile
+from livehist.environment.profile import get_profile
 from livehist.outputs.partial import warm_up
 from livehist.system.linux import set_parent_death_signal, set_process_option
 

@@ -6,8 +6,8 @@ import time
 from msgspec.structs import replace
 
 from livehist.catalog import catalog
+from livehist.environment.profile import check_client_profile
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
-from livehist.execution.profile import check_client_profile
 from livehist.master.machine import MasterMachine
 from livehist.master.query_runner import QueryRunner
 from livehist.master.query_table import QueryTable

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from cachetools import LRUCache
 from pyroaring import BitMap
 
+from livehist.environment.profile import check_profile
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
-from livehist.execution.profile import check_profile
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.commit_queue import CommitQueue
 from livehist.master.committer import LOAD_RETRY_SECONDS, Committer

@@ -12,7 +12,6 @@ from pyroaring import BitMap
 from livehist import metrics
 from livehist.catalog.file_service import FileService
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError
-from livehist.execution.interface import Executors, FetchArtifacts, PacketResult
 from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Notice, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial
@@ -24,6 +23,7 @@ from livehist.scheduling.parent import MAX_TICK_GAP_SECONDS
 from livehist.scheduling.ticker import call_periodically
 from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
+from livehist.worker.executors.interface import Executors, FetchArtifacts, PacketResult
 from livehist.worker.machine import CancelWork, Deliver, ReleaseChunks, ShortenPacket, Work, WorkerMachine
 
 TICK_SECONDS = 0.1

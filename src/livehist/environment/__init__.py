@@ -1,0 +1,1 @@
+"""The libraries and numeric settings under which analyses run."""

@@ -1,0 +1,1 @@
+"""The template and executor processes. Only executors run user code."""

@@ -1,0 +1,177 @@
+"""The executor's side of code shipping: it loads the analysis once, and resets its state before each chunk."""
+
+import gc
+import importlib
+import linecache
+import pickle
+import sys
+from collections.abc import Container, Iterator
+from contextlib import contextmanager
+from importlib.machinery import ExtensionFileLoader
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from livehist.executor.function_caches import FunctionCaches
+from livehist.executor.global_generators import get_global_state, seed_global_generators
+from livehist.executor.import_hook import ImportHook
+from livehist.executor.object_graph import LibraryObjects
+from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY, AnalysisArtifact
+from livehist.executor.snapshot import Origin, Snapshot
+from livehist.executor.state_records import MappingRecord, Record, create_process_records, list_changed_keys
+from livehist.executor.working_directory import WorkingDirectory
+from livehist.model.codec import decode
+from livehist.shipping.behaviors import list_behavior_data
+from livehist.shipping.module_changes import list_changed_variables
+from livehist.shipping.module_settings import apply_settings
+from livehist.shipping.pickling import AnalysisUnpickler
+from livehist.shipping.random_state import mix_seed
+
+_IMPORT_SEED = bytes(16)
+
+
+@contextmanager
+def _pause_garbage_collection() -> Iterator[None]:
+    """Loading allocates many objects and frees few, so each collection would traverse them in vain."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
+
+
+class AnalysisLoader:
+    """Loads the analysis in `code_directory` into this process, which must never load another.
+
+    `analysis` and `snapshot` are valid after `reset_state`.
+    """
+
+    def __init__(
+        self, code_directory: Path, working_directory: WorkingDirectory, library_objects: LibraryObjects
+    ) -> None:
+        self.analysis: Any = None
+        self.snapshot = Snapshot(library_objects)
+        self._artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
+        self._working_directory = working_directory
+        self._library_objects = library_objects
+        self._import_hook = ImportHook(code_directory / FILES_DIRECTORY, self._observe_import)
+        self._function_caches = FunctionCaches()
+        self._package_names = {name for name in self._artifact.libraries if name not in sys.modules}
+        self._package_names -= sys.stdlib_module_names
+        self._seed = _IMPORT_SEED
+        self._changed_records: list[Record] | None = None
+        self._has_reported_reload = False
+        for filename, lines in self._artifact.source_lines.items():
+            all_lines = [lines.get(number, "\n") for number in range(1, max(lines) + 1)]
+            linecache.cache[filename] = (0, None, all_lines, filename)
+
+    def list_changed_records(self) -> list[Record]:
+        """Return what the last call of `analysis`, which must have ended, has changed."""
+        if self._changed_records is None:
+            self._changed_records = self.snapshot.list_changed_records()
+        return self._changed_records
+
+    def reset_state(self, seed: bytes) -> None:
+        """Give the analysis and its modules the state that they had when loaded, and mix `seed` into generators."""
+        self._seed = seed
+        self.snapshot.restore_state(self.list_changed_records())
+        for name, module in self._import_hook.list_shipped_modules().items():
+            if vars(module) not in self.snapshot:
+                self.snapshot.problem = f"the import of {name} was not observed, for example in another thread"
+        if self.analysis is None or self.snapshot.problem is not None:
+            if self.analysis is not None and not self._has_reported_reload:
+                self._has_reported_reload = True
+                message = f"livehist: the analysis's modules are imported again for each chunk: {self.snapshot.problem}"
+                print(message, file=sys.stderr)
+            with _pause_garbage_collection():
+                self._load_analysis()
+        self._prepare_call()
+
+    def restore_records(self, kept_records: Container[Record]) -> None:
+        """Like `reset_state`, but keep the changes to `kept_records`, and those that only loading again would undo."""
+        self.snapshot.restore_state(record for record in self.list_changed_records() if record not in kept_records)
+        self._prepare_call()
+
+    def _prepare_call(self) -> None:
+        self._changed_records = None
+        self._working_directory.enter_directory()
+        self._function_caches.start_chunk(self.snapshot, int.from_bytes(self._seed))
+        seed_global_generators(self._seed)
+        mix_seed(self.snapshot.list_generators(), int.from_bytes(self._seed))
+
+    def _load_analysis(self) -> None:
+        self.analysis, self.snapshot = None, Snapshot(self._library_objects)
+        self._working_directory.enter_directory()
+        seed_global_generators(_IMPORT_SEED)
+        for name in self._import_hook.list_shipped_modules():
+            del sys.modules[name]
+        for name, literals in self._artifact.assigned_constants.items():
+            apply_settings(importlib.import_module(name), literals)
+        analysis = AnalysisUnpickler(self._artifact.pickled_analysis).load()
+        self._extend_snapshot(analysis)
+        self.snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
+        if not self._has_reported_reload:
+            gc.freeze()  # The state lasts as long as the process.
+        self._working_directory.accept_files()
+        self.analysis = analysis
+
+    def _list_package_modules(self) -> dict[str, ModuleType]:
+        """Return the modules of the installed packages that the analysis imports and whose whole state is reset.
+
+        The state of a package with extension modules is partly out of reach, and resetting the rest could corrupt it.
+        """
+        modules: dict[str, ModuleType] = {}
+        for package_name in (self._package_names | self._import_hook.local_package_names) & sys.modules.keys():
+            members = {
+                name: module
+                for name, module in sys.modules.copy().items()
+                if name.partition(".")[0] == package_name and isinstance(module, ModuleType)
+            }
+            if not any(isinstance(vars(item).get("__loader__"), ExtensionFileLoader) for item in members.values()):
+                modules |= members
+        return modules
+
+    def _extend_snapshot(self, analysis: Any) -> None:
+        snapshot = self.snapshot
+        packages, shipped_modules = self._list_package_modules(), self._import_hook.list_shipped_modules()
+        self._library_objects.add_modules(excluded_names=[*packages, *shipped_modules])
+        package_values, module_values = (
+            [value for module in modules.values() for value in snapshot.add_namespace(vars(module), origin)]
+            for modules, origin in ((packages, Origin.PACKAGE), (shipped_modules, Origin.MODULE))
+        )
+        snapshot.add_values(package_values, Origin.PACKAGE)
+        for variable in list_changed_variables(analysis) if self.analysis is None else ():
+            owner, name = variable.find_owner()
+            snapshot.client_bindings.add((id(owner if isinstance(owner, type) else vars(owner)), name))
+            snapshot.add_values([variable.get_value()], Origin.CLIENT)
+        snapshot.add_values(module_values, Origin.MODULE)
+        snapshot.add_values([analysis], Origin.CLIENT)
+        for behavior, key in list_behavior_data() if self.analysis is None else ():
+            snapshot.client_bindings.add((id(behavior), key))
+            snapshot.add_values([behavior[key]], Origin.CLIENT)
+        library_names = {"__main__", "builtins", *self._artifact.libraries} - packages.keys()
+        snapshot.add_library_attributes(sys.modules[name] for name in sorted(library_names) if name in sys.modules)
+
+    @contextmanager
+    def _observe_import(self, name: str) -> Iterator[None]:
+        """Make the effects of an import during a chunk part of the initial state, since no later chunk repeats it."""
+        if self.analysis is None:
+            yield
+            return
+        snapshot = self.snapshot
+        earlier_changes, random_state = snapshot.read_changes(), pickle.dumps(get_global_state())
+        generator_count = len(snapshot.list_generators())
+        yield
+        for record, contents in snapshot.read_changes().items():
+            if record not in earlier_changes:
+                record.saved = contents
+            elif isinstance(record, MappingRecord):
+                keys = list_changed_keys(earlier_changes[record], contents)
+                record.saved |= {key: contents[key] for key in keys if key in contents}
+        self._extend_snapshot(self.analysis)
+        mix_seed(new_generators := snapshot.list_generators()[generator_count:], int.from_bytes(self._seed))
+        if name in self._import_hook.shipped_names:
+            if new_generators or random_state != pickle.dumps(get_global_state()):
+                snapshot.problem = f"{name} uses random numbers, and is imported inside a function"
+            elif any(snapshot.origins[record] is not Origin.CLIENT for record in earlier_changes):
+                snapshot.problem = f"{name} is imported inside a function, after a change to another module"

@@ -1,0 +1,306 @@
+"""Refusal of an accumulator that already had entries at submission, which every chunk would count again.
+
+Having entries and being modified is not enough: that also describes a memo cache, a reused buffer and a list of
+timings. Such state is refused only if the outputs change when it is carried over from one call to the next.
+"""
+
+import io
+import math
+import numbers
+from collections.abc import Callable, Iterator, Mapping, Sized
+from contextlib import redirect_stderr, redirect_stdout, suppress
+from types import FunctionType
+from typing import Any
+
+import boost_histogram
+import numpy as np
+
+from livehist.executor import state_records as records
+from livehist.executor.failures import AnalysisRefusedError
+from livehist.executor.loader import AnalysisLoader
+from livehist.executor.object_graph import get_attribute_dict
+from livehist.executor.snapshot import Origin, Snapshot
+from livehist.executor.state_records import Record
+from livehist.outputs.extrema import Extremum, Max
+from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.value_digests import compute_digest
+
+_MAX_DEPTH = 8
+_CONFIRMATION_COUNT = 5  # A rounded timing can differ in one probe by chance.
+
+# A record, and the key of one of its entries or `_ALL_ENTRIES`.
+_Entry = tuple[Record, Any]
+_ALL_ENTRIES = object()
+
+
+def _has_entries(value: Any, depth: int = 0) -> bool:
+    """Return whether `value` differs from an empty accumulator."""
+    if isinstance(value, boost_histogram.Histogram):
+        value = np.asarray(value.view(flow=True))
+    if isinstance(value, np.ndarray) and value.dtype.hasobject:
+        value = value.tolist()
+    if isinstance(value, bool | str | bytes) or callable(value) or depth > _MAX_DEPTH:
+        return False
+    if isinstance(value, numbers.Number):
+        return bool(value)
+    if isinstance(value, (np.ndarray, *records.BUFFER_TYPES)):
+        return bool(np.asarray(value).ravel().view(np.uint8).any())
+    if isinstance(value, (Mapping, tuple, frozenset, *records.COLLECTION_TYPES)):
+        return any(_has_entries(item, depth + 1) for item in (value.values() if isinstance(value, Mapping) else value))
+    return len(value) > 0 if isinstance(value, Sized) else _has_entries(getattr(value, "__dict__", 0), depth + 1)
+
+
+def _has_grown(record: Record, snapshot: Snapshot) -> bool:
+    """Return whether a container has gained items of a type of which it already had some."""
+    if isinstance(record, records.CollectionRecord):
+        return 0 < len(record.saved) < len(record.read_contents())
+    if not isinstance(record, records.DictRecord) or id(record.owner) in snapshot.attribute_dict_ids:
+        return False
+    new_types = {_get_kind(value) for key, value in record.read_contents().items() if key not in record.saved}
+    return any(_get_kind(value) in new_types and _has_entries(value) for value in record.saved.values())
+
+
+def _get_kind(value: object) -> type:
+    return numbers.Number if isinstance(value, numbers.Number) else type(value)
+
+
+def _is_prefilled(old: Any, new: Any) -> bool:
+    """A string counts only if it was extended, since one that was replaced may be a flag."""
+    if isinstance(old, str | bytes):
+        return type(new) is type(old) and 0 < len(old) < len(new) and old in (new[: len(old)], new[-len(old) :])
+    return _has_entries(old)
+
+
+def _find_number(record: Record, number: float | None) -> list[Any]:
+    """Return the keys or indexes at which the owner of `record` now has `number`, or a `Max` or `Min` of it."""
+    if type(record) is records.ArrayRecord and record.saved.dtype.kind in "iuf":
+        return list(map(tuple, np.argwhere(record.get_array() == number)))
+    if not isinstance(record, records.MappingRecord) and not isinstance(record.owner, list):
+        return []
+    contents = record.read_contents()
+    items = contents.items() if isinstance(contents, dict) else enumerate(contents)
+    values = ((key, item.value if isinstance(item, Extremum) else item) for key, item in items)
+    return [key for key, value in values if isinstance(value, int | float | np.number) and value == number]
+
+
+def _clear_extremum(record: Record, keys: list[Any], is_maximum: bool) -> float:
+    """Write at `keys`, and return, the limit that any number replaces."""
+    contents, limit = record.read_contents(), -math.inf if is_maximum else math.inf
+    if isinstance(contents, np.ndarray) and contents.dtype.kind != "f":
+        limit = np.iinfo(contents.dtype).min if is_maximum else np.iinfo(contents.dtype).max
+    for key in keys:
+        contents[key] = type(contents[key])(limit) if isinstance(contents[key], Extremum) else limit
+    record.write_contents(contents)
+    return limit
+
+
+def _get_entry_key(record: Record, key: Any) -> Any:
+    return key if isinstance(record, records.MappingRecord) else _ALL_ENTRIES
+
+
+def _list_prefilled_keys(record: Record, snapshot: Snapshot) -> list[Any]:
+    if _has_grown(record, snapshot):
+        return [_ALL_ENTRIES]
+    if isinstance(record, records.MappingRecord):
+        keys = records.list_changed_keys(record.saved, contents := record.read_contents())
+        return [key for key in keys if _is_prefilled(record.saved.get(key), contents.get(key))]
+    if isinstance(record, records.CollectionRecord):
+        pairs = zip(record.saved, record.read_contents(), strict=False)
+        return [_ALL_ENTRIES] if any(old is not new and _is_prefilled(old, new) for old, new in pairs) else []
+    return [_ALL_ENTRIES] if _has_entries(record.saved) else []
+
+
+def _iter_output_nodes(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[tuple[Any, ...], Any, bool]]:
+    """Yield the path of each part of the outputs `value`, the part, and whether it is a leaf."""
+    is_leaf = len(path) > _MAX_DEPTH or not isinstance(value, Mapping | list | tuple)
+    yield path, value, is_leaf
+    if not is_leaf:
+        for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
+            yield from _iter_output_nodes(item, (*path, key))
+
+
+def _compute_leaf_digests(outputs: Any) -> dict[tuple[Any, ...], bytes]:
+    nodes = _iter_output_nodes(outputs)
+    return {path: compute_digest(value if is_leaf else len(value)) for path, value, is_leaf in nodes}
+
+
+def _read_extrema(outputs: Any, depth: int = 0) -> dict[tuple[tuple[Any, ...], bool], float | None]:
+    """Return the value of each `Max` and `Min` in `outputs`, by its path and whether it is a `Max`."""
+    if isinstance(outputs, Extremum):
+        return {((), isinstance(outputs, Max)): outputs.value}
+    if not isinstance(outputs, Mapping | tuple):  # Lists are concatenated, so their items are not merged.
+        return {}
+    if set(map(type, outputs.values() if isinstance(outputs, Mapping) else outputs)).issubset(SCALAR_TYPES):
+        return {}  # Avoids a call per key of a large counter.
+    items = outputs.items() if isinstance(outputs, Mapping) else enumerate(outputs)
+    return {
+        ((key, *path), is_maximum): value
+        for key, item in (items if depth < _MAX_DEPTH else ())
+        for (path, is_maximum), value in _read_extrema(item, depth + 1).items()
+    }
+
+
+def _holds_object(value: Any, target: object) -> bool:
+    """Return whether `value` is `target`, or refers to it without a name."""
+    if type(value) is tuple and any(item is target for item in value):
+        return True
+    return value is target or (not isinstance(value, type) and get_attribute_dict(value) is target)
+
+
+def _describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0) -> str:
+    """Return an expression such as `totals['dy']` or `processor.cutflow`."""
+    for function in (other.owner for other in snapshot.origins if type(other.owner) is FunctionType):
+        code = function.__code__
+        names = (*code.co_freevars, *reversed(code.co_varnames[: code.co_argcount]))
+        values = (*(function.__closure__ or ()), *reversed(function.__defaults__ or ()))
+        for name, value in zip(names, values, strict=False):
+            if value is record.owner:
+                return name
+    parents = (
+        _describe_entry(other, other_key, snapshot, depth + 1)
+        for other in snapshot.origins
+        if isinstance(other, records.MappingRecord) and depth < _MAX_DEPTH
+        for other_key, value in other.saved.items()
+        if other_key != "__dict__" and _holds_object(value, record.owner)
+    )
+    owner_name = next(parents, "")
+    if key is _ALL_ENTRIES:
+        return owner_name or f"a {type(record.owner).__qualname__}"
+    if isinstance(record, records.DictRecord) and id(record.owner) not in snapshot.attribute_dict_ids:
+        return f"{owner_name}[{key!r}]"
+    return f"{owner_name}.{key}".removeprefix(".")
+
+
+class PrefilledStateGuard:
+    def __init__(self, loader: AnalysisLoader) -> None:
+        self._loader = loader
+        self._checked_extrema: set[object] = set()
+        self._accepted_entries: set[_Entry] = set()
+        self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
+
+    def run_analysis(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
+        """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state."""
+        outputs = self._check_extrema(run_chunk, reset_state, run_chunk())
+        self._check_returned_containers(outputs)
+        if not (entries := self._list_entries()):
+            return outputs
+        snapshot, names = self._loader.snapshot, self._list_names(entries)
+        if not names <= self._accepted_names:
+            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+                outputs = self._probe_state(run_chunk, reset_state, outputs, names)
+        self._accepted_entries = {
+            entry for entry in (*self._accepted_entries, *entries) if entry[0] in snapshot.origins
+        }
+        self._accepted_names |= names
+        return outputs
+
+    def _check_extrema(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any) -> Any:
+        """Refuse a `Max` or `Min` whose value the client left in a variable that a more extreme value would replace.
+
+        Such a value affects the result only if no chunk exceeds it, so one chunk per output is checked.
+        """
+        for output_key, number in _read_extrema(outputs).items():
+            if output_key in self._checked_extrema or not number or not math.isfinite(number):
+                continue
+            self._checked_extrema.add(output_key)
+            if not (keys_by_record := self._find_client_number(number)):
+                continue
+            names: set[str] = set()
+            limits = []
+            self._loader.restore_records(kept_records=())
+            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+                with suppress(Exception):  # A constant, unlike a running extremum, may have to be finite.
+                    for record, keys in keys_by_record.items():
+                        keys[:] = set(keys).intersection(_find_number(record, number))
+                        limits.append(_clear_extremum(record, keys, is_maximum=output_key[1]))
+                    new_number = _read_extrema(run_chunk())[output_key]
+                    if new_number != number and new_number not in limits:
+                        for record, keys in keys_by_record.items():
+                            replaced_keys = set(keys).intersection(_find_number(record, new_number))
+                            names |= self._list_names([(record, _get_entry_key(record, key)) for key in replaced_keys])
+                reset_state()
+                outputs = run_chunk()
+            if names and _read_extrema(outputs).get(output_key) == number:
+                raise _build_refusal(names)
+        return outputs
+
+    def _find_client_number(self, number: float) -> dict[Record, list[Any]]:
+        snapshot, keys_by_record = self._loader.snapshot, {}
+        for record, origin in snapshot.origins.items():
+            keys = _find_number(record, number)
+            if origin is not Origin.CLIENT:
+                keys = [key for key in keys if (id(record.owner), key) in snapshot.client_bindings]
+            if keys:
+                keys_by_record[record] = keys
+        return keys_by_record
+
+    def _check_returned_containers(self, outputs: Any) -> None:
+        """Refuse old entries beside modified ones, such as those of another data set. A probe would not show them."""
+        snapshot, changed_records = self._loader.snapshot, self._loader.list_changed_records()
+        changed_ids = {id(record.owner) for record in changed_records if snapshot.origins[record] is Origin.CLIENT}
+        if not changed_ids:
+            return
+        pickled = {id(record.owner): record for record, origin in snapshot.origins.items() if origin is Origin.CLIENT}
+        nodes = {path: value for path, value, _ in _iter_output_nodes(outputs) if id(value) in pickled}
+        changed_paths = [path for path, value in nodes.items() if id(value) in changed_ids]
+        accumulator_paths = {path[:length] for path in changed_paths for length in range(len(path) + 1)} & nodes.keys()
+        for path, value in nodes.items():
+            record = pickled[id(value)]
+            if accumulator_paths.isdisjoint(path[:length] for length in range(len(path) + 1)):
+                continue
+            if _has_grown(record, snapshot):
+                raise _build_refusal(self._list_names([(record, _ALL_ENTRIES)]))
+            for key, item in record.saved.items() if isinstance(record, records.DictRecord) else ():
+                is_unchanged = dict.get(value, key) is item and id(item) not in changed_ids
+                if is_unchanged and isinstance(item, numbers.Number | np.ndarray | list | set) and _has_entries(item):
+                    raise _build_refusal(self._list_names([(record, key)]))
+
+    def _list_entries(self) -> list[_Entry]:
+        snapshot, entries = self._loader.snapshot, []
+        for record in self._loader.list_changed_records():
+            is_pickled = snapshot.origins[record] is Origin.CLIENT
+            if (is_pickled or snapshot.client_bindings) and (record, _ALL_ENTRIES) not in self._accepted_entries:
+                keys = _list_prefilled_keys(record, snapshot)
+                entries += [
+                    (record, key) for key in keys if is_pickled or (id(record.owner), key) in snapshot.client_bindings
+                ]
+        return [entry for entry in entries if entry not in self._accepted_entries]
+
+    def _list_names(self, entries: list[_Entry]) -> set[str]:
+        return {_describe_entry(record, key, self._loader.snapshot) for record, key in entries}
+
+    def _probe_state(
+        self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any, names: set[str]
+    ) -> Any:
+        """Return new outputs from the initial state, unless a reproducible output depends on the prefilled state."""
+        expected = _compute_leaf_digests(outputs)
+        for _ in range(_CONFIRMATION_COUNT):
+            self._carry_over_entries(self._list_entries())
+            try:
+                carried = _compute_leaf_digests(run_chunk())
+            except Exception:  # The analysis cannot run twice on this state, so no trial call has modified it.
+                carried = expected
+            reset_state()
+            repeated = _compute_leaf_digests(outputs := run_chunk())
+            expected = {
+                path: item for path, item in expected.items() if repeated.get(path) == item != carried.get(path)
+            }
+            if not expected:
+                return outputs
+        raise _build_refusal(names)
+
+    def _carry_over_entries(self, entries: list[_Entry]) -> None:
+        """Reset all state except `entries`."""
+        contents = {record: record.read_contents() for record, key in entries if key is not _ALL_ENTRIES}
+        self._loader.restore_records(kept_records={record for record, key in entries if key is _ALL_ENTRIES})
+        for record, values in contents.items():
+            carried = {key: values[key] for other, key in entries if other is record and key in values}
+            record.write_contents(record.saved | carried)
+
+
+def _build_refusal(names: set[str]) -> AnalysisRefusedError:
+    return AnalysisRefusedError(
+        f"it modifies or returns {', '.join(sorted(names))}, which had entries at submission, for example from a "
+        "trial call, so every chunk would count them again. Create that state inside the analysis, or empty it before "
+        "submitting: run its cell again, or call importlib.reload on its module."
+    )

@@ -1,0 +1,231 @@
+"""Detection and reversal of what a chunk changes in the analysis's state. See journal/fresh-analysis.md.
+
+Objects are restored in place, and only if they have changed. They therefore keep their identity and the memory that
+they share, and a table that is only read is never copied again.
+"""
+
+import enum
+import gc
+import itertools
+import sys
+from collections.abc import Iterable, Iterator
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+from livehist.executor import object_graph
+from livehist.executor import state_records as records
+from livehist.executor.object_graph import LibraryObjects
+from livehist.executor.state_records import Record
+from livehist.shipping.aliases import SCALAR_TYPES
+
+_MIN_TABLE_ROW_COUNT = 2000
+_INTERPRETER_GLOBALS = ("__builtins__", "__loader__", "__path__", "__spec__", "__warningregistry__")
+
+
+class Origin(enum.Enum):
+    PACKAGE = enum.auto()  # Created by the import of an installed package, which cannot be repeated.
+    MODULE = enum.auto()  # Created in the executor by shipped code.
+    CLIENT = enum.auto()  # Pickled by the client.
+
+
+def _iter_code_strings(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _iter_code_strings(constant)
+        elif isinstance(constant, str):
+            yield constant
+
+
+def _are_equal(first: object, second: object) -> bool:
+    try:
+        return first == second
+    except Exception:  # An item was replaced by one whose comparison has no truth value, such as an array.
+        return False
+
+
+class _Table:
+    """Many dicts and lists, which one `==` compares with their shallow copies far faster than a record each would."""
+
+    def __init__(self, rows: list[Any], origin: Origin) -> None:
+        self.origin = origin
+        self._rows, self._copies = rows, [row.copy() for row in rows]
+
+    def extract_changed_rows(self) -> Iterator[Record]:
+        if _are_equal(self._rows, self._copies):
+            return
+        for index, (row, saved) in enumerate(zip(self._rows, self._copies, strict=True)):
+            if not _are_equal(row, saved):
+                record = records.DictRecord(row) if type(row) is dict else records.CollectionRecord(row)
+                record.saved, self._rows[index], self._copies[index] = saved, None, None
+                yield record
+
+
+class Snapshot:
+    """The saved contents of all objects that are reachable from the added ones, except those of `parent`.
+
+    `problem` describes an object whose changes cannot be detected. `attribute_dict_ids` identifies the dicts that hold
+    globals or attributes. `client_bindings` has the owner's ID and the name of each module variable that the client
+    has assigned.
+    """
+
+    def __init__(self, library_objects: LibraryObjects, parent: "Snapshot | None" = None) -> None:
+        self.origins: dict[Record, Origin] = {}
+        self.attribute_dict_ids: set[int] = set()
+        self.client_bindings: set[tuple[int, object]] = set()
+        self.problem: str | None = None
+        self._library_objects = library_objects
+        self._objects: dict[int, object] = {}  # Holding each object keeps its ID unique.
+        self._parent_objects: dict[int, object] = {} if parent is None else parent._objects
+        self._library_container_ids: set[int] = set()
+        self._tables: list[_Table] = []
+        self._generator_records: list[Record] = []
+        self._code_strings: set[str] = set()
+        self._recorded_library_names: dict[Any, set[str]] = {}  # By module, class or function.
+
+    def __contains__(self, value: object) -> bool:
+        return id(value) in self._objects
+
+    def has_saved(self, value: object) -> bool:
+        return value in self and value not in self._library_objects
+
+    def create_child(self) -> "Snapshot":
+        return Snapshot(self._library_objects, self)
+
+    def list_generators(self) -> list[Any]:
+        return [record.owner for record in self._generator_records]
+
+    def add_namespace(self, namespace: dict[str, Any], origin: Origin) -> list[Any]:
+        """Save the bindings of the globals `namespace`, and return their values for `add_values`."""
+        if namespace in self or namespace in self._library_objects:
+            return []
+        namespace.setdefault("__warningregistry__", {})  # Otherwise each chunk would repeat its warnings.
+        self._objects[id(namespace)] = namespace
+        self.attribute_dict_ids.add(id(namespace))
+        self.origins[records.DictRecord(namespace)] = origin
+        return [value for name, value in namespace.items() if name not in _INTERPRETER_GLOBALS]
+
+    def add_values(self, values: Iterable[Any], origin: Origin) -> None:
+        while level := self._select_new_objects(values, origin):
+            children: list[Iterable[Any]] = []
+            if len(rows := [value for value in level if type(value) in (dict, list)]) >= _MIN_TABLE_ROW_COUNT:
+                self._tables.append(_Table(rows, origin))
+                children.append(gc.get_referents(*rows))
+                level = [value for value in level if type(value) not in (dict, list)]
+            children += [self._add_object(value, origin) for value in level]
+            values = itertools.chain.from_iterable(children)
+
+    def add_library_attributes(self, modules: Iterable[ModuleType]) -> None:
+        """Save what the analysis's code names in `modules`, and in the library modules and classes that it holds."""
+        owners = [*modules, *self._recorded_library_names]
+        for owner in owners:  # Grows by the named submodules, classes and functions.
+            recorded_names = self._recorded_library_names.setdefault(owner, set())
+            if names := self._code_strings - recorded_names - set(_INTERPRETER_GLOBALS):
+                recorded_names |= names
+                self.origins[record := records.LibraryAttributeRecord(owner, names)] = Origin.PACKAGE
+                self._add_library_containers(record.list_children())
+                self.add_values(record.list_children(), Origin.PACKAGE)
+                owners += filter(self._is_library_namespace, record.list_children())
+
+    def list_changed_records(self) -> list[Record]:
+        for table in self._tables:
+            self.origins.update(dict.fromkeys(table.extract_changed_rows(), table.origin))
+        return [record for record in self.origins if record.has_changed()]
+
+    def read_changes(self) -> dict[Record, Any]:
+        return {record: record.read_contents() for record in self.list_changed_records()}
+
+    def read_generator_states(self) -> list[Any]:
+        return [record.read_contents() for record in self._generator_records]
+
+    def restore_state(self, changed_records: Iterable[Record]) -> None:
+        """Undo the changes. A change that cannot be undone sets `problem`."""
+        for record in (*changed_records, *self._generator_records):
+            try:
+                if self.origins.get(record) is Origin.PACKAGE and self._has_new_resource(record):
+                    record.saved = record.read_contents()
+                else:
+                    record.write_contents(record.saved)
+            except Exception as error:
+                self.problem = str(error)
+
+    def _has_new_resource(self, record: Record) -> bool:
+        """Return whether a package has stored a thread, connection or the like, which a reset would leak."""
+        child = self.create_child()
+        child.add_values([record.read_contents()], Origin.MODULE)
+        return child.problem is not None and not isinstance(record, records.LibraryAttributeRecord)
+
+    def _is_library_namespace(self, value: Any) -> bool:
+        if type(value) is FunctionType:
+            return value in self._library_objects
+        if issubclass(type(value), type):
+            value = None if value.__module__ == "__main__" else sys.modules.get(value.__module__)
+        return issubclass(type(value), ModuleType) and vars(value) in self._library_objects
+
+    def _add_library_containers(self, values: Iterable[Any]) -> None:
+        """Save those of `values`, which the analysis names or holds, that are containers like `ak.behavior`."""
+        for value in filter(object_graph.is_restorable_container, values):
+            if value in self._library_objects and id(value) not in self._library_container_ids:
+                self._library_container_ids.add(id(value))
+                children = self._add_object(value, Origin.PACKAGE)
+                self.add_values(itertools.filterfalse(callable, children), Origin.PACKAGE)
+
+    def _select_new_objects(self, values: Iterable[Any], origin: Origin) -> list[Any]:
+        objects = {id(value): value for value in values if type(value) not in SCALAR_TYPES}
+        for known_objects in (self._objects, self._parent_objects):
+            for key in objects.keys() & known_objects.keys():
+                del objects[key]
+        self._objects |= objects
+        for key in self._library_objects.select_ids(objects.keys()):
+            if not issubclass(type(objects[key]), type | ModuleType | FunctionType):
+                value = objects.pop(key)
+                if origin is not Origin.PACKAGE:
+                    self._add_library_containers([value])
+        return list(objects.values())
+
+    def _add_object(self, value: Any, origin: Origin) -> list[Any]:
+        """Save the contents of `value`, and return the objects that it refers to."""
+        value_type: type = type(value)
+        if object_graph.is_stateless(value_type):
+            return []
+        if self._is_library_namespace(value):
+            if origin is not Origin.PACKAGE:
+                self._recorded_library_names.setdefault(value, set())
+            return []
+        if issubclass(value_type, ModuleType):
+            return self.add_namespace(vars(value), origin)
+        if issubclass(value_type, enum.EnumType):
+            return list(value)
+        if issubclass(value_type, type):
+            self.origins[records.AttributeRecord(value)] = origin
+            return [value_type, *value.__bases__, *vars(value).values()]
+        children: list[Any] = []
+        if value_type is FunctionType:
+            children += self.add_namespace(value.__globals__, origin)
+            if origin is Origin.PACKAGE:  # A package has thousands of functions, and a record each would be slow.
+                return [*children, value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)]
+            if value.__globals__ not in self._library_objects:
+                self._code_strings.update(_iter_code_strings(value.__code__))
+        try:
+            children += self._add_instance(value, origin)
+        except Exception as error:
+            if origin is not Origin.PACKAGE:
+                self.problem = f"changes to a {value_type.__qualname__} object cannot be detected: {error}"
+        return children
+
+    def _add_instance(self, value: Any, origin: Origin) -> Iterator[Any]:
+        if object_graph.is_extension_object(value):
+            if origin is not Origin.PACKAGE:
+                self.origins[extension := records.ExtensionRecord(value, object_graph.EXTENSION_CHILD_TYPES)] = origin
+                yield from extension.list_children()
+            return
+        yield from object_graph.iter_referents(value)
+        if (attributes := object_graph.get_attribute_dict(value)) is not None:
+            self.attribute_dict_ids.add(id(attributes))
+            yield attributes
+        for record in object_graph.iter_records(value):
+            yield from record.list_children()
+            if isinstance(record, records.GeneratorRecord):
+                self._generator_records.append(record)
+            else:
+                self.origins[record] = origin

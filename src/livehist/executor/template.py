@@ -1,0 +1,180 @@
+"""The template process: holds the warm libraries, forks executors and reaps them. It never runs user code."""
+
+import ctypes
+import faulthandler
+import gc
+import mmap
+import os
+import resource
+import signal
+import socket
+import sys
+import tempfile
+import time
+import traceback
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NoReturn
+
+import psutil
+
+from livehist.executor import numba_cache, protocol, warm_up
+from livehist.executor.executor import Executor
+from livehist.executor.object_graph import LibraryObjects
+from livehist.system import access_rules, isolation
+from livehist.system.channel import BlockingChannel
+from livehist.system.linux import libc, set_parent_death_signal
+
+_NICE_INCREMENT = 10
+_MAX_DESCRIPTOR_COUNT = 16
+_REAP_INTERVAL_SECONDS = 0.002
+_REQUEST_TYPES: Any = protocol.ForkExecutor | protocol.ReapExecutor
+
+
+def _kill_process_group(pid: int) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(pid, signal.SIGKILL)
+    os.kill(pid, signal.SIGKILL)
+
+
+def _limit_resources(memory_limit_bytes: int) -> None:
+    data_limit = psutil.Process().memory_info().data + memory_limit_bytes
+    if (inherited_limit := resource.getrlimit(resource.RLIMIT_DATA)[1]) != resource.RLIM_INFINITY:
+        data_limit = min(data_limit, inherited_limit)
+    resource.setrlimit(resource.RLIMIT_DATA, (data_limit, data_limit))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
+def _lower_priority() -> None:
+    Path("/proc/self/oom_score_adj").write_text("1000")
+    os.nice(_NICE_INCREMENT)
+
+
+def _redirect_output(descriptor: int) -> None:
+    for stream in (sys.stdout, sys.stderr):
+        os.dup2(descriptor, stream.fileno())
+    sys.stdout = sys.stderr = os.fdopen(descriptor, "w", buffering=1, encoding="utf-8", errors="backslashreplace")
+    faulthandler.enable(all_threads=False)
+
+
+class Template:
+    def __init__(self, channel: BlockingChannel) -> None:
+        self._channel = channel
+        self._settings = channel.receive(protocol.TemplateSettings)[0]
+        self._pid = os.getpid()
+        self._mechanisms = isolation.list_available_mechanisms()
+        self._library_objects = LibraryObjects()
+        # A child is reaped only after the daemon has released it, so that its process ID cannot be reused before.
+        self._children: set[int] = set()
+        self._killed_children: set[int] = set()
+        self._log_descriptor = None
+        if self._settings.execution_log is not None:
+            self._log_descriptor = os.open(self._settings.execution_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        warm_up.warm_up_libraries()
+        self._freeze_heap()
+
+    def serve_requests(self) -> None:
+        signal.signal(signal.SIGTERM, lambda *_: self._exit())
+        self._channel.send(protocol.TemplateReady(" and ".join(self._mechanisms) or None))
+        try:
+            while True:
+                while self._killed_children and not self._channel.wait_until_readable(0.1):
+                    self._reap_killed_children()
+                self._reap_killed_children()
+                self._serve_request()
+        except ConnectionError:
+            self._exit()
+
+    def _exit(self) -> NoReturn:
+        for pid in self._children:
+            _kill_process_group(pid)
+        os._exit(0)
+
+    def _serve_request(self) -> None:
+        # One byte precedes each request and carries its file descriptors.
+        descriptors = socket.recv_fds(self._channel.socket, 1, _MAX_DESCRIPTOR_COUNT)[1]
+        request = self._channel.receive(_REQUEST_TYPES)[0]
+        if isinstance(request, protocol.ForkExecutor):
+            self._channel.send(protocol.ExecutorState(self._fork_executor(request, descriptors)))
+        else:
+            exit_code = self._kill_executor(request.pid, request.wait_seconds)
+            self._channel.send(protocol.ExecutorState(request.pid, exit_code))
+
+    def _freeze_heap(self) -> None:
+        """Keep the executors' garbage collections away from the pages that they share with this process."""
+        self._library_objects.add_modules()
+        gc.collect()
+        gc.freeze()
+        libc.malloc_trim(0)
+
+    def _fork_executor(self, request: protocol.ForkExecutor, descriptors: Sequence[int]) -> int:
+        module_count = len(sys.modules)
+        warm_up.preload_libraries(request.libraries)
+        if len(sys.modules) != module_count:
+            self._freeze_heap()
+        if (pid := os.fork()) == 0:
+            self._run_executor(request.is_spare, descriptors)
+        self._children.add(pid)
+        for descriptor in descriptors:
+            os.close(descriptor)
+        return pid
+
+    def _run_executor(self, is_spare: bool, descriptors: Sequence[int]) -> NoReturn:
+        try:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            set_parent_death_signal(signal.SIGKILL, self._pid)
+            os.setpgid(0, 0)
+            self._channel.socket.close()
+            for descriptor in descriptors:
+                os.set_inheritable(descriptor, False)
+            output_descriptor, status_descriptor, *channel_descriptors = descriptors
+            _redirect_output(output_descriptor)
+            _lower_priority()
+            memory = mmap.mmap(status_descriptor, ctypes.sizeof(protocol.SharedStatus))
+            status = protocol.SharedStatus.from_buffer(memory)
+            packet_channel, *read_channels = map(BlockingChannel, channel_descriptors)
+            if is_spare:
+                warm_up.prefault_memory()
+                packet_channel.send(protocol.SpareReady())
+            assignment = packet_channel.receive(protocol.AssignCode)[0]
+            self._confine_executor(assignment)
+            Executor(
+                self._settings, assignment, status, read_channels, self._library_objects, self._log_descriptor
+            ).serve_packets(packet_channel)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+
+    def _confine_executor(self, assignment: protocol.AssignCode) -> None:
+        settings = self._settings
+        _limit_resources(settings.memory_limit_bytes)
+        numba_directory = Path(assignment.code_directory, protocol.NUMBA_DIRECTORY)
+        tempfile.tempdir = os.path.join(assignment.scratch_directory, protocol.TEMPORARY_DIRECTORY)
+        os.makedirs(tempfile.tempdir)
+        home_directories = [] if assignment.user == settings.account_owner else access_rules.list_home_directories()
+        rules = access_rules.Rules(
+            hidden_paths=settings.hidden_paths + home_directories,
+            readable_paths=[*settings.readable_paths, assignment.code_directory],
+            writable_paths=[assignment.scratch_directory, str(numba_directory)],
+        )
+        isolation.isolate_process(self._mechanisms, rules)
+        set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
+        numba_cache.set_cache_directory(numba_directory)
+
+    def _kill_executor(self, pid: int, wait_seconds: float) -> int | None:
+        # The kernel keeps the exit status of a process that is exiting already.
+        _kill_process_group(pid)
+        self._children.remove(pid)
+        self._killed_children.add(pid)
+        deadline = time.monotonic() + wait_seconds
+        while (exit_code := self._reap_killed_children().get(pid)) is None and time.monotonic() < deadline:
+            time.sleep(_REAP_INTERVAL_SECONDS)
+        return exit_code
+
+    def _reap_killed_children(self) -> dict[int, int]:
+        results = [os.waitpid(pid, os.WNOHANG) for pid in self._killed_children]
+        exit_codes = {pid: os.waitstatus_to_exitcode(status) for pid, status in results if pid}
+        self._killed_children -= exit_codes.keys()
+        return exit_codes

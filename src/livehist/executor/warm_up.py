@@ -1,0 +1,61 @@
+"""Work that is done before the first packet: imports, first calls, kernel loading and page faults."""
+
+import importlib
+from collections.abc import Iterable
+from contextlib import suppress
+
+import awkward as ak
+import hist
+import numpy as np
+from pyroaring import BitMap
+
+from livehist.events import reader
+from livehist.executor.protocol import MODULES_BY_LIBRARY
+from livehist.fast_awkward.patches import install_fast_paths
+from livehist.outputs import partial
+from livehist.outputs.tree import Outputs
+
+_PRELOADED_MODULES = ("livehist.compiled.decorator", "uproot", "vector", "vector.backends.awkward")
+_SPARE_HEAP_BYTES = 32 << 20
+
+
+def preload_libraries(libraries: Iterable[str]) -> None:
+    for library in sorted(libraries):
+        with suppress(ImportError):  # The executor reports it to the user.
+            for name in MODULES_BY_LIBRARY[library]:
+                importlib.import_module(name)
+
+
+def warm_up_libraries() -> None:
+    for name in _PRELOADED_MODULES:
+        importlib.import_module(name)
+    install_fast_paths()
+    reader.warm_up()
+    partial.warm_up()
+    _run_sample_packet()
+
+
+def prefault_memory() -> None:
+    """In a new executor, copy the template's pages that every analysis writes to, and fault in a heap for arrays."""
+    _run_sample_packet()
+    np.ones(_SPARE_HEAP_BYTES, np.uint8)
+
+
+def _run_sample_packet() -> None:
+    outputs = Outputs()
+    for rank in range(2):
+        outputs.add_user(_run_sample_analysis(), rank)
+    partial.Partial(BitMap([0, 1]), outputs).encode(dense=True)
+
+
+def _run_sample_analysis() -> dict[str, object]:
+    values = ak.unflatten(np.arange(5, dtype=np.float32), [2, 0, 3])
+    particles = ak.zip({"pt": values, "eta": values})
+    first, second = ak.unzip(ak.combinations(particles[ak.num(particles) >= 2], 2))
+    mass = np.sqrt(first.pt * second.pt * np.cosh(first.eta - second.eta))
+    leading = ak.fill_none(ak.firsts(mass[ak.argmax(mass, axis=1, keepdims=True)]), 0)
+    return {
+        "mass": hist.Hist.new.Reg(4, 0, 1).Double().fill(ak.flatten(mass[mass > 0])),
+        "leading": hist.Hist.new.Reg(4, 0, 1).Weight().fill(leading, weight=ak.sum(mass, axis=1)),
+        "count": int(ak.sum(ak.any(mass > 0, axis=1))),
+    }

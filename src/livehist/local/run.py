@@ -1,0 +1,200 @@
+"""`run_local`: the sequential single-machine run that a cluster's result equals."""
+
+import asyncio
+import atexit
+import functools
+import itertools
+import os
+import sys
+import tempfile
+import threading
+import time
+import uuid
+from collections.abc import Callable, Coroutine, Iterable, Mapping
+from pathlib import Path
+from types import ModuleType
+from typing import Any, TypeVar
+
+import psutil
+from pyroaring import BitMap
+
+from livehist.catalog.file_lists import DatasetSpec, check_metadata
+from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
+from livehist.executor.environment import Variables, attach_environment
+from livehist.executor.protocol import FileLocation, RunPacket
+from livehist.local.files import Patterns, describe_datasets, locate_file, parse_paths
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE, Chunk, ChunkPlan
+from livehist.model.files import is_url
+from livehist.model.queries import FailureKind, Job, QueryInfo, QueryOptions, Status, Usage
+from livehist.model.view import View
+from livehist.outputs.partial import Partial
+from livehist.outputs.tree import Outputs
+from livehist.shipping.bundle import PathArgument, build_bundle
+from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.pool import ExecutorPool
+
+T = TypeVar("T")
+
+LOCAL_NAME = "local"
+MAX_ATTEMPT_COUNT = 3
+_PACKET_CHUNK_COUNT = 16
+
+
+class _LocalPool:
+    """An `ExecutorPool` on its own thread, so that callers may be inside an event loop. It lasts until exit."""
+
+    def __init__(self) -> None:
+        self._directory = tempfile.TemporaryDirectory(prefix="livehist-", ignore_cleanup_errors=True)
+        self.index_directory = str(Path(self._directory.name) / "index")
+        self.artifacts_by_run: dict[int, Mapping[str, bytes]] = {}
+        self._loop = asyncio.new_event_loop()
+        threading.Thread(target=self._loop.run_forever, name="livehist-local", daemon=True).start()
+        self._pool = ExecutorPool(
+            self._fetch_artifacts,
+            node_name=LOCAL_NAME,
+            slot_count=1,
+            storage_roots=[],
+            network=None,
+            scratch_directory=self._directory.name,
+            hidden_paths=[],
+            account_owner=LOCAL_NAME,
+            memory_limit_bytes=psutil.virtual_memory().total,
+            idle_executors_per_slot=2,
+        )
+        atexit.register(self._close, os.getpid())
+        self._run_coroutine(self._pool.start())
+
+    def run_packet(self, packet: RunPacket) -> PacketResult:
+        return self._run_coroutine(self._pool.run_located_packet(packet))
+
+    def end_job(self, job_id: str) -> None:
+        self._loop.call_soon_threadsafe(self._pool.end_jobs, [job_id])
+
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # After Ctrl-C, this kills the executor.
+
+    async def _fetch_artifacts(self, digests: list[str]) -> Mapping[str, bytes]:
+        return next(artifacts for artifacts in list(self.artifacts_by_run.values()) if artifacts.keys() >= set(digests))
+
+    def _close(self, owner_pid: int) -> None:
+        if os.getpid() == owner_pid:
+            self._run_coroutine(self._pool.close())
+            self._directory.cleanup()
+
+
+_POOL_LOCK = threading.Lock()
+
+
+@functools.cache
+def _get_local_pool(_pid: int) -> _LocalPool:
+    """Keyed by process ID, since a forked child does not inherit the pool's thread."""
+    return _LocalPool()
+
+
+class _LocalRun:
+    def __init__(self, pool: _LocalPool, job: Job, plan: ChunkPlan, root: str | None) -> None:
+        self.partial = Partial(BitMap(), Outputs())
+        self.usage = Usage()
+        self.missing_chunks_by_reason: dict[str, BitMap] = {}
+        self._pool, self._job, self._root = pool, job, root
+        self._pending = {chunk.index: chunk for chunk in sorted(plan.chunks, key=lambda chunk: chunk.rank)}
+        self._attempt_counts = [0] * len(plan.chunks)
+
+    def process_chunks(self) -> None:
+        while chunks := list(itertools.islice(self._pending.values(), _PACKET_CHUNK_COUNT)):
+            self._add_result(self._pool.run_packet(RunPacket(self._job, chunks, list(map(self._locate_chunk, chunks)))))
+
+    def _locate_chunk(self, chunk: Chunk) -> FileLocation | None:
+        return FileLocation(locate_file(chunk.file.replicas[0], self._root), self._pool.index_directory)
+
+    def _add_result(self, result: PacketResult) -> None:
+        if result.partial is None and not result.failures:
+            raise UnavailableError(result.printed_text.strip())
+        sys.stdout.write(result.printed_text)
+        self.usage.add(result.usage)
+        if result.partial is not None:
+            try:
+                self.partial.merge(result.partial)
+            except OutputError as error:
+                raise QueryFailedError(str(error)) from None
+            for index in result.partial.coverage:
+                del self._pending[index]
+        for failure in result.failures:
+            if failure.kind is FailureKind.USER:
+                raise QueryFailedError(failure.message)
+            self._attempt_counts[failure.chunk_index] += 1
+            if self._attempt_counts[failure.chunk_index] == MAX_ATTEMPT_COUNT:
+                self.missing_chunks_by_reason.setdefault(failure.message, BitMap()).add(failure.chunk_index)
+                del self._pending[failure.chunk_index]
+
+
+def _assign_metadata(metadata: Mapping[str, Any], datasets: Mapping[str, DatasetSpec]) -> dict[str, dict[str, Any]]:
+    is_per_dataset = all(key in datasets and isinstance(value, Mapping) for key, value in metadata.items())
+    return {
+        name: check_metadata(name, {**dataset.metadata, **(metadata.get(name, {}) if is_per_dataset else metadata)})
+        for name, dataset in datasets.items()
+    }
+
+
+def run_local(
+    analysis: Callable[[Any], Any],
+    paths: Patterns | Mapping[str, Patterns],
+    tree: str = "Events",
+    *,
+    root: PathArgument | None = None,
+    chunk_size: int = DEFAULT_CHUNK_SIZE,
+    metadata: Mapping[str, Any] | None = None,
+    max_events: int | None = None,
+    fraction: float | None = None,
+    files: Iterable[PathArgument] = (),
+    modules: Iterable[str | ModuleType] = (),
+    environment: Variables | None = None,
+    chunk_timeout: float = QueryOptions().chunk_timeout,
+    allow_duplicates: bool = False,
+) -> View:
+    """Run `analysis` on every chunk in sequential order, in one executor process, and return the final view.
+
+    `paths` is a path, glob, URL or file list, a list of them, or a fileset. Logical names are relative to `root`.
+    `metadata` is {data set: dict}, or one dict for all data sets. The other arguments are those of `Client.submit`
+    and `Client.register_dataset`, and the errors are theirs and those of `Query.result`.
+    """
+    submitted_at = time.time()
+    event_limit = None if max_events is None else int(max_events)
+    options = QueryOptions(int(chunk_size), event_limit, fraction and float(fraction), chunk_timeout=chunk_timeout)
+    code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
+    location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))
+    with _POOL_LOCK:
+        pool = _get_local_pool(os.getpid())
+    datasets = parse_paths(paths, tree)
+    files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
+    plan = ChunkPlan(files_by_dataset, options.chunk_size, options.max_events, options.fraction)
+    job = Job(uuid.uuid4().hex, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
+    run = _LocalRun(pool, job, plan, location)
+    pool.artifacts_by_run[id(run)] = artifacts
+    try:
+        run.process_chunks()
+    finally:
+        del pool.artifacts_by_run[id(run)]
+        pool.end_job(job.id)
+    info = QueryInfo(
+        id=LOCAL_NAME,
+        user=LOCAL_NAME,
+        name=getattr(analysis, "__name__", type(analysis).__name__),
+        datasets=[],
+        options=options,
+        submitted_at=submitted_at,
+        committed_at=time.time(),
+        total_event_count=plan.total_event_count,
+        status=Status.INCOMPLETE if run.missing_chunks_by_reason else Status.COMPLETE,
+        sequence=1,
+        event_count=plan.count_events(run.partial.coverage),
+        usage=run.usage,
+    )
+    view = View(info, plan, run.partial.coverage, run.missing_chunks_by_reason, run.partial.outputs.to_user)
+    if view.missing:
+        raise IncompleteResultError(view)
+    return view

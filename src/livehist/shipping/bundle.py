@@ -1,0 +1,95 @@
+"""The client's side of code shipping: an analysis, its local modules and its data files, by content hash."""
+
+import hashlib
+import linecache
+import os
+from collections.abc import Callable, Iterable
+from types import ModuleType
+from typing import Any
+
+from livehist.errors import InvalidRequestError
+from livehist.executor.protocol import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
+from livehist.model.codec import encode
+from livehist.model.queries import Code
+from livehist.shipping.aliases import build_view_reductions
+from livehist.shipping.behaviors import attach_behaviors
+from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
+from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
+from livehist.shipping.local_modules import list_imports
+from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
+from livehist.shipping.pickling import AnalysisPickler
+
+PathArgument = str | os.PathLike[str]
+
+
+def build_bundle(
+    analysis: Callable[..., Any],
+    files: PathArgument | Iterable[PathArgument] = (),
+    modules: str | ModuleType | Iterable[str | ModuleType] = (),
+) -> tuple[Code, dict[str, bytes]]:
+    """Return the version of `analysis` and its artifacts by digest.
+
+    Local modules are found automatically and read from disk now. `modules` adds installed or dynamically imported
+    ones. `files` are data files or directories, which appear under the executor's working directory.
+    """
+    if not callable(analysis):
+        raise InvalidRequestError(f"the analysis must be callable, not of type {type(analysis).__name__}")
+    pickler, pickled_analysis = _pickle_analysis(analysis)
+    modules = [modules] if isinstance(modules, str | ModuleType) else list(modules)
+    forced_names = tuple(module if isinstance(module, str) else module.__name__ for module in modules)
+    files = [files] if isinstance(files, str | os.PathLike) else list(files)
+    data_paths = tuple(os.fspath(file) for file in files)
+    changes = ModuleChanges({}, {}, [])
+    while True:  # A changed value can refer to further modules and variables.
+        collector, paths, contents, digests = load_bundle_files(
+            FileRequest(_list_module_names(pickler), forced_names, data_paths)
+        )
+        sizes = {relative_path: len(content) for relative_path, content in contents.items()}
+        check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
+        previous, changes = changes, find_module_changes(pickler, collector, paths, contents)
+        if changes.values.keys() <= previous.values.keys() and changes.detached.keys() <= previous.detached.keys():
+            break
+        pickler, pickled_analysis = _pickle_analysis(AnalysisWithChanges(analysis, changes))
+    artifact = AnalysisArtifact(
+        ANALYSIS_FORMAT_VERSION,
+        collector.list_libraries(),
+        pickled_analysis,
+        _collect_source_lines(pickler),
+        changes.settings,
+    )
+    function_digest = hashlib.sha256(encoded_artifact := encode(artifact)).hexdigest()
+    artifacts = {digest: contents[relative_path] for relative_path, digest in digests.items()}
+    return Code(function_digest, tuple(digests.items())), artifacts | {function_digest: encoded_artifact}
+
+
+def _pickle_analysis(analysis: Callable[..., Any]) -> tuple[AnalysisPickler, bytes]:
+    pickler = AnalysisPickler()
+    try:
+        content = pickler.dump_bytes(attach_behaviors(analysis))
+        if histograms := list(filter(is_filled_histogram, pickler.objects.values())):
+            analysis = AnalysisWithFilledHistograms(analysis, histograms)
+        if (reductions := build_view_reductions(pickler.objects.values())) or histograms:
+            content = AnalysisPickler(reductions).dump_bytes(attach_behaviors(analysis))
+        return pickler, content
+    except Exception as error:
+        raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
+
+
+def _list_module_names(pickler: AnalysisPickler) -> tuple[str, ...]:
+    names = set(pickler.module_names)
+    for function in pickler.functions:
+        names.update(list_imports(function.__code__, function.__globals__.get("__package__")))
+    return tuple(sorted(names))
+
+
+def _collect_source_lines(pickler: AnalysisPickler) -> dict[str, dict[int, str]]:
+    """Take only the functions' own lines: the rest of a script or notebook cell may hold a token."""
+    source_lines: dict[str, dict[int, str]] = {}
+    for function in pickler.functions:
+        code = function.__code__
+        last_line = max((end_line or 0 for _, end_line, _, _ in code.co_positions()), default=0)
+        lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 : last_line]
+        if lines:
+            name = pickler.get_source_name(code.co_filename)
+            source_lines.setdefault(name, {}).update(enumerate(lines, code.co_firstlineno))
+    return source_lines

@@ -1,0 +1,137 @@
+"""The files of a bundle. A repeated submission reads them again only if a file or directory has changed."""
+
+import hashlib
+import os
+import sys
+import threading
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from cachetools import LRUCache
+
+from livehist.errors import InvalidRequestError
+from livehist.shipping.local_modules import ModuleCollector, list_import_roots
+
+MAX_BUNDLE_BYTES = 256 << 20
+MAX_BUNDLE_FILE_COUNT = 5000
+# A second write within the resolution of a file system's timestamps would leave them unchanged.
+MIN_CACHED_AGE_SECONDS = 3.0
+_CACHE_BYTES = 64 << 20
+_ENTRY_BYTES = 64 << 10
+
+
+class FileRequest(NamedTuple):
+    module_names: tuple[str, ...]
+    forced_module_names: tuple[str, ...]
+    data_paths: tuple[str, ...]
+
+
+class BundleFiles(NamedTuple):
+    """The dicts have the local path, content and SHA-256 digest of each shipped file, by its relative path."""
+
+    collector: ModuleCollector
+    paths: dict[str, Path]
+    contents: dict[str, bytes]
+    digests: dict[str, str]
+
+
+class _Stamp(NamedTuple):
+    inode: int = 0
+    size: int = 0
+    ctime_ns: int = 0
+
+
+class _CacheEntry(NamedTuple):
+    files: BundleFiles
+    stamps: dict[str, _Stamp]
+    module_files: dict[str, object]
+
+
+_cache = LRUCache[object, _CacheEntry](
+    _CACHE_BYTES, lambda entry: min(_CACHE_BYTES, _ENTRY_BYTES + sum(map(len, entry.files.contents.values())))
+)
+_cache_lock = threading.Lock()
+
+
+def _read_stamp(path: str) -> _Stamp:
+    try:
+        status = os.stat(path)
+    except OSError:
+        return _Stamp()
+    return _Stamp(status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+def _get_module_files(names: Iterable[str]) -> dict[str, object]:
+    return {name: getattr(sys.modules.get(name), "__file__", None) for name in names}
+
+
+def _list_destinations(path: Path, import_roots: Iterable[Path]) -> Iterator[Path]:
+    """Yield the relative paths under which an analysis may look for `path`."""
+    absolute_path = Path(os.path.abspath(path))
+    for directory in (Path.cwd(), *import_roots):
+        if absolute_path.is_relative_to(directory):
+            yield absolute_path.relative_to(directory)
+    if not absolute_path.is_relative_to(Path.cwd()):
+        yield Path(absolute_path.name)
+
+
+def _add_data_files(collector: ModuleCollector, files: Iterable[str]) -> dict[str, Path]:
+    paths = dict(collector.paths)
+    import_roots = list_import_roots(collector.paths)
+    for given_path in (Path(file).expanduser() for file in files):
+        members = list(collector.iter_directory_files(given_path)) if given_path.is_dir() else [given_path]
+        for destination in _list_destinations(given_path, import_roots):
+            for member in members:
+                relative_path = (destination / member.relative_to(given_path)).as_posix()
+                if not (other := paths.setdefault(relative_path, member)).samefile(member):
+                    raise InvalidRequestError(f"{other} and {member} would both be shipped as {relative_path}")
+    return paths
+
+
+def check_bundle_size(sizes: Mapping[str, int]) -> None:
+    if (byte_count := sum(sizes.values())) > MAX_BUNDLE_BYTES:
+        raise InvalidRequestError(
+            f"the analysis and its files have {byte_count} bytes; the limit is {MAX_BUNDLE_BYTES}. "
+            f"The largest part is {max(sizes, key=sizes.__getitem__)}"
+        )
+
+
+def _read_files(request: FileRequest) -> BundleFiles:
+    collector = ModuleCollector()
+    for name in request.forced_module_names:
+        if not collector.force_module(name):
+            raise InvalidRequestError(f"cannot ship module {name!r}: it has no Python source file on this machine")
+    for name in request.module_names:
+        collector.add_module(name)
+    paths = _add_data_files(collector, request.data_paths)
+    if len(paths) > MAX_BUNDLE_FILE_COUNT:
+        raise InvalidRequestError(f"the analysis has {len(paths)} files; the limit is {MAX_BUNDLE_FILE_COUNT}")
+    check_bundle_size({name: path.stat().st_size for name, path in paths.items()})
+    contents = {name: path.read_bytes() for name, path in sorted(paths.items())}
+    digests = {name: hashlib.sha256(content).hexdigest() for name, content in contents.items()}
+    return BundleFiles(collector, paths, contents, digests)
+
+
+def load_bundle_files(request: FileRequest) -> BundleFiles:
+    """Return the current files, which the caller must not modify. Unchanged ones cost one `stat` each."""
+    key = request, os.getcwd(), tuple(sys.path)
+    with _cache_lock:
+        entry = _cache.get(key)
+    if (
+        entry is not None
+        and entry.module_files == _get_module_files(entry.module_files)
+        and all(_read_stamp(path) == stamp for path, stamp in entry.stamps.items())
+    ):
+        return entry.files
+    max_ctime_ns = (time.time() - MIN_CACHED_AGE_SECONDS) * 1e9
+    try:
+        files = _read_files(request)
+    except OSError as error:
+        raise InvalidRequestError(f"cannot ship {error.filename}: {error.strerror}") from error
+    stamps = {path: _read_stamp(path) for path in map(str, {*files.paths.values(), *files.collector.searched_paths})}
+    if all(stamp.ctime_ns < max_ctime_ns for stamp in stamps.values()):
+        with _cache_lock:
+            _cache[key] = _CacheEntry(files, stamps, _get_module_files(files.collector.locations))
+    return files

@@ -1,0 +1,161 @@
+"""Reproducible pickles of analyses: equal code and values give equal bytes, in any process."""
+
+import functools
+import inspect
+import io
+import os
+import pickle
+import sys
+from collections.abc import Callable, Mapping
+from importlib.machinery import SourceFileLoader
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _code_reduce, _dynamic_class_reduce
+
+from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.local_modules import is_local_path
+
+CachedFunction: Any = type(functools.cache(len))
+
+
+def is_loaded_specially(module_name: str | None) -> bool:
+    """Return whether a plain import would not reproduce a local module: pytest, for one, rewrites its modules."""
+    module = sys.modules.get(module_name or "")
+    path = getattr(module, "__file__", None) or ""
+    is_plain = type(getattr(module, "__loader__", None)) is SourceFileLoader
+    return not is_plain and path.endswith(".py") and is_local_path(module_name or "", path)
+
+
+def is_importable(value: Any) -> bool:
+    """Return whether `value.__module__` and `value.__qualname__` lead another process to the same definition."""
+    module_name = getattr(value, "__module__", None)
+    if module_name in (None, "__main__") or is_loaded_specially(module_name):
+        return False
+    found: Any = sys.modules.get(module_name or "")
+    for name in getattr(value, "__qualname__", "").split("."):
+        found = inspect.getattr_static(found, name, None)
+    return found is value
+
+
+def _rebuild_code(arguments: tuple[Any, ...], filename: str) -> CodeType:
+    return CodeType(*arguments).replace(co_filename=filename)
+
+
+def _rebuild_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
+
+
+def _rebuild_dispatcher(function: FunctionType, local_types: dict[str, Any], options: dict[str, Any]) -> Any:
+    from numba.core.target_extension import resolve_dispatcher_from_str
+
+    return resolve_dispatcher_from_str("cpu")(function, local_types, options)
+
+
+def _compile_signatures(dispatcher: Any, signatures: list[Any]) -> None:
+    for signature in signatures:
+        dispatcher.compile(signature)
+    dispatcher.disable_compile()
+
+
+def _reduce_dispatcher(dispatcher: Any) -> tuple[Any, ...]:
+    """numba's own reduction includes a random UUID."""
+    arguments = (dispatcher.py_func, dispatcher.locals, dispatcher.targetoptions)
+    signatures = None if dispatcher._can_compile else dispatcher.nopython_signatures
+    return _rebuild_dispatcher, arguments, signatures, None, None, _compile_signatures
+
+
+def _is_dispatcher(value: object) -> bool:
+    registry = sys.modules.get("numba.core.registry")
+    return registry is not None and isinstance(value, registry.CPUDispatcher)
+
+
+class AnalysisPickler(cloudpickle.Pickler):
+    """Also records the `module_names` and `global_names` that it refers to, and the `functions` pickled by value.
+
+    `objects` has everything that it has pickled except scalars, by ID. `reductions` overrides those of some objects.
+    """
+
+    def __init__(self, reductions: Mapping[int, tuple[Any, ...]] | None = None) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file, protocol=5)
+        self.module_names: set[str] = set()
+        self.global_names: set[str] = set()
+        self.functions: list[FunctionType] = []
+        self.objects: dict[int, Any] = {}
+        self._reductions = reductions or {}
+        self._source_names: dict[str, str] = {}
+        self._sorted_sets: dict[int, tuple[object, tuple[type, list[str]]]] = {}
+
+    def dump_bytes(self, value: object) -> bytes:
+        self.dump(value)
+        return self._file.getvalue()
+
+    def get_source_name(self, filename: str) -> str:
+        """Return the name of `filename` in tracebacks. That of a notebook cell would change with each execution."""
+        if filename not in self._source_names:
+            name = os.path.basename(filename) if os.path.isfile(filename) else "<cell>"
+            is_taken = name in self._source_names.values()
+            self._source_names[filename] = f"{name} #{len(self._source_names) + 1}" if is_taken else name
+        return self._source_names[filename]
+
+    def persistent_id(self, value: Any) -> object:
+        """Sort sets of strings, whose order depends on the hash seed. `reducer_override` is not called for sets."""
+        if type(value) in SCALAR_TYPES:
+            return None
+        self.objects[id(value)] = value
+        if type(value) in (set, frozenset) and len(value) > 1 and all(type(item) is str for item in value):
+            return self._sorted_sets.setdefault(id(value), (value, (type(value), sorted(value))))[1]
+        return None
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, ModuleType):
+            self.module_names.add(value.__name__)
+        elif isinstance(value, CodeType):
+            return _rebuild_code, (_code_reduce(value)[1], self.get_source_name(value.co_filename))
+        elif isinstance(value, type | FunctionType):
+            reduction = self._reduce_class(value) if isinstance(value, type) else self._reduce_function(value)
+            if reduction is NotImplemented and value.__module__:
+                self._record_reference(value)
+            return reduction
+        elif isinstance(value, CachedFunction) or _is_dispatcher(value):
+            if is_importable(value):
+                self._record_reference(value)
+                return value.__qualname__
+            if _is_dispatcher(value):
+                return _reduce_dispatcher(value)
+            return _rebuild_cached_function, (value.__wrapped__, value.cache_parameters())
+        return self._reductions.get(id(value), NotImplemented)
+
+    def _record_reference(self, value: Any) -> None:
+        self.module_names.add(value.__module__)
+        self.global_names.update(value.__qualname__.split("."))
+
+    def _reduce_function(self, function: FunctionType) -> Any:
+        if is_loaded_specially(function.__module__):
+            reduction = self._dynamic_function_reduce(function)
+        else:
+            reduction = super().reducer_override(function)
+        if reduction is not NotImplemented:
+            self.functions.append(function)
+        return reduction
+
+    def _reduce_class(self, value: type) -> Any:
+        is_special = is_loaded_specially(value.__module__)
+        reduction = _dynamic_class_reduce(value) if is_special else super().reducer_override(value)
+        if reduction is NotImplemented or (tracker_id := _DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value)) is None:
+            return reduction
+        # Without cloudpickle's random tracker ID, each load also creates a new class instead of reusing the last.
+        arguments = tuple(None if argument is tracker_id else argument for argument in reduction[1])
+        return reduction[0], arguments, *reduction[2:]
+
+
+class AnalysisUnpickler(pickle.Unpickler):
+    def __init__(self, data: bytes) -> None:
+        super().__init__(io.BytesIO(data))
+        self._sets: dict[int, object] = {}
+
+    def persistent_load(self, identifier: tuple[type, list[str]]) -> object:
+        set_type, items = identifier
+        return self._sets.setdefault(id(items), set_type(items))

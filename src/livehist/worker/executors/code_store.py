@@ -1,0 +1,111 @@
+"""The directories in which executors find shipped code, one per (user, code version)."""
+
+import asyncio
+import errno
+import hashlib
+import os
+import shutil
+import tempfile
+from collections import OrderedDict
+from collections.abc import Container, Mapping
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
+
+from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError
+from livehist.executor import protocol
+from livehist.model.codec import Buffer, decode, encode
+from livehist.model.queries import Code
+from livehist.worker.executors.interface import FetchArtifacts
+
+CodeKey = tuple[str, Code]
+
+MAX_DIRECTORY_COUNT = 256
+MAX_STORED_BYTES = 2 << 30
+
+
+class CodeDirectory(NamedTuple):
+    path: Path
+    libraries: frozenset[str]  # Those that the template imports on demand.
+    byte_count: int
+
+
+class CodeStore:
+    def __init__(self, directory: Path, fetch_artifacts: FetchArtifacts) -> None:
+        self._directory = directory
+        self._fetch_artifacts = fetch_artifacts
+        self._tasks: OrderedDict[CodeKey, asyncio.Task[CodeDirectory]] = OrderedDict()
+
+    async def get_directory(self, key: CodeKey) -> CodeDirectory:
+        """Raises `InvalidRequestError` if the code is malformed, and any error of the artifact source or the disk."""
+        if key not in self._tasks:
+            self._tasks[key] = asyncio.create_task(self._create_directory(key[1]))
+            self._tasks[key].add_done_callback(lambda task: self._forget_failure(key, task))
+        self._tasks.move_to_end(key)
+        return await asyncio.shield(self._tasks[key])
+
+    async def evict_directories(self, keys_in_use: Container[CodeKey]) -> None:
+        """Delete the least recently used directories that exceed the limits."""
+        stored = {key: task.result() for key, task in self._tasks.items() if task.done() and not task.exception()}
+        byte_count = sum(directory.byte_count for directory in stored.values())
+        evicted_paths = []
+        for key, directory in stored.items():
+            if key not in keys_in_use and (len(self._tasks) > MAX_DIRECTORY_COUNT or byte_count > MAX_STORED_BYTES):
+                del self._tasks[key]
+                byte_count -= directory.byte_count
+                evicted_paths.append(directory.path)
+        for path in evicted_paths:
+            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
+
+    def clear(self) -> None:
+        while self._tasks:
+            self._tasks.popitem()[1].cancel()
+        shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _forget_failure(self, key: CodeKey, task: asyncio.Task[CodeDirectory]) -> None:
+        if task.cancelled() or task.exception():
+            self._tasks.pop(key, None)
+
+    async def _create_directory(self, code: Code) -> CodeDirectory:
+        artifacts = await self._fetch_artifacts(code.digests)
+        return await asyncio.to_thread(self._write_directory, code, artifacts)
+
+    def _write_directory(self, code: Code, artifacts: Mapping[str, Buffer]) -> CodeDirectory:
+        header = _validate_code(code, artifacts)
+        self._directory.mkdir(parents=True, exist_ok=True)
+        directory = Path(tempfile.mkdtemp(prefix="", dir=self._directory))
+        try:
+            for name in (protocol.FILES_DIRECTORY, protocol.NUMBA_DIRECTORY, protocol.TEMPORARY_DIRECTORY):
+                (directory / name).mkdir()
+            byte_count = (directory / protocol.ANALYSIS_FILE).write_bytes(artifacts[code.function_digest])
+            environment = artifacts[code.environment_digest] if code.environment_digest else encode({})
+            byte_count += (directory / protocol.ENVIRONMENT_FILE).write_bytes(environment)
+            files = [(directory.joinpath(protocol.FILES_DIRECTORY, name), digest) for name, digest in code.files]
+            for parent in {os.path.dirname(path) for path, _ in files}:
+                os.makedirs(parent, exist_ok=True)
+            byte_count += sum(path.write_bytes(artifacts[digest]) for path, digest in files)
+        except OSError as error:
+            shutil.rmtree(directory, ignore_errors=True)
+            if error.errno in (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR):
+                raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
+            raise
+        return CodeDirectory(directory, frozenset(protocol.MODULES_BY_LIBRARY.keys() & header.libraries), byte_count)
+
+
+def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> protocol.AnalysisHeader:
+    for digest, content in artifacts.items():
+        if hashlib.sha256(content).hexdigest() != digest:
+            raise UnavailableError(f"the content of artifact {digest} does not match its digest")
+    for relative_path, _ in code.files:
+        path = PurePosixPath(relative_path)
+        if path.is_absolute() or ".." in path.parts or not path.parts or "\0" in relative_path:
+            raise InvalidRequestError(f"the shipped file {relative_path!r} is outside the working directory")
+    try:
+        header = decode(artifacts[code.function_digest], protocol.AnalysisHeader)
+    except ProtocolError as error:
+        raise InvalidRequestError(f"the analysis artifact is invalid: {error}") from error
+    if header.format_version != protocol.ANALYSIS_FORMAT_VERSION:
+        raise InvalidRequestError(
+            f"the analysis has format version {header.format_version}; "
+            f"this worker reads version {protocol.ANALYSIS_FORMAT_VERSION}"
+        )
+    return header

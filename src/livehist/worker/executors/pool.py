@@ -1,0 +1,376 @@
+"""A worker's executor processes."""
+
+import asyncio
+import functools
+import logging
+import math
+import operator
+import os
+import resource
+import shutil
+import time
+from collections import Counter
+from collections.abc import Container, Coroutine, Iterable, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+from pyroaring import BitMap
+
+from livehist.catalog.remote import fetch_url_index, read_remote_index, read_remote_ranges
+from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
+from livehist.events.sources import join_location
+from livehist.executor import failures
+from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket, TemplateSettings
+from livehist.model.chunks import Chunk
+from livehist.model.codec import Buffer
+from livehist.model.files import StorageRoot, is_url
+from livehist.model.queries import ChunkFailure, FailureKind, Job
+from livehist.tasks import run_all
+from livehist.transport.interface import Network
+from livehist.worker.executors.code_store import CodeKey, CodeStore
+from livehist.worker.executors.interface import FetchArtifacts, PacketResult
+from livehist.worker.executors.processes import ExecutorProcess, ReadHandler, TemplateProcess
+from livehist.worker.executors.spares import SpareExecutors
+from livehist.worker.executors.supervision import PacketSupervisor
+from livehist.worker.executors.transfer_limit import TransferLimit
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+MAX_IDLE_SECONDS = 600.0
+MAX_UNTRIMMED_SECONDS = 60.0
+SPARE_DELAY_SECONDS = 1.0  # A spare is replaced only after this long without packets, so that it delays none.
+_COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template do not raise its resident size.
+_RETRY_DELAY_SECONDS = 0.5
+
+
+class _JobKey(NamedTuple):
+    job_id: str
+    code_key: CodeKey
+
+
+class ExecutorPool:
+    """Implements `Executors`. An executor serves one job, so none of its state outlives the query.
+
+    `memory_limit_bytes` bounds what one executor allocates. An executor that retains half of that is recycled, and
+    the idle ones together retain at most half of that per slot. If the kernel cannot confine executors, only
+    `trusted_users` may run analyses; None trusts everyone.
+    """
+
+    def __init__(
+        self,
+        fetch_artifacts: FetchArtifacts,
+        *,
+        node_name: str,
+        slot_count: int,
+        storage_roots: Sequence[StorageRoot],
+        network: Network | None,
+        scratch_directory: str | Path,
+        hidden_paths: Sequence[str],
+        memory_limit_bytes: int,
+        execution_log: Path | None = None,
+        idle_executors_per_slot: int = 64,
+        trusted_users: Container[str] | None = None,
+        readable_paths: Sequence[str] = (),
+        account_owner: str | None = None,
+    ) -> None:
+        self.isolation: str | None = None  # The mechanism that hides paths, known after `start`.
+        self._trusted_users = trusted_users
+        self._has_secrets = bool(hidden_paths)
+        self._max_idle_count = idle_executors_per_slot * slot_count
+        self._slot_count = slot_count
+        self._roots = {root.name: _make_absolute(root) for root in storage_roots}
+        self._network = network
+        self._fetch_artifacts = fetch_artifacts
+        code_root = Path(scratch_directory).resolve() / "code"
+        self._code_store = CodeStore(code_root, fetch_artifacts)
+        root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
+        self._settings = TemplateSettings(
+            node_name,
+            hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root)],
+            readable_paths=[path for path in (*root_paths, *readable_paths) if path is not None and not is_url(path)],
+            memory_limit_bytes=memory_limit_bytes,
+            execution_log=None if execution_log is None else os.path.abspath(execution_log),
+            account_owner=account_owner,
+        )
+        self._template: TemplateProcess | None = None
+        self._template_lock = asyncio.Lock()
+        self._idle: dict[ExecutorProcess, _JobKey] = {}  # Least recently used first.
+        self._spares = SpareExecutors(slot_count, self._discard_executor)
+        self._transfer_limit = TransferLimit(slot_count)
+        self._last_used_at = -math.inf
+        self._unawaited_starts: dict[asyncio.Task[ExecutorProcess], _JobKey] = {}
+        self._release_waiters: dict[asyncio.Future[None], _JobKey] = {}
+        self._busy: dict[ExecutorProcess, RunPacket] = {}
+        self._running_keys: Counter[_JobKey] = Counter()
+        self._lease_deadline = math.inf
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    async def start(self) -> None:
+        """Return once the template and the spares are warm. The calling thread must outlive the pool."""
+        # An executor takes five descriptors here, and the usual soft limit is 1,024.
+        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        for root in self._roots.values():
+            if root.index_directory is not None:
+                with suppress(OSError):  # Only an existing directory can be exposed to an executor.
+                    os.makedirs(root.index_directory, exist_ok=True)
+        if self._settings.execution_log is not None:
+            os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
+        self._code_store.clear()
+        template = await self._get_template()
+        await run_all(self._spares.add_executor(template) for _ in range(self._spares.missing_count))
+        if self.isolation is None and self._has_secrets:
+            logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
+        self._start_task(self._expire_idle_executors())
+        self._start_task(self._replace_spares())
+
+    async def close(self) -> None:
+        self._spares.close()
+        while self._idle:
+            self._idle.popitem()[0].close()
+        while tasks := [task for task in self._tasks if task.cancel()]:  # A cancelled fork starts a task to reap it.
+            await asyncio.gather(*tasks, return_exceptions=True)
+        if self._template is not None:
+            await self._template.close()
+        self._code_store.clear()
+
+    def set_lease_deadline(self, deadline: float) -> None:
+        self._lease_deadline = deadline
+        for executor in self._busy:
+            executor.status.lease_deadline = deadline
+
+    def list_job_ids(self) -> list[str]:
+        return sorted({key.job_id for key in self._idle.values()})
+
+    def end_jobs(self, job_ids: Container[str]) -> None:
+        for executor in [executor for executor, key in self._idle.items() if key.job_id in job_ids]:
+            del self._idle[executor]
+            self._discard_executor(executor)
+
+    def shorten_packet(self) -> None:
+        self._shorten_longest_packet(self._busy)
+
+    def release_chunks(self, job_id: str, chunks: BitMap) -> BitMap:
+        return self._shorten_longest_packet(
+            item for item, packet in self._busy.items() if packet.job.id == job_id and packet.chunks[0].index in chunks
+        )
+
+    async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
+        packet, unreadable = RunPacket(job, [], []), []
+        for chunk in sorted(chunks, key=operator.attrgetter("rank")):  # See `OutputAccumulator`.
+            try:
+                packet.locations.append(self._locate_file(chunk, servers))
+                packet.chunks.append(chunk)
+            except LivehistError as error:
+                unreadable.append(failures.build_read_failure(chunk, error))
+        read_handler = functools.partial(self._read_remote, {chunk.index: chunk for chunk in chunks}, servers)
+        result = await self.run_located_packet(packet, read_handler) if packet.chunks else PacketResult()
+        result.failures += unreadable
+        return result
+
+    async def run_located_packet(self, packet: RunPacket, read_handler: ReadHandler | None = None) -> PacketResult:
+        """Like `run_packet`, for files whose locations the caller has resolved."""
+        started_at = time.monotonic()
+        key = _JobKey(packet.job.id, (packet.job.user, packet.job.code))
+        self._running_keys[key] += 1
+        try:
+            try:
+                executor = await self._acquire_executor(key)
+            except (LivehistError, OSError) as error:
+                return await _report_startup_error(packet.chunks[0], error)
+            startup_seconds = time.monotonic() - started_at
+            executor.read_handler = read_handler
+            result = await self._supervise_packet(executor, key, packet)
+        finally:
+            self._running_keys -= Counter([key])
+            self._last_used_at = time.monotonic()
+        if executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0:
+            return await self.run_located_packet(packet, read_handler)  # It died while idle: no chunk is at fault.
+        result.usage.startup_seconds += startup_seconds
+        result.usage.slot_seconds = time.monotonic() - started_at
+        return result
+
+    async def _supervise_packet(self, executor: ExecutorProcess, key: _JobKey, packet: RunPacket) -> PacketResult:
+        memory_limit_bytes = self._settings.memory_limit_bytes
+        executor.status.lease_deadline = self._lease_deadline
+        executor.status.chunk_limit = len(packet.chunks)
+        executor.packet_count += 1
+        self._busy[executor] = packet
+        if executor.is_trimmed or executor.packet_count == 1:
+            executor.is_trimmed = False
+            self._trim_idle_executors()
+        is_reusable = False
+        try:
+            result = await PacketSupervisor(executor, packet, memory_limit_bytes, self._transfer_limit).run_packet()
+            has_failed = any(failure.kind is not FailureKind.READ for failure in result.failures)
+            is_reusable = not has_failed and executor.is_alive and executor.measure_growth() < memory_limit_bytes // 2
+            return result
+        finally:
+            del self._busy[executor]
+            executor.read_handler, executor.last_used_at = None, time.monotonic()
+            if is_reusable:
+                self._idle[executor] = key
+                self._evict_idle_executors()
+                if release := _pop_last(self._release_waiters, key):
+                    release.set_result(None)
+            else:
+                self._discard_executor(executor)
+
+    def _shorten_longest_packet(self, executors: Iterable[ExecutorProcess]) -> BitMap:
+        """End the packet with the most unstarted chunks after its current one, and return those chunks."""
+        executor = max(executors, key=lambda item: item.status.chunk_limit - item.status.chunk_position, default=None)
+        if executor is None:
+            return BitMap()
+        limit = executor.status.chunk_limit = max(executor.status.chunk_position, 0) + 1
+        return BitMap(chunk.index for chunk in self._busy[executor].chunks[limit:])
+
+    def _locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
+        replica = chunk.file.replicas[0]
+        if (root := self._roots.get(replica)) is not None:
+            return FileLocation(join_location(root.location, chunk.file.name), root.index_directory)
+        if is_url(replica):
+            return FileLocation(replica, None)
+        if replica not in servers:
+            raise ReadError("no node serves this storage root")
+        return None
+
+    async def _read_remote(
+        self, chunks: Mapping[int, Chunk], servers: Mapping[str, str], request: ReadRemote
+    ) -> Buffer | None:
+        chunk = chunks.get(request.chunk_index)
+        if chunk is not None and chunk.file.index_digest:
+            return await fetch_url_index(self._fetch_artifacts, chunk.file)
+        if chunk is None or self._network is None or (root := chunk.file.replicas[0]) not in servers:
+            raise ReadError(f"chunk {request.chunk_index} is not a remote chunk of this packet")
+        if request.ranges is None:
+            return await read_remote_index(self._network, servers[root], root, chunk.file, request.prediction)
+        return await read_remote_ranges(self._network, servers[root], root, chunk.file, request.ranges)
+
+    async def _acquire_executor(self, key: _JobKey) -> ExecutorProcess:
+        while True:
+            for executor in [executor for executor, idle_key in reversed(self._idle.items()) if idle_key == key]:
+                del self._idle[executor]
+                if executor.is_alive:
+                    return executor
+                self._discard_executor(executor)
+            if (started := await self._wait_for_executor(key)) and self._idle.pop(started, None) is not None:
+                return started
+
+    async def _wait_for_executor(self, key: _JobKey) -> ExecutorProcess | None:
+        """Return a new idle executor; or None if a packet releases one sooner, as the template forks one at a time."""
+        if (start := _pop_last(self._unawaited_starts, key)) is None:
+            start = self._start_task(self._add_idle_executor(key))
+            start.add_done_callback(lambda task: self._unawaited_starts.pop(task, None))
+        release = asyncio.get_running_loop().create_future()
+        self._release_waiters[release] = key
+        try:
+            await asyncio.wait([start, release], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            self._release_waiters.pop(release, None)
+            if not start.done():
+                self._unawaited_starts[start] = key
+        return start.result() if start.done() else None
+
+    async def _add_idle_executor(self, key: _JobKey) -> ExecutorProcess:
+        user = key.code_key[0]
+        if self.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
+            raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
+        directory = await self._code_store.get_directory(key.code_key)
+        keys_in_use = (key, *self._running_keys, *self._idle.values())
+        await self._code_store.evict_directories({item.code_key for item in keys_in_use})
+        executor = await self._spares.take_executor(await self._get_template(), directory.libraries)
+        await executor.assign_code(directory.path, user)
+        self._idle[executor] = key
+        return executor
+
+    async def _get_template(self) -> TemplateProcess:
+        async with self._template_lock:
+            if self._template is not None and not self._template.is_alive:
+                logger.warning("the executor template has exited; starting another")
+                await self._template.close()
+                self._template = None
+            if self._template is None:
+                self._template = TemplateProcess()
+                if any(is_url(root.location) for root in self._roots.values()):
+                    self._template.reader_fork_server.start()
+                self.isolation = (await self._template.configure(self._settings)).isolation
+            return self._template
+
+    def _discard_executor(self, executor: ExecutorProcess) -> None:
+        executor.close()
+        self._start_task(_remove_executor(executor))
+
+    def _evict_idle_executors(self) -> None:
+        remaining_bytes = self._settings.memory_limit_bytes // 2 * self._slot_count
+        oldest_time = time.monotonic() - MAX_IDLE_SECONDS
+        for count, executor in enumerate(list(reversed(self._idle)), start=1):
+            remaining_bytes -= executor.grown_bytes + _COPIED_PAGE_BYTES
+            is_over_budget = remaining_bytes < 0 and count > self._slot_count
+            if is_over_budget or count > self._max_idle_count or executor.last_used_at < oldest_time:
+                del self._idle[executor]
+                self._discard_executor(executor)
+
+    def _trim_idle_executors(self) -> None:
+        """Keep one heap per slot. A virtual machine reuses pages that were just freed far faster than it gets more."""
+        oldest_time = time.monotonic() - MAX_UNTRIMMED_SECONDS
+        for count, executor in enumerate(reversed(self._idle), start=len(self._busy) + 1):
+            if count > self._slot_count or executor.last_used_at < oldest_time:
+                executor.trim_heap()
+
+    async def _replace_spares(self) -> None:
+        while True:
+            await asyncio.sleep(SPARE_DELAY_SECONDS)
+            try:
+                while self._spares.missing_count and self._is_idle():
+                    await self._spares.add_executor(await self._get_template())
+            except (LivehistError, OSError) as error:
+                logger.warning("cannot start a spare executor: %s", error)
+
+    def _is_idle(self) -> bool:
+        return not self._running_keys and time.monotonic() - self._last_used_at >= SPARE_DELAY_SECONDS
+
+    async def _expire_idle_executors(self) -> None:
+        while True:
+            await asyncio.sleep(10)
+            for executor in self._idle:
+                executor.measure_growth()
+            self._trim_idle_executors()
+            self._evict_idle_executors()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+async def _remove_executor(executor: ExecutorProcess) -> None:
+    await executor.reap(wait_seconds=0)
+    if executor.scratch_directory is not None:
+        with suppress(RuntimeError):  # No thread starts while the interpreter exits; `close` then deletes everything.
+            await asyncio.to_thread(shutil.rmtree, executor.scratch_directory, ignore_errors=True)
+
+
+def _pop_last(key_by_item: dict[T, _JobKey], key: _JobKey) -> T | None:
+    item = next((item for item, item_key in reversed(key_by_item.items()) if item_key == key), None)
+    if item is not None:
+        del key_by_item[item]
+    return item
+
+
+def _make_absolute(root: StorageRoot) -> StorageRoot:
+    """An executor has another working directory."""
+    location = root.location if is_url(root.location) else os.path.realpath(root.location)
+    return StorageRoot(root.name, location, root.index_directory and os.path.realpath(root.index_directory))
+
+
+async def _report_startup_error(chunk: Chunk, error: Exception) -> PacketResult:
+    if isinstance(error, InvalidRequestError):
+        return PacketResult(failures=[ChunkFailure(chunk.index, FailureKind.USER, str(error))])
+    # The node is at fault, with a full disk or a lost link. The chunks are issued again and lose no attempt.
+    logger.warning("cannot start an executor: %s", error)
+    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+    return PacketResult(printed_text=f"cannot start an executor: {error}\n")

@@ -1,0 +1,244 @@
+"""The daemon's handles on its template and executor processes."""
+
+import asyncio
+import ctypes
+import logging
+import mmap
+import os
+import secrets
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from livehist.errors import LivehistError, ProtocolError, ReadError
+from livehist.executor import protocol
+from livehist.executor.environment import build_template_environment
+from livehist.model.codec import Buffer
+from livehist.model.files import is_url
+from livehist.model.urls import strip_credentials
+from livehist.system.channel import AsyncChannel
+from livehist.system.linux import create_memory_file
+from livehist.worker.executors.reader_processes import ReaderForkServer, ReaderProcess
+
+logger = logging.getLogger(__name__)
+
+MAX_PRINTED_BYTES = 16 << 10
+_READ_REQUEST_TYPES: Any = protocol.ReadRemote | protocol.ConnectReader
+# Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
+ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
+
+ReadHandler = Callable[[protocol.ReadRemote], Awaitable[Buffer | None]]
+
+
+class TemplateProcess:
+    """One template process. Calls raise `ConnectionError` once it has died."""
+
+    def __init__(self) -> None:
+        self.libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that it has imported.
+        self._channel = AsyncChannel()
+        self._lock = asyncio.Lock()
+        self.reader_fork_server = ReaderForkServer()
+        tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
+        with self._channel.peer_socket as peer:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "livehist.executor", str(peer.fileno()), str(os.getpid())],
+                env=build_template_environment() | {"GLIBC_TUNABLES": tunables},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[peer.fileno()],
+                process_group=0,  # Ctrl-C in the daemon's terminal does not reach it.
+            )
+
+    @property
+    def is_alive(self) -> bool:
+        return self._process.poll() is None
+
+    async def configure(self, settings: protocol.TemplateSettings) -> protocol.TemplateReady:
+        await self._channel.send(settings)
+        return (await self._channel.receive(protocol.TemplateReady))[0]
+
+    async def call(self, request: object, descriptors: Sequence[int] = ()) -> protocol.ExecutorState:
+        """Must not be cancelled while the template stays in use: the next call would receive this one's reply."""
+        async with self._lock:
+            if not self.is_alive:
+                raise ConnectionResetError("the template process has exited")
+            socket.send_fds(self._channel.socket, [b"\0"], descriptors)
+            await self._channel.send(request)
+            return (await self._channel.receive(protocol.ExecutorState))[0]
+
+    async def close(self) -> None:
+        """Stop the template, which kills its executors."""
+        self._process.terminate()
+        self._process.send_signal(signal.SIGCONT)
+        self.reader_fork_server.close()
+        self._channel.close()
+        while self.is_alive:  # Not in a thread: `run_local` calls this at exit, when no thread can be started.
+            await asyncio.sleep(0.005)
+
+
+class _OutputCapture:
+    """The first `MAX_PRINTED_BYTES` that an executor has written to its standard streams since `take_text`."""
+
+    def __init__(self) -> None:
+        self._descriptor, self.write_descriptor = os.pipe()
+        os.set_blocking(self._descriptor, False)
+        self._data = bytearray()
+        self._byte_count = 0
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._descriptor, self._read_pipe)
+
+    def take_text(self) -> str:
+        self._read_pipe()
+        text = self._data.decode(errors="replace")
+        if omitted_count := self._byte_count - len(self._data):
+            text += f"\n[{omitted_count} more bytes of output were dropped]\n"
+        self._data, self._byte_count = bytearray(), 0
+        return text
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._descriptor)
+        os.close(self._descriptor)
+
+    def _read_pipe(self) -> None:
+        with suppress(BlockingIOError):
+            if not (data := os.read(self._descriptor, 1 << 16)):
+                self._loop.remove_reader(self._descriptor)
+            self._data += data[: MAX_PRINTED_BYTES - len(self._data)]
+            self._byte_count += len(data)
+
+
+class ExecutorProcess:
+    """One executor. It is untrusted: so are its messages and `status`."""
+
+    def __init__(self, template: TemplateProcess) -> None:
+        self.libraries: frozenset[str] = frozenset()
+        self.is_trimmed = False
+        self.scratch_directory: Path | None = None
+        self.channel = AsyncChannel()
+        self.output = _OutputCapture()
+        self.read_handler: ReadHandler | None = None
+        self.last_used_at = time.monotonic()
+        self.grown_bytes = self.packet_count = 0
+        self._template = template
+        self._reader = ReaderProcess(template.reader_fork_server)
+        self._file_by_chunk_index: dict[int, protocol.OpenFile] = {}
+        self._pid: int | None = None
+        self._initial_resident_bytes = 0
+        self._status_descriptor = create_memory_file("livehist-status")
+        os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
+        self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
+        self._read_channels = [AsyncChannel() for _ in range(protocol.READ_CHANNEL_COUNT)]
+        self._read_tasks = [asyncio.create_task(self._serve_reads(channel)) for channel in self._read_channels]
+
+    @property
+    def is_alive(self) -> bool:
+        """Only meaningful between packets."""
+        return self._pid is not None and self.channel.is_idle()
+
+    async def start(self, libraries: frozenset[str], is_spare: bool) -> None:
+        peers = [channel.peer_socket.detach() for channel in (self.channel, *self._read_channels)]
+        descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
+        try:
+            self._pid = (await self._template.call(protocol.ForkExecutor(libraries, is_spare), descriptors)).pid
+        finally:
+            for descriptor in descriptors:
+                os.close(descriptor)
+        self._initial_resident_bytes, self.grown_bytes = self.measure_growth(), 0
+        self.libraries = self._template.libraries = self._template.libraries | libraries
+        if is_spare:
+            await self.channel.receive(protocol.SpareReady)
+
+    async def assign_code(self, code_directory: Path, user: str) -> None:
+        self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
+        with suppress(ConnectionError):  # The first packet reports the exit.
+            await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
+
+    async def send_packet(self, packet: protocol.RunPacket) -> None:
+        """Send `packet` without the credentials in its URLs, which only the reader process receives."""
+        self._file_by_chunk_index = {
+            chunk.index: protocol.OpenFile(location, chunk.file)
+            for chunk, location in zip(packet.chunks, packet.locations, strict=True)
+            if location is not None
+        }
+        chunks = [
+            replace(chunk, file=replace(chunk.file, replicas=tuple(map(strip_credentials, chunk.file.replicas))))
+            for chunk in packet.chunks
+        ]
+        locations = [item and replace(item, location=strip_credentials(item.location)) for item in packet.locations]
+        await self.channel.send(replace(packet, chunks=chunks, locations=locations))
+
+    def trim_heap(self) -> None:
+        """Only allowed between packets."""
+        if not self.is_trimmed:
+            self.is_trimmed = True
+            self.channel.send_hint(protocol.TrimHeap())
+
+    def measure_growth(self) -> int:
+        """Update and return `grown_bytes`, the increase in anonymous resident memory since the fork."""
+        with suppress(FileNotFoundError, ProcessLookupError), open(f"/proc/{self._pid}/statm", "rb", 0) as file:
+            _, resident, file_backed, *_ = file.read(256).split()
+            self.grown_bytes = (int(resident) - int(file_backed)) * mmap.PAGESIZE - self._initial_resident_bytes
+        return self.grown_bytes
+
+    def kill(self) -> None:
+        if self._pid is not None and self._template.is_alive:
+            with suppress(ProcessLookupError):
+                os.kill(self._pid, signal.SIGKILL)
+
+    async def reap(self, wait_seconds: float) -> int | None:
+        """Kill the executor with its children. Return its exit code if that is known within `wait_seconds`."""
+        pid, self._pid = self._pid, None
+        if pid is not None:
+            with suppress(OSError):
+                return (await self._template.call(protocol.ReapExecutor(pid, wait_seconds))).exit_code
+        return None
+
+    def close(self) -> None:
+        self.kill()
+        while self._read_tasks:  # A reference cycle through a task would keep the descriptor of `status` open.
+            self._read_tasks.pop().cancel()
+        for channel in (self.channel, *self._read_channels):
+            channel.close()
+        self.output.close()
+        self._reader.close()
+
+    async def _serve_reads(self, channel: AsyncChannel) -> None:
+        try:
+            with suppress(ConnectionError, ProtocolError):
+                while True:
+                    if isinstance(request := (await channel.receive(_READ_REQUEST_TYPES))[0], protocol.ReadRemote):
+                        await self._serve_read(channel, request)
+                    else:
+                        await self._connect_reader(channel, request.chunk_index)
+        finally:
+            channel.close()
+
+    async def _connect_reader(self, channel: AsyncChannel, chunk_index: int) -> None:
+        if (request := self._file_by_chunk_index.get(chunk_index)) is None:
+            raise ProtocolError(f"chunk {chunk_index} has no location in this packet")
+        try:
+            if request.file.index_digest and is_url(request.location.location) and self.read_handler is not None:
+                stored_index = await self.read_handler(protocol.ReadRemote(chunk_index, None))
+                request = replace(request, stored_index=bytes(stored_index or b""))
+            await self._reader.open_file(request, channel.socket)
+        except (LivehistError, OSError) as error:
+            logger.warning("cannot open a file in a reader process: %s", error)
+            channel.socket.send(b"\0")
+
+    async def _serve_read(self, channel: AsyncChannel, request: protocol.ReadRemote) -> None:
+        try:
+            if self.read_handler is None:
+                raise ReadError("the packet has ended")
+            data = await self.read_handler(request)
+        except LivehistError as error:
+            await channel.send(protocol.ReadReply(str(error)))
+        else:
+            await channel.send(protocol.ReadReply(), [] if data is None else [data])

@@ -1,0 +1,124 @@
+"""One packet in one executor, from the daemon's side: limits, crashes and validation of the result."""
+
+import asyncio
+import signal
+
+import msgspec
+from pyroaring import BitMap
+
+from livehist.errors import ProtocolError
+from livehist.executor import failures
+from livehist.executor.protocol import PacketReport, RunPacket
+from livehist.model.chunks import Chunk
+from livehist.model.queries import ChunkFailure, FailureKind, Usage
+from livehist.model.urls import strip_credentials
+from livehist.outputs.partial import Partial
+from livehist.tasks import run_sized
+from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.processes import ExecutorProcess
+from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
+
+_CHECK_INTERVAL_SECONDS = 0.25
+_EXIT_CODE_TIMEOUT_SECONDS = 1.0
+
+
+def _describe_exit(exit_code: int | None) -> str:
+    if exit_code is None:
+        return "its process ended"
+    if exit_code >= 0:
+        return f"its process exited with code {exit_code}"
+    names = {member.value: member.name for member in signal.Signals}
+    return f"its process was killed by signal {names.get(-exit_code, -exit_code)}"
+
+
+class PacketSupervisor:
+    def __init__(
+        self, executor: ExecutorProcess, packet: RunPacket, memory_limit_bytes: int, transfer_limit: TransferLimit
+    ) -> None:
+        self._transfer_limit = transfer_limit
+        self._executor = executor
+        self._packet = packet
+        self._memory_limit_bytes = memory_limit_bytes
+        self._timeout = packet.job.options.chunk_timeout
+        self._check_interval = min(_CHECK_INTERVAL_SECONDS, self._timeout / 4)
+        self._limit_failure: ChunkFailure | None = None
+        self._position = self._reading_position = 0
+        # Time is counted in checks, so that a pause of the whole node is not charged to the chunk.
+        self._chunk_check_count = self._read_check_count = 0
+        self._timer: asyncio.TimerHandle
+
+    async def run_packet(self) -> PacketResult:
+        """Return the validated result. An executor that crashed, hung or broke the protocol is reaped."""
+        self._executor.status.chunk_position = self._executor.status.reading_position = -1
+        try:
+            result = await self._validate_result(*await self._call_executor())
+        except (ConnectionError, ProtocolError) as error:
+            exit_code = await asyncio.shield(self._executor.reap(_EXIT_CODE_TIMEOUT_SECONDS))
+            reason = f"invalid result: {error}" if isinstance(error, ProtocolError) else _describe_exit(exit_code)
+            failure = self._limit_failure or failures.build_crash_failure(self._update_position(), reason)
+            result = PacketResult(failures=[failure], usage=Usage(chunk_count=self._position + 1))
+        result.printed_text = self._executor.output.take_text()
+        return result
+
+    async def _call_executor(self) -> tuple[PacketReport, memoryview]:
+        self._schedule_check()
+        try:
+            await self._executor.send_packet(self._packet)
+            report, size = await self._executor.channel.receive(PacketReport, self._memory_limit_bytes)
+            if size < MIN_LIMITED_BYTES:
+                return report, await self._executor.channel.receive_bytes(size)
+            self._timer.cancel()  # The wait for other transfers does not count towards `chunk_timeout`.
+            return report, await self._transfer_limit.run_transfer(size, lambda: self._receive_large_payload(size))
+        finally:
+            self._timer.cancel()
+
+    async def _receive_large_payload(self, size: int) -> memoryview:
+        self._schedule_check()
+        return await self._executor.channel.receive_bytes(size)
+
+    def _schedule_check(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(self._check_interval, self._check_limits)
+
+    def _update_position(self) -> Chunk:
+        """Return the running chunk. The executor reports its position, which may only advance within the packet."""
+        if self._position < (position := self._executor.status.chunk_position) < len(self._packet.chunks):
+            self._position, self._chunk_check_count, self._read_check_count = position, 0, 0
+        return self._packet.chunks[self._position]
+
+    def _check_limits(self) -> None:
+        self._chunk_check_count += 1
+        if 0 <= (position := self._executor.status.reading_position) < len(self._packet.chunks):
+            self._reading_position, self._read_check_count = position, self._read_check_count + 1
+        chunk = self._update_position()
+        if self._executor.measure_growth() > self._memory_limit_bytes:
+            reason = failures.describe_memory_limit(self._memory_limit_bytes)
+            self._limit_failure = failures.build_crash_failure(chunk, reason)
+        elif self._chunk_check_count * self._check_interval < self._timeout:
+            self._schedule_check()
+            return
+        elif 2 * self._read_check_count >= self._chunk_check_count:
+            chunk = self._packet.chunks[self._reading_position]
+            self._limit_failure = failures.build_read_failure(chunk, f"reading exceeded chunk_timeout={self._timeout}")
+        else:
+            self._limit_failure = failures.build_crash_failure(chunk, f"it exceeded chunk_timeout={self._timeout}")
+        self._executor.kill()
+        self._executor.channel.close()  # A process in an uninterruptible read does not close its end.
+
+    async def _validate_result(self, report: PacketReport, payload: memoryview) -> PacketResult:
+        partial = await run_sized(len(payload), Partial.decode, payload) if payload else None
+        replicas = {chunk.index: chunk.file.replicas[0] for chunk in self._packet.chunks}
+        coverage = BitMap() if partial is None else partial.coverage
+        if not coverage.issubset(BitMap(replicas)) or (partial is not None and not coverage):
+            raise ProtocolError("the partial's coverage is empty or has chunks outside the packet")
+        for index, failure in enumerate(report.failures):
+            replica = replicas.pop(failure.chunk_index, None)
+            if replica is None or failure.chunk_index in coverage:
+                raise ProtocolError(f"chunk {failure.chunk_index} cannot have failed")
+            expected_replica = replica if failure.kind is FailureKind.READ else ""
+            is_too_long = len(failure.message) > 8 * failures.MAX_MESSAGE_LENGTH
+            if failure.replica != strip_credentials(expected_replica) or is_too_long:
+                raise ProtocolError(f"the failure of chunk {failure.chunk_index} is malformed")
+            report.failures[index] = msgspec.structs.replace(failure, replica=expected_replica)
+        if not all(0 <= value < 2**48 for value in msgspec.structs.astuple(report.usage)):
+            raise ProtocolError(f"{report.usage} is out of range")
+        return PacketResult(partial, report.failures, report.usage)
