@@ -11,6 +11,7 @@ import msgspec
 from pyroaring import BitMap
 
 from livehist.catalog.catalog import DATASET_PREFIX
+from livehist.control.parent import LEASE_SECONDS
 from livehist.master.records import (
     ARCHIVE_PREFIX,
     DEFINITION_PREFIX,
@@ -22,7 +23,6 @@ from livehist.master.records import (
 from livehist.model.codec import decode
 from livehist.model.queries import FailureKind, Status
 from livehist.model.view import View
-from livehist.scheduling.parent import LEASE_SECONDS
 from livehist.storage import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
 from tests.simulation.kernel import Violation

@@ -6,10 +6,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 from unittest.mock import patch
 
+from livehist.control.ledger import Ledger
 from livehist.master.availability import Availability
 from livehist.master.records import STATE_PREFIX
 from livehist.model.blob_messages import WriteBlob
-from livehist.scheduling.ledger import Ledger
 from livehist.storage import replication
 from livehist.storage.fenced import FENCE_KEY, FencedStore
 from livehist.submaster.server import SubmasterServer
@@ -96,7 +96,7 @@ def remove_leader_fence():
 
 
 def remove_lease_expiry():
-    return patch("livehist.scheduling.parent.LEASE_SECONDS", 3600.0)
+    return patch("livehist.control.parent.LEASE_SECONDS", 3600.0)
 
 
 def drop_missing_range():

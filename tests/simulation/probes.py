@@ -3,10 +3,10 @@
 import functools
 from unittest.mock import patch
 
+from livehist.control.ledger import Ledger
+from livehist.control.merge_buffer import MergeBuffer
 from livehist.master import grant_policy
 from livehist.master.machine import MasterMachine
-from livehist.scheduling.ledger import Ledger
-from livehist.scheduling.merge_buffer import MergeBuffer
 from livehist.storage import replica_reads
 from livehist.storage.blob_maintenance import BlobMaintenance
 from livehist.storage.election import Election

@@ -2,12 +2,12 @@
 
 from pyroaring import BitMap
 
+from livehist.control.commands import Send
+from livehist.control.uplink import Uplink
 from livehist.model.chunks import ChunkPlan
 from livehist.model.control_messages import Capacity, Directive, Orders
 from livehist.model.files import FileRecord
 from livehist.model.queries import Code, Job, QueryOptions
-from livehist.scheduling.commands import Send
-from livehist.scheduling.uplink import Uplink
 
 
 def build_job(replicas_by_file):

@@ -1,7 +1,7 @@
 import pytest
 
+from livehist.control.credits import Credits
 from livehist.model.queries import QueryOptions
-from livehist.scheduling.credits import Credits
 
 MEGABYTE = 1_000_000
 

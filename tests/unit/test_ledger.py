@@ -3,8 +3,8 @@ import random
 import pytest
 from pyroaring import BitMap
 
+from livehist.control.ledger import Ledger
 from livehist.model.control_messages import Holding
-from livehist.scheduling.ledger import Ledger
 from tests.simulation.invariants import list_ledger_errors
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
+from livehist.control.parent import LEASE_SECONDS, SILENCE_TIMEOUT_SECONDS, Parent
+from livehist.control.uplink import Uplink
 from livehist.model.control_messages import Capacity, Notice
 from livehist.model.queries import Usage
-from livehist.scheduling.parent import LEASE_SECONDS, SILENCE_TIMEOUT_SECONDS, Parent
-from livehist.scheduling.uplink import Uplink
 
 
 class IdleParent(Parent):

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 from pyroaring import BitMap
 
+from livehist.control.commands import Send
 from livehist.model.control_messages import Assignment, Capacity, Directive, Holding, Orders
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
-from livehist.scheduling.commands import Send
 from livehist.worker.machine import PROVISIONAL_PACKET_SECONDS, ReleaseChunks, Work, WorkerMachine
 from tests.unit.scheduling_fakes import build_job
 

@@ -7,11 +7,11 @@ from collections.abc import Iterable, Mapping
 
 from pyroaring import BitMap
 
+from livehist.control.parent import Child
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.model.urls import strip_credentials
-from livehist.scheduling.parent import Child
 
 MAX_CRASH_COUNT = 3
 FIRST_RETRY_SECONDS = 0.5

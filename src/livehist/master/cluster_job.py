@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from livehist.control.ledger import Ledger
 from livehist.master.availability import Availability
 from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
 from livehist.model.queries import Job, Usage
-from livehist.scheduling.ledger import Ledger
 
 UNSTARTABLE_CHUNK_SECONDS = 1e9  # For a site that cannot start the code, so that other sites recall its queue.
 _EMPTY_PLAN = ChunkPlan({})

@@ -5,9 +5,9 @@ from collections.abc import Mapping
 
 from pyroaring import BitMap
 
+from livehist.control.parent import Child
 from livehist.master import slow_links
 from livehist.master.cluster_job import ClusterJob, Reservation
-from livehist.scheduling.parent import Child
 
 MIN_QUEUE_LIMIT = 10_000
 MAX_QUEUED_CHUNKS = 100_000

@@ -6,6 +6,8 @@ import math
 
 from livehist import metrics
 from livehist.catalog import catalog
+from livehist.control.commands import Send
+from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
@@ -19,8 +21,6 @@ from livehist.model.control_messages import Report
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
-from livehist.scheduling.commands import Send
-from livehist.scheduling.ticker import call_periodically
 from livehist.storage.fenced import FencedStore
 from livehist.storage.replication import ReplicatedBlobStore
 from livehist.storage.request_log import RequestLog

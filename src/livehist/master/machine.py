@@ -5,14 +5,14 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from livehist.control.commands import Send
+from livehist.control.credits import Key
+from livehist.control.parent import Child, Parent
 from livehist.master import grant_policy, slow_links
 from livehist.master.cluster_job import ClusterJob
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment, Capacity, Notice, Orders
 from livehist.model.queries import FailureKind, Status
-from livehist.scheduling.commands import Send
-from livehist.scheduling.credits import Key
-from livehist.scheduling.parent import Child, Parent
 
 BATCH_BUDGET_BYTES = 600_000_000
 PERIODIC_BYTES_PER_SECOND = 20e6

@@ -7,8 +7,8 @@ import math
 from collections import deque
 from collections.abc import Collection, Iterator
 
+from livehist.control.parent import Child
 from livehist.scheduling.fair_share import FairShare
-from livehist.scheduling.parent import Child
 from livehist.submaster.site_job import SiteJob
 
 STARVED_JOB_BONUS_SECONDS = 20.0

@@ -6,10 +6,10 @@ from collections.abc import Collection, Iterable, Iterator
 
 from pyroaring import BitMap
 
+from livehist.control.parent import Child
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment, Capacity
 from livehist.model.files import is_url
-from livehist.scheduling.parent import Child
 from livehist.submaster.site_job import SiteJob
 
 MAX_READERS_PER_SERVER = 6

@@ -7,14 +7,14 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist import metrics
+from livehist.control.commands import Merge, Send
+from livehist.control.credits import SMALL_PARTIAL_BYTES
+from livehist.control.uplink import Uplink
 from livehist.model.codec import Buffer
 from livehist.model.control_messages import Backlog, Capacity, Directive, Holding, Notice, Orders, Report
 from livehist.model.node_messages import Receipt
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
-from livehist.scheduling.commands import Merge, Send
-from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
-from livehist.scheduling.uplink import Uplink
 from livehist.submaster.locality import Locality
 from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
 from livehist.submaster.packetizer import Packetizer

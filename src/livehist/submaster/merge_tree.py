@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 
-from livehist.scheduling.credits import Key
+from livehist.control.credits import Key
 from livehist.submaster.site_job import SiteJob
 
 COLLECTION_TIMEOUT_SECONDS = 3.0

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
+from livehist.control.merge_buffer import MergeBuffer
 from livehist.model.codec import Buffer
-from livehist.scheduling.merge_buffer import MergeBuffer
 
 
 @dataclass(slots=True, eq=False)

@@ -5,12 +5,12 @@ import math
 
 from pyroaring import BitMap
 
+from livehist.control.commands import Send
+from livehist.control.credits import Key
+from livehist.control.parent import Child, Parent
 from livehist.model.control_messages import Assignment, Capacity, Collection, Notice, Orders, Report
 from livehist.model.queries import Job
-from livehist.scheduling.commands import Send
-from livehist.scheduling.credits import Key
 from livehist.scheduling.packet_size import compute_packet_size
-from livehist.scheduling.parent import Child, Parent
 from livehist.submaster import speculation
 from livehist.submaster.job_order import JobOrder
 from livehist.submaster.locality import Locality

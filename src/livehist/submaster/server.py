@@ -7,6 +7,9 @@ import secrets
 from livehist import metrics
 from livehist.catalog.file_service import FileService
 from livehist.catalog.site_scan import handle_site_request
+from livehist.control.commands import Merge, Send
+from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
+from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.codec import Buffer, encode
@@ -14,9 +17,6 @@ from livehist.model.control_messages import Capacity, Directive, Probe, ProbeRep
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
-from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
-from livehist.scheduling.commands import Merge, Send
-from livehist.scheduling.ticker import call_periodically
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch

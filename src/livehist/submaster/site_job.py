@@ -6,12 +6,12 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
+from livehist.control.credits import SMALL_PARTIAL_BYTES
+from livehist.control.ledger import Ledger
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment
 from livehist.model.files import is_url
 from livehist.model.queries import Job
-from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
-from livehist.scheduling.ledger import Ledger
 from livehist.scheduling.packet_size import ChunkTimes
 from livehist.submaster.startup_failures import StartupFailures
 

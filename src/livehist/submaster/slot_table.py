@@ -4,8 +4,8 @@ import math
 
 from pyroaring import BitMap
 
+from livehist.control.parent import Child
 from livehist.scheduling.packet_size import MAX_PACKET_SECONDS
-from livehist.scheduling.parent import Child
 from livehist.submaster.site_job import Packet
 
 

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
+from livehist.control.parent import Child
 from livehist.model.control_messages import Assignment
 from livehist.model.queries import Usage
-from livehist.scheduling.parent import Child
 from livehist.submaster.locality import Locality
 from livehist.submaster.site_job import Packet, SiteJob
 

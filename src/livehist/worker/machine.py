@@ -5,14 +5,14 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
+from livehist.control.commands import Merge, Send
+from livehist.control.credits import SMALL_PARTIAL_BYTES
+from livehist.control.merge_buffer import MergeBuffer
+from livehist.control.parent import SILENCE_TIMEOUT_SECONDS
+from livehist.control.uplink import Uplink
 from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Holding, Notice, Orders, Probe
 from livehist.model.queries import ChunkFailure, Job
 from livehist.outputs.partial import Partial
-from livehist.scheduling.commands import Merge, Send
-from livehist.scheduling.credits import SMALL_PARTIAL_BYTES
-from livehist.scheduling.merge_buffer import MergeBuffer
-from livehist.scheduling.parent import SILENCE_TIMEOUT_SECONDS
-from livehist.scheduling.uplink import Uplink
 
 HEARTBEAT_SECONDS = 0.6
 PROVISIONAL_PACKET_SECONDS = 0.25

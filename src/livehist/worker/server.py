@@ -11,16 +11,16 @@ from pyroaring import BitMap
 
 from livehist import metrics
 from livehist.catalog.file_service import FileService
+from livehist.control.commands import Merge, Send
+from livehist.control.parent import MAX_TICK_GAP_SECONDS
+from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
+from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError
 from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Notice, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import Partial, warm_up
-from livehist.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
-from livehist.scheduling.commands import Merge, Send
-from livehist.scheduling.parent import MAX_TICK_GAP_SECONDS
-from livehist.scheduling.ticker import call_periodically
 from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
 from livehist.worker.executors.interface import Executors, FetchArtifacts, PacketResult

@@ -6,6 +6,8 @@ from typing import Protocol
 from cachetools import LRUCache
 
 from livehist import metrics
+from livehist.control.commands import Merge
+from livehist.control.uplink import Uplink
 from livehist.environment.profile import check_profile
 from livehist.errors import OutputError, VersionMismatchError
 from livehist.model.codec import decode
@@ -13,8 +15,6 @@ from livehist.model.control_messages import Directive
 from livehist.model.node_messages import GetArtifacts
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.outputs.partial import Partial, merge_partials
-from livehist.scheduling.commands import Merge
-from livehist.scheduling.uplink import Uplink
 from livehist.tasks import TaskSet, run_sized
 from livehist.transport.interface import Network
 

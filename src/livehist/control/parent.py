@@ -7,11 +7,11 @@ from typing import Generic, Protocol, TypeVar
 
 from pyroaring import BitMap
 
+from livehist.control.commands import Send
+from livehist.control.credits import Credits, Key
+from livehist.control.ledger import Ledger
 from livehist.model.control_messages import Assignment, Capacity, Directive, Holding, Notice, Orders, Report
 from livehist.model.queries import Job
-from livehist.scheduling.commands import Send
-from livehist.scheduling.credits import Credits, Key
-from livehist.scheduling.ledger import Ledger
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.

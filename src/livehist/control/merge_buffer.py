@@ -2,8 +2,8 @@
 
 from pyroaring import BitMap
 
+from livehist.control.commands import Merge
 from livehist.outputs.partial import Partial
-from livehist.scheduling.commands import Merge
 
 
 class MergeBuffer:

@@ -1,0 +1,1 @@
+"""The protocol between a parent and its children, which both levels share."""
