@@ -19,7 +19,7 @@ from coffea.nanoevents import BaseSchema
 import livehist
 from livehist.client.draw import Drawing
 from livehist.environment.profile import get_profile
-from livehist.master.query_table import SEGMENT_BYTES
+from livehist.master.queries.table import SEGMENT_BYTES
 from tests.compatibility import pickled_analyses
 from tests.compatibility.create_archive import CHUNK_SIZE, describe_query, remove_owner, write_event_files
 from tests.compatibility.stored_analysis import DELAY_VARIABLE

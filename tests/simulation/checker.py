@@ -12,7 +12,7 @@ from pyroaring import BitMap
 
 from livehist.catalog.catalog import DATASET_PREFIX
 from livehist.control.parent import LEASE_SECONDS
-from livehist.master.records import (
+from livehist.master.queries.records import (
     ARCHIVE_PREFIX,
     DEFINITION_PREFIX,
     STATE_PREFIX,

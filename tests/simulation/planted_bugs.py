@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 from livehist.control.ledger import Ledger
 from livehist.master.availability import Availability
-from livehist.master.records import STATE_PREFIX
+from livehist.master.queries.records import STATE_PREFIX
 from livehist.model.blob_messages import WriteBlob
 from livehist.storage import replication
 from livehist.storage.fenced import FENCE_KEY, FencedStore

@@ -46,7 +46,7 @@ REDUCED_LIMITS = {
     "livehist.submaster.packetizer.FLUSH_BUDGET_BYTES": 10_000_000,
     "livehist.master.machine.BATCH_BUDGET_BYTES": 30_000_000,
     "livehist.master.grant_policy.MAX_QUEUED_CHUNKS": 12,
-    "livehist.master.stored_query.MAX_BLOB_COUNT": 3,
+    "livehist.master.queries.stored_query.MAX_BLOB_COUNT": 3,
     "livehist.submaster.locality.MAX_READERS_PER_SERVER": 1,
     "livehist.storage.quorum_writer.SMALL_BLOB_BYTES": 100,
     "livehist.storage.replica_reads.SMALL_BLOB_BYTES": 100,

@@ -3,7 +3,7 @@
 import errno
 
 from livehist.errors import NotFoundError, UnavailableError
-from livehist.master.records import STATE_PREFIX
+from livehist.master.queries.records import STATE_PREFIX
 from tests.simulation.analysis import measure_payload
 from tests.simulation.kernel import resolve_future
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from livehist.master.commit_queue import CommitQueue
+from livehist.master.queries.commit_queue import CommitQueue
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.probes import PROBES
 from tests.simulation.runner import run_seed
@@ -39,7 +39,7 @@ def test_seeds_pass_and_reach_rare_paths():
 
 
 def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):
-    monkeypatch.setattr("livehist.master.query_table.SEGMENT_BYTES", 1)
+    monkeypatch.setattr("livehist.master.queries.table.SEGMENT_BYTES", 1)
     outcomes = [run_seed(seed) for seed in range(QUICK_SEED_COUNT) if len(Scenario(seed).queries) > 2]
     assert [outcome.error for outcome in outcomes if outcome.error] == []
     assert any(outcome.counts["archived query restored"] for outcome in outcomes)
@@ -53,7 +53,7 @@ def test_regression_seed(seed):
 
 
 def test_seeds_pass_while_large_commits_wait_for_each_other(monkeypatch):
-    monkeypatch.setattr("livehist.master.commit_queue.MAX_RUNNING_COMMITS", 1)
+    monkeypatch.setattr("livehist.master.queries.commit_queue.MAX_RUNNING_COMMITS", 1)
     try_acquire, results = CommitQueue.try_acquire, []
 
     def record_result(*arguments):

@@ -1,6 +1,6 @@
 import asyncio
 
-from livehist.master.commit_queue import MAX_RUNNING_COMMITS, CommitQueue
+from livehist.master.queries.commit_queue import MAX_RUNNING_COMMITS, CommitQueue
 
 
 def test_earliest_due_commit_goes_next_unless_it_leaves_the_queue():

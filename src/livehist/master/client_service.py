@@ -9,12 +9,12 @@ from livehist.catalog import catalog
 from livehist.environment.profile import check_client_profile
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.master.machine import MasterMachine
-from livehist.master.query_runner import QueryRunner
-from livehist.master.query_table import QueryTable
+from livehist.master.queries.runner import QueryRunner
+from livehist.master.queries.stored_query import StoredQuery
+from livehist.master.queries.table import QueryTable
+from livehist.master.queries.views import ViewPublisher
 from livehist.master.settings import LeaderSettings
-from livehist.master.stored_query import StoredQuery
 from livehist.master.tokens import TokenTable
-from livehist.master.views import ViewPublisher
 from livehist.model import client_messages as messages
 from livehist.model.codec import Buffer, decode
 from livehist.model.message import Message

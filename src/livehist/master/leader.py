@@ -11,10 +11,10 @@ from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
-from livehist.master.query_runner import QueryRunner
-from livehist.master.query_table import QueryTable
+from livehist.master.queries.runner import QueryRunner
+from livehist.master.queries.stored_query import QueryStorage
+from livehist.master.queries.table import QueryTable
 from livehist.master.settings import LeaderSettings
-from livehist.master.stored_query import QueryStorage
 from livehist.master.tokens import TokenTable
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Report

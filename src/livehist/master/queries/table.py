@@ -14,8 +14,8 @@ from cachetools import LRUCache
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, UnavailableError
-from livehist.master.query_archive import QueryArchive
-from livehist.master.records import (
+from livehist.master.queries.archive import QueryArchive
+from livehist.master.queries.records import (
     ARCHIVE_PREFIX,
     DEFINITION_PREFIX,
     QUERY_ID_LENGTH,
@@ -25,7 +25,7 @@ from livehist.master.records import (
     QueryState,
     StorageUsage,
 )
-from livehist.master.stored_query import QueryStorage, StoredQuery
+from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit
 from livehist.model.codec import Buffer, encode

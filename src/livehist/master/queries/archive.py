@@ -9,9 +9,15 @@ import zstandard
 
 from livehist.catalog.catalog import ADMIN_USER
 from livehist.errors import UnavailableError
-from livehist.master.archived_blobs import ArchivedBlobNames
-from livehist.master.records import ARCHIVE_PREFIX, ArchiveSegment, EncodedQuery, StorageUsage, check_record_version
-from livehist.master.stored_query import QueryStorage, StoredQuery
+from livehist.master.queries.archived_blobs import ArchivedBlobNames
+from livehist.master.queries.records import (
+    ARCHIVE_PREFIX,
+    ArchiveSegment,
+    EncodedQuery,
+    StorageUsage,
+    check_record_version,
+)
+from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.client_messages import DeletedQueries, Queries
 from livehist.model.codec import decode, encode
 from livehist.model.queries import QueryInfo

@@ -11,11 +11,11 @@ from pyroaring import BitMap
 from livehist.environment.profile import check_profile
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
-from livehist.master.commit_queue import CommitQueue
-from livehist.master.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.machine import EndQuery, MasterMachine
-from livehist.master.query_table import QueryTable
-from livehist.master.stored_query import StoredQuery
+from livehist.master.queries.commit_queue import CommitQueue
+from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
+from livehist.master.queries.stored_query import StoredQuery
+from livehist.master.queries.table import QueryTable
 from livehist.model.client_messages import Submit
 from livehist.model.queries import Job, Status
 from livehist.storage.request_log import Commit

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import ProtocolError, UnavailableError
-from livehist.master.records import (
+from livehist.master.queries.records import (
     DEFINITION_PREFIX,
     RECORD_FORMAT_VERSION,
     STATE_PREFIX,

@@ -5,7 +5,7 @@ import math
 
 from cachetools import LRUCache
 
-from livehist.master.stored_query import StoredQuery
+from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.client_messages import GetView, OutputSelection, ViewHeader
 from livehist.model.codec import Buffer
 from livehist.outputs.partial import Partial

@@ -8,9 +8,9 @@ from collections import Counter
 from livehist import metrics
 from livehist.errors import OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
-from livehist.master.commit_queue import CommitQueue
 from livehist.master.machine import EndQuery, MasterMachine
-from livehist.master.stored_query import StoredQuery
+from livehist.master.queries.commit_queue import CommitQueue
+from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials

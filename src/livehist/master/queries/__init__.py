@@ -1,0 +1,1 @@
+"""The leader's queries: their records, commits, views and archive."""
