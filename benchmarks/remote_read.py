@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, prepare_dataset
 from examples import adl_awkward
-from livehist.catalog.file_service import FileService
 from livehist.deploy.allocator import configure_allocator
 from livehist.deploy.certificates import CertificateAuthority
 from livehist.events.files import describe_file
+from livehist.file_service.service import FileService
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions

@@ -204,7 +204,7 @@ def test_catalog_survives_restarts_and_scanners_end_with_their_daemon(storage, c
     [worker] = [node for node in cluster.nodes if (node.role, node.site) == ("worker", "fnal")]
     daemon = psutil.Process(worker.pid)
     assert not any("awkward" in region.path for region in daemon.memory_maps())
-    scanners = [child for child in daemon.children() if "livehist.catalog.scanner" in child.cmdline()]
+    scanners = [child for child in daemon.children() if "livehist.file_service.scanner" in child.cmdline()]
     daemon.kill()
     _, survivors = psutil.wait_procs(scanners, timeout=10)
     assert scanners and all(process.status() == psutil.STATUS_ZOMBIE for process in survivors)

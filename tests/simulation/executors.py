@@ -6,8 +6,8 @@ from collections import deque
 
 from pyroaring import BitMap
 
-from livehist.catalog.remote import read_remote_ranges
 from livehist.errors import LivehistError, OutputError, ReadError
+from livehist.file_service.remote import read_remote_ranges
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.outputs.partial import Partial

@@ -22,10 +22,10 @@ import uvloop
 from pyroaring import BitMap
 
 from benchmarks.timing import wait_until
-from livehist.catalog.file_service import FileService
 from livehist.errors import UnavailableError
 from livehist.events.files import describe_file
 from livehist.events.reader import MAX_READAHEAD_COUNT
+from livehist.file_service.service import FileService
 from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Code, FailureKind, Job, QueryOptions

@@ -1,9 +1,9 @@
 import pytest
 
-from livehist.catalog.patterns import make_relative, prefer_literal_names
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import list_files
 from livehist.events.sources import join_location
+from livehist.file_service.patterns import make_relative, prefer_literal_names
 
 
 @pytest.mark.parametrize(

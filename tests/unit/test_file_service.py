@@ -6,15 +6,15 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from livehist.catalog import read_queue, remote, scanner, scanner_pool
-from livehist.catalog.file_service import FileService
-from livehist.catalog.patterns import make_relative
-from livehist.catalog.url_scanner import UrlPolicy, UrlScanner
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file
 from livehist.events.generator import write_file
 from livehist.events.index import IndexBuilder
 from livehist.events.sources import decode_index_and_blocks
+from livehist.file_service import read_queue, remote, scanner, scanner_pool
+from livehist.file_service.patterns import make_relative
+from livehist.file_service.service import FileService
+from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges
 from livehist.model.codec import encode
 from livehist.model.files import ColumnPrediction, StorageRoot

@@ -84,7 +84,7 @@ def test_other_trees_are_left_to_uproot(public_files, name, tree):
 
 def test_registration_does_not_load_numba():
     """Loading it would triple the start-up time of a scanner."""
-    code = "import sys, livehist.catalog.scanner, livehist.events.formats.root; print('numba' in sys.modules)"
+    code = "import sys, livehist.file_service.scanner, livehist.events.formats.root; print('numba' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"
 
 

@@ -11,13 +11,13 @@ import uproot
 import xxhash
 from msgspec.structs import replace
 
-from livehist.catalog.scanner import run_task
-from livehist.catalog.scanner_pool import ListTask
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends import retries
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import expand_url, list_files
 from livehist.events.sources import join_location
+from livehist.file_service.scanner import run_task
+from livehist.file_service.scanner_pool import ListTask
 from livehist.model.files import StorageRoot
 from tests.event_files import (
     build_columns,

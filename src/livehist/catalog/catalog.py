@@ -21,10 +21,10 @@ from livehist.catalog.manifests import (
     raise_problems,
     truncate_problems,
 )
-from livehist.catalog.patterns import normalize_pattern
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.catalog.url_indexes import UrlIndexes
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError, UnavailableError
+from livehist.file_service.patterns import normalize_pattern
 from livehist.model.catalog_messages import AwaitScan
 from livehist.model.client_messages import (
     CheckedFiles,

@@ -18,9 +18,9 @@ from livehist.catalog.manifests import (
     raise_problems,
     select_readable_files,
 )
-from livehist.catalog.patterns import is_absolute, prefer_literal_names
-from livehist.catalog.remote import call_with_probes
 from livehist.errors import RegistrationError, UnavailableError
+from livehist.file_service.patterns import is_absolute, prefer_literal_names
+from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanSite
 from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode

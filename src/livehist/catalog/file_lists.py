@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from livehist.catalog.patterns import is_absolute
 from livehist.errors import InvalidRequestError, RegistrationError
+from livehist.file_service.patterns import is_absolute
 from livehist.model.files import FilePattern, is_url
 from livehist.model.urls import strip_credentials
 

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from livehist.catalog.remote import call_with_probes
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError, UnavailableError
+from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     DescribeFiles,

@@ -9,12 +9,12 @@ from typing import Any, NamedTuple
 import psutil
 
 from livehist.catalog.catalog import ADMIN_USER
-from livehist.catalog.file_service import FileService
-from livehist.catalog.url_scanner import UrlPolicy
 from livehist.client.settings import get_settings_path
 from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.deploy.metadata_store import open_metadata_store
 from livehist.environment.profile import get_profile
+from livehist.file_service.service import FileService
+from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
 from livehist.storage.blobs import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer

@@ -7,10 +7,10 @@ from typing import Any
 
 from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, parse_fileset
 from livehist.catalog.manifests import assign_trees, combine_replicas
-from livehist.catalog.patterns import make_relative, prefer_literal_names
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file, expand_url, list_files
 from livehist.events.sources import join_location
+from livehist.file_service.patterns import make_relative, prefer_literal_names
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials

@@ -5,12 +5,12 @@ import logging
 import secrets
 
 from livehist import metrics
-from livehist.catalog.file_service import FileService
 from livehist.catalog.site_scan import handle_site_request
 from livehist.control.commands import Merge, Send
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
+from livehist.file_service.service import FileService
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report

@@ -10,12 +10,12 @@ from collections.abc import Callable
 from pyroaring import BitMap
 
 from livehist import metrics
-from livehist.catalog.file_service import FileService
 from livehist.control.commands import Merge, Send
 from livehist.control.parent import MAX_TICK_GAP_SECONDS
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError
+from livehist.file_service.service import FileService
 from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Notice, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial

@@ -17,11 +17,11 @@ from typing import Any, NamedTuple, TypeVar
 
 from pyroaring import BitMap
 
-from livehist.catalog.remote import fetch_url_index, read_remote_index, read_remote_ranges
 from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
 from livehist.events.sources import join_location
 from livehist.executor import failures
 from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket, TemplateSettings
+from livehist.file_service.remote import fetch_url_index, read_remote_index, read_remote_ranges
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url

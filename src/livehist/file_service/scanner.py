@@ -16,14 +16,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from livehist.catalog.patterns import is_absolute, make_relative
-from livehist.catalog.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import describe_file, expand_url, list_files
 from livehist.events.index import INTERPRETATION_VERSION
 from livehist.events.index_store import IndexStore, encode_record
 from livehist.events.sources import join_location
+from livehist.file_service.patterns import is_absolute, make_relative
+from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result
 from livehist.model.files import FileRecord, StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
 

@@ -142,7 +142,7 @@ class ScannerPool:
             self._stop_fork_server()
             control, peer = socket.socketpair()
             with peer:
-                self._fork_server = await start_scanner_process("livehist.catalog.scanner", peer.fileno()), control
+                self._fork_server = await start_scanner_process("livehist.file_service.scanner", peer.fileno()), control
         return self._fork_server
 
     def _stop_scanner(self, scanner: _Scanner) -> None:

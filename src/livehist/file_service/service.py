@@ -6,11 +6,6 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from livehist.catalog.patterns import normalize_pattern
-from livehist.catalog.read_queue import ReadQueue
-from livehist.catalog.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
-from livehist.catalog.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
-from livehist.catalog.url_scanner import UrlPolicy, UrlScanner
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.sources import (
     MAX_BLOCK_BYTES_WITH_INDEX,
@@ -19,6 +14,11 @@ from livehist.events.sources import (
     join_location,
     open_source,
 )
+from livehist.file_service.patterns import normalize_pattern
+from livehist.file_service.read_queue import ReadQueue
+from livehist.file_service.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
+from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
+from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     DescribeFiles,

@@ -16,15 +16,15 @@ from collections.abc import Sequence
 import msgspec
 from msgspec import Struct
 
-from livehist.catalog.scanner_pool import (
+from livehist.errors import UnavailableError
+from livehist.executor.environment import build_template_environment
+from livehist.file_service.scanner_pool import (
     DESCRIBE_TIMEOUT,
     DescribeTask,
     ListTask,
     TaskResult,
     start_scanner_process,
 )
-from livehist.errors import UnavailableError
-from livehist.executor.environment import build_template_environment
 from livehist.system.access_rules import list_credential_paths, list_home_directories
 
 
@@ -80,11 +80,11 @@ class UrlScanner:
     ) -> list[TaskResult]:
         scanner_socket, reader_socket = socket.socketpair()
         with scanner_socket, reader_socket:
-            reader = await start_scanner_process("livehist.catalog.url_reader", reader_socket.fileno())
+            reader = await start_scanner_process("livehist.file_service.url_reader", reader_socket.fileno())
             processes.push_async_callback(_kill_process, reader)
             descriptor = scanner_socket.fileno()
             process = await start_scanner_process(
-                "livehist.catalog.url_scanner_process",
+                "livehist.file_service.url_scanner_process",
                 environment=build_template_environment(),
                 descriptors=[descriptor],
             )

@@ -6,8 +6,8 @@ import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from livehist.catalog.remote import READ_TIMEOUT
 from livehist.errors import ReadError
+from livehist.file_service.remote import READ_TIMEOUT
 from livehist.model.codec import Buffer
 
 THREAD_COUNT = 8

@@ -6,8 +6,8 @@ import sys
 
 import msgspec
 
-from livehist.catalog.scanner_pool import TaskResult
-from livehist.catalog.url_scanner import UrlScan
+from livehist.file_service.scanner_pool import TaskResult
+from livehist.file_service.url_scanner import UrlScan
 from livehist.system import isolation
 from livehist.system.access_rules import Rules
 from livehist.system.linux import set_parent_death_signal
@@ -25,9 +25,9 @@ def main() -> None:
     results = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     # Imported here because its libraries start threads, and only a single-threaded process can be confined.
-    from livehist.catalog.scanner import run_task
-    from livehist.catalog.url_reader import ReaderBackend
     from livehist.events.backends.interface import set_url_backend
+    from livehist.file_service.scanner import run_task
+    from livehist.file_service.url_reader import ReaderBackend
 
     set_url_backend(ReaderBackend(scan.reader_descriptor))
     for task in scan.tasks:
