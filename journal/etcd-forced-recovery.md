@@ -25,7 +25,7 @@ write from A, so the write was on the remaining disk, and our procedure discarde
 | Document the loss | Rejected: confirmed data that is on the disk must be kept. |
 | `etcdctl snapshot restore` of the member's database | Not built: the database is flushed periodically, so it trails the log too. |
 | Acknowledge a commit only after a further entry | Not built: it doubles every commit's latency for a rare event. |
-| Append a `HardState` record that commits the whole log before the forced start | Chosen: `storage/etcd_log.py`. |
+| Append a `HardState` record that commits the whole log before the forced start | Chosen: `storage/etcd/log.py`. |
 
 Committing an entry that no quorum had accepted is safe, because its client received no outcome and the log's order is
 kept. The code verifies the checksums of the last two segments first, and changes nothing if one record is damaged.

@@ -17,7 +17,7 @@ Only the last was built.
 | Compare and set: `stop` names the attempt that it means | Needs a read before each call, and a version for each kind of object. Revoked tokens and deleted queries would need tombstones. |
 | Client sessions with sequence numbers | Exact garbage collection, but sessions must be opened and expired, and a client's threads have several calls in flight. |
 | Outcomes in the leader's memory | A failover is the usual cause of a lost response. |
-| Outcomes in the metadata store, written with the change | Chosen: `storage/request_log.py` |
+| Outcomes in the metadata store, written with the change | Chosen: `storage/metadata/request_log.py` |
 
 ## Details that matter
 

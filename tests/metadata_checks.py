@@ -2,8 +2,8 @@
 
 import asyncio
 
-from livehist.storage.election import Election
-from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from livehist.storage.metadata.election import Election
+from livehist.storage.metadata.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 
 
 async def check_metadata_store(store):

@@ -10,8 +10,8 @@ import subprocess
 import psutil
 
 from livehist.errors import UnavailableError
-from livehist.storage.etcd import EtcdGateway, EtcdStore, confirm_quorum
-from livehist.storage.etcd_member import EtcdMember, EtcdPeer, EtcdTlsFiles
+from livehist.storage.etcd.member import EtcdMember, EtcdPeer, EtcdTlsFiles
+from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
 
 # An address per test process, so that no other test takes the port of a stopped member.
 HOST = f"127.{1 + (os.getpid() >> 16)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"

@@ -14,13 +14,16 @@ import pytest
 import uvloop
 
 from livehist.errors import LivehistError, NotLeaderError, UnavailableError
-from livehist.storage import etcd_admin, etcd_log, etcd_member, etcd_state_file
-from livehist.storage.election import Election
-from livehist.storage.etcd import EtcdGateway, EtcdStore
-from livehist.storage.etcd_announcements import receive_announcements
-from livehist.storage.etcd_log import commit_logged_entries, has_corrupt_frame, read_log_position
-from livehist.storage.etcd_member import FORCE_FILE_NAME
-from livehist.storage.etcd_process import EtcdConfiguration, find_etcd
+from livehist.storage.etcd import admin as etcd_admin
+from livehist.storage.etcd import log as etcd_log
+from livehist.storage.etcd import member as etcd_member
+from livehist.storage.etcd import state_file as etcd_state_file
+from livehist.storage.etcd.announcements import receive_announcements
+from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, read_log_position
+from livehist.storage.etcd.member import FORCE_FILE_NAME
+from livehist.storage.etcd.process import EtcdConfiguration, find_etcd
+from livehist.storage.etcd.store import EtcdGateway, EtcdStore
+from livehist.storage.metadata.election import Election
 from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
 from tests.history.faults import emulate_reboot
 from tests.metadata_checks import check_metadata_store
@@ -461,7 +464,7 @@ async def test_etcd_exits_when_its_master_is_killed(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         cluster.start_members("bc")
         arguments = ("a", list(cluster.peers.values()), str(tmp_path / "a"), cluster.tls)
-        code = f"import asyncio; from livehist.storage.etcd_member import *; asyncio.run(EtcdMember{arguments}.run())"
+        code = f"import asyncio; from livehist.storage.etcd.member import *; asyncio.run(EtcdMember{arguments}.run())"
         with psutil.Popen([sys.executable, "-c", code]) as master:
             try:
                 member_ids = await cluster.wait_for_voters("abc")

@@ -16,8 +16,8 @@ from livehist.deploy.provisioning import initialize_cluster
 from livehist.deploy.topology import SiteSpec, Topology
 from livehist.errors import InvalidRequestError, LivehistError
 from livehist.events.generator import generate_dataset
-from livehist.storage.etcd import EtcdStore
-from livehist.storage.etcd_external import ExternalEtcdStore
+from livehist.storage.etcd.external import ExternalEtcdStore
+from livehist.storage.etcd.store import EtcdStore
 from livehist.transport.credentials import TlsFiles
 from tests.cluster.etcd_cluster import HOST, create_tls_files
 from tests.metadata_checks import check_metadata_store

@@ -23,7 +23,7 @@ from livehist.master.queries.records import (
 from livehist.model.codec import decode
 from livehist.model.queries import FailureKind, Status
 from livehist.model.view import View
-from livehist.storage import election
+from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
 from tests.simulation.kernel import Violation
 from tests.simulation.missing_data import check_missing_chunks, check_partition, is_unstartable

@@ -10,8 +10,8 @@ from livehist.control.ledger import Ledger
 from livehist.master.availability import Availability
 from livehist.master.queries.records import STATE_PREFIX
 from livehist.model.blob_messages import WriteBlob
-from livehist.storage import replication
-from livehist.storage.fenced import FENCE_KEY, FencedStore
+from livehist.storage.blobs import replication
+from livehist.storage.metadata.fenced import FENCE_KEY, FencedStore
 from livehist.submaster.server import SubmasterServer
 from livehist.transport.interface import Reply
 

@@ -7,9 +7,9 @@ from livehist.control.ledger import Ledger
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.master import grant_policy
 from livehist.master.machine import MasterMachine
-from livehist.storage import replica_reads
-from livehist.storage.blob_maintenance import BlobMaintenance
-from livehist.storage.election import Election
+from livehist.storage.blobs import replica_reads
+from livehist.storage.blobs.maintenance import BlobMaintenance
+from livehist.storage.metadata.election import Election
 from livehist.submaster.locality import Locality
 from livehist.submaster.machine import SubmasterMachine
 from livehist.submaster.packetizer import Packetizer

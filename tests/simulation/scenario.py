@@ -48,8 +48,8 @@ REDUCED_LIMITS = {
     "livehist.master.grant_policy.MAX_QUEUED_CHUNKS": 12,
     "livehist.master.queries.stored_query.MAX_BLOB_COUNT": 3,
     "livehist.submaster.locality.MAX_READERS_PER_SERVER": 1,
-    "livehist.storage.quorum_writer.SMALL_BLOB_BYTES": 100,
-    "livehist.storage.replica_reads.SMALL_BLOB_BYTES": 100,
+    "livehist.storage.blobs.quorum_writer.SMALL_BLOB_BYTES": 100,
+    "livehist.storage.blobs.replica_reads.SMALL_BLOB_BYTES": 100,
     "livehist.tasks.MAX_INLINE_BYTES": 0,
 }
 

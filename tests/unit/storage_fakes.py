@@ -7,7 +7,7 @@ from collections import Counter
 
 from livehist.errors import NotFoundError, UnavailableError
 from livehist.model.blob_messages import ReadBlob
-from livehist.storage.replication import handle_blob_request
+from livehist.storage.blobs.replication import handle_blob_request
 from livehist.transport.interface import Request, Response
 
 

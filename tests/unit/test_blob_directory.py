@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
-from livehist.storage import blobs
-from livehist.storage.blobs import DirectoryBlobStore
+from livehist.storage.blobs import directory as blobs
+from livehist.storage.blobs.directory import DirectoryBlobStore
 
 
 @pytest.fixture

@@ -5,9 +5,9 @@ import pytest
 
 from livehist.errors import AuthenticationError, NotLeaderError, UnavailableError
 from livehist.model.blob_messages import DeleteBlobs, ListBlobs
-from livehist.storage.blob_maintenance import FULL_REPLICATION_AGE_SECONDS
-from livehist.storage.election import Election
-from livehist.storage.replication import ReplicatedBlobStore, handle_blob_request
+from livehist.storage.blobs.maintenance import FULL_REPLICATION_AGE_SECONDS
+from livehist.storage.blobs.replication import ReplicatedBlobStore, handle_blob_request
+from livehist.storage.metadata.election import Election
 from livehist.transport.interface import Request
 from tests.unit.storage_fakes import BlobNetwork, MemoryBlobStore, MemoryMetadataStore, get_time, run_with_virtual_clock
 

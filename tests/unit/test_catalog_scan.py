@@ -31,9 +31,9 @@ from livehist.model.client_messages import (
 from livehist.model.codec import decode, encode
 from livehist.model.files import FilePattern, FileRecord
 from livehist.model.message import Done
-from livehist.storage import request_log
-from livehist.storage.election import Election
-from livehist.storage.replication import ReplicatedBlobStore
+from livehist.storage.blobs.replication import ReplicatedBlobStore
+from livehist.storage.metadata import request_log
+from livehist.storage.metadata.election import Election
 from livehist.transport.interface import Request, Response
 from tests.unit.storage_fakes import MemoryBlobStore, MemoryMetadataStore, run_with_virtual_clock
 

@@ -5,8 +5,8 @@ import random
 import pytest
 
 from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
-from livehist.storage.election import LEASE_SECONDS, RESIGNATION_BACKOFF_SECONDS, Election
-from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from livehist.storage.metadata.election import LEASE_SECONDS, RESIGNATION_BACKOFF_SECONDS, Election
+from livehist.storage.metadata.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from tests.unit.storage_fakes import MemoryMetadataStore, get_time, run_with_virtual_clock
 
 

@@ -4,8 +4,8 @@ import shutil
 import pytest
 
 from livehist.errors import ProtocolError
-from livehist.storage.etcd_admission import STATE_VERSION, Admission, Announcement, MemberState, Phase, decide_admission
-from livehist.storage.etcd_state_file import MemberStateFile
+from livehist.storage.etcd.admission import STATE_VERSION, Admission, Announcement, MemberState, Phase, decide_admission
+from livehist.storage.etcd.state_file import MemberStateFile
 
 
 def build_announcement(phase, *, counter=5, initial_disk_ids=(), **flags):

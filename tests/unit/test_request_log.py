@@ -5,8 +5,8 @@ import pytest
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.model.client_messages import DeletedQueries, Mutation
 from livehist.model.codec import encode
-from livehist.storage import request_log
-from livehist.storage.election import Election
+from livehist.storage.metadata import request_log
+from livehist.storage.metadata.election import Election
 from tests.unit.storage_fakes import MemoryMetadataStore, run_with_virtual_clock
 
 

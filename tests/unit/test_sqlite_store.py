@@ -5,7 +5,7 @@ import sqlite3
 import pytest
 
 from livehist.errors import ProtocolError, UnavailableError
-from livehist.storage.sqlite import SqliteStore
+from livehist.storage.metadata.sqlite import SqliteStore
 from tests.metadata_checks import check_metadata_store
 
 

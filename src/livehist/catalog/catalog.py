@@ -42,9 +42,9 @@ from livehist.model.client_messages import (
 from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Manifest
 from livehist.model.urls import strip_credentials
-from livehist.storage.fenced import FencedStore
-from livehist.storage.replication import ReplicatedBlobStore
-from livehist.storage.request_log import Commit, RequestLog
+from livehist.storage.blobs.replication import ReplicatedBlobStore
+from livehist.storage.metadata.fenced import FencedStore
+from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.tasks import run_gil_bound
 from livehist.transport.interface import Network, Reply, Request
 

@@ -14,7 +14,7 @@ from livehist.model.catalog_messages import ScanProgress
 from livehist.model.client_messages import Mutation
 from livehist.model.codec import encode
 from livehist.model.message import Done, Message
-from livehist.storage.request_log import Commit, RequestLog
+from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.transport.interface import Request
 
 POLL_SECONDS = 0.5

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from livehist.errors import UnavailableError
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FileRecord
-from livehist.storage.replication import ReplicatedBlobStore
+from livehist.storage.blobs.replication import ReplicatedBlobStore
 
 MAX_CONCURRENT_WRITES = 32  # Each needs a connection to every other master.
 

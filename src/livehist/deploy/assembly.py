@@ -16,7 +16,7 @@ from livehist.environment.profile import get_profile
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
-from livehist.storage.blobs import DirectoryBlobStore
+from livehist.storage.blobs.directory import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.transport.interface import Handler, Network

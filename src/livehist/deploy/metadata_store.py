@@ -13,11 +13,11 @@ from msgspec.structs import asdict
 from livehist.deploy.config import EtcdConfig, ExternalEtcdConfig, MasterConfig
 from livehist.errors import InvalidRequestError
 from livehist.storage.interface import MetadataStore
-from livehist.storage.sqlite import SqliteStore
+from livehist.storage.metadata.sqlite import SqliteStore
 
 if TYPE_CHECKING:
-    from livehist.storage.etcd_external import ExternalEtcdStore
-    from livehist.storage.etcd_member import EtcdMember
+    from livehist.storage.etcd.external import ExternalEtcdStore
+    from livehist.storage.etcd.member import EtcdMember
 
 # What each kind of store keeps in the state directory.
 _SQLITE_NAME, _ETCD_NAME, _EXTERNAL_ETCD_NAME = _STORE_NAMES = ("metadata.sqlite", "etcd", "external-etcd-id")
@@ -57,7 +57,7 @@ def _check_state_directory(store_path: Path) -> None:
 
 
 def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> "EtcdMember":
-    from livehist.storage.etcd_member import EtcdMember, EtcdPeer, EtcdTlsFiles
+    from livehist.storage.etcd.member import EtcdMember, EtcdPeer, EtcdTlsFiles
 
     peers = [EtcdPeer(**asdict(member)) for member in config.members]
     tls = EtcdTlsFiles(**asdict(config.tls))
@@ -65,9 +65,9 @@ def _create_etcd_member(name: str, config: EtcdConfig, data_directory: Path) -> 
 
 
 def _create_external_store(config: ExternalEtcdConfig, id_path: Path) -> "ExternalEtcdStore":
-    from livehist.storage.etcd import EtcdStore
-    from livehist.storage.etcd_external import ExternalEtcdStore
-    from livehist.storage.etcd_process import EtcdTlsFiles
+    from livehist.storage.etcd.external import ExternalEtcdStore
+    from livehist.storage.etcd.process import EtcdTlsFiles
+    from livehist.storage.etcd.store import EtcdStore
 
     context = EtcdTlsFiles(**asdict(config.tls)).create_context(is_server=False)
     return ExternalEtcdStore(EtcdStore(config.list_addresses(), context), config.key_prefix, id_path)

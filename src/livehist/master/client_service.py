@@ -19,7 +19,7 @@ from livehist.model import client_messages as messages
 from livehist.model.codec import Buffer, decode
 from livehist.model.message import Message
 from livehist.model.queries import QueryInfo, QueryOptions, Status
-from livehist.storage.request_log import Commit, RequestLog
+from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 

@@ -21,9 +21,9 @@ from livehist.model.control_messages import Report
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
-from livehist.storage.fenced import FencedStore
-from livehist.storage.replication import ReplicatedBlobStore
-from livehist.storage.request_log import RequestLog
+from livehist.storage.blobs.replication import ReplicatedBlobStore
+from livehist.storage.metadata.fenced import FencedStore
+from livehist.storage.metadata.request_log import RequestLog
 from livehist.tasks import TaskSet, get_time, run_sized
 from livehist.transport.interface import Network, Reply, Request
 

@@ -12,10 +12,10 @@ from livehist.model import client_messages
 from livehist.model.control_messages import Report, ReportOverheard
 from livehist.model.message import Message
 from livehist.outputs.partial import warm_up
-from livehist.storage import replication
-from livehist.storage.election import Election
-from livehist.storage.fenced import FencedStore
+from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
+from livehist.storage.metadata.election import Election
+from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import get_time
 from livehist.transport.interface import Network, Reply, Request
 

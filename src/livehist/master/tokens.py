@@ -8,8 +8,8 @@ from msgspec import Struct
 from livehist.catalog.catalog import ADMIN_USER
 from livehist.errors import AuthenticationError, InvalidRequestError
 from livehist.model.codec import check_format_version, decode, encode
-from livehist.storage.fenced import FencedStore
-from livehist.storage.request_log import Commit
+from livehist.storage.metadata.fenced import FencedStore
+from livehist.storage.metadata.request_log import Commit
 
 TOKEN_PREFIX = "tokens/"
 TOKEN_FORMAT_VERSION = 1

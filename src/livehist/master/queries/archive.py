@@ -21,7 +21,7 @@ from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.client_messages import DeletedQueries, Queries
 from livehist.model.codec import decode, encode
 from livehist.model.queries import QueryInfo
-from livehist.storage.fenced import Entries
+from livehist.storage.metadata.fenced import Entries
 from livehist.tasks import get_time
 
 logger = logging.getLogger(__name__)

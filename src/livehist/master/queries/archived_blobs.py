@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Iterator
 
-from livehist.storage.blob_names import parse_blob_name
+from livehist.storage.blobs.names import parse_blob_name
 
 
 def _get_term(name: str) -> int:

@@ -14,8 +14,8 @@ from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials
-from livehist.storage.blob_names import SMALL_BLOB_BYTES
-from livehist.storage.request_log import Commit
+from livehist.storage.blobs.names import SMALL_BLOB_BYTES
+from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import get_time, run_sized
 
 LOAD_RETRY_SECONDS = 0.5

@@ -18,7 +18,7 @@ from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
 from livehist.model.client_messages import Submit
 from livehist.model.queries import Job, Status
-from livehist.storage.request_log import Commit
+from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import TaskSet, get_time
 
 MAX_RUNNING_QUERIES = 100

@@ -27,10 +27,10 @@ from livehist.model.codec import decode, encode
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
-from livehist.storage.blob_names import parse_blob_name
-from livehist.storage.fenced import FencedStore
-from livehist.storage.replication import ReplicatedBlobStore
-from livehist.storage.request_log import Commit
+from livehist.storage.blobs.names import parse_blob_name
+from livehist.storage.blobs.replication import ReplicatedBlobStore
+from livehist.storage.metadata.fenced import FencedStore
+from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import get_time, run_sized
 
 MAX_BLOB_COUNT = 32

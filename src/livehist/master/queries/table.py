@@ -31,7 +31,7 @@ from livehist.model.client_messages import DeletedQueries, Queries, Submit
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
-from livehist.storage.request_log import Commit
+from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import run_gil_bound, run_sized
 
 PLAN_CACHE_CHUNKS = 500_000

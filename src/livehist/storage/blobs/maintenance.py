@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Callable, Collection
 from typing import Protocol
 
 from livehist.model.codec import Buffer, encode
-from livehist.storage.blob_names import parse_blob_name
-from livehist.storage.fenced import FencedStore
-from livehist.storage.replica import REPLICA_ERRORS, Replica
+from livehist.storage.blobs.names import parse_blob_name
+from livehist.storage.blobs.replica import REPLICA_ERRORS, Replica
+from livehist.storage.metadata.fenced import FencedStore
 
 logger = logging.getLogger(__name__)
 

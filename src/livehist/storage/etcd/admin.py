@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from livehist.errors import UnavailableError
-from livehist.storage.etcd import EtcdGateway, confirm_quorum
+from livehist.storage.etcd.store import EtcdGateway, confirm_quorum
 
 logger = logging.getLogger(__name__)
 

@@ -15,9 +15,9 @@ import msgspec
 from aiohttp import web
 
 from livehist.errors import UnavailableError
-from livehist.storage.etcd import EtcdGateway
-from livehist.storage.etcd_admission import STATE_VERSION, Announcement
-from livehist.storage.etcd_process import EtcdPeer
+from livehist.storage.etcd.admission import STATE_VERSION, Announcement
+from livehist.storage.etcd.process import EtcdPeer
+from livehist.storage.etcd.store import EtcdGateway
 
 _METHOD = f"livehist/announcement/v{STATE_VERSION}"
 _INTERVAL_SECONDS = 0.25

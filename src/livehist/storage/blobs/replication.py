@@ -9,13 +9,13 @@ from contextlib import nullcontext
 from livehist.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes, encode
-from livehist.storage.blob_maintenance import BlobMaintenance
-from livehist.storage.blob_names import SMALL_BLOB_BYTES, BlobProperties, format_blob_name, hash_content
-from livehist.storage.fenced import FencedStore
+from livehist.storage.blobs.maintenance import BlobMaintenance
+from livehist.storage.blobs.names import SMALL_BLOB_BYTES, BlobProperties, format_blob_name, hash_content
+from livehist.storage.blobs.quorum_writer import QuorumWriter
+from livehist.storage.blobs.replica import RemoteBlobStore, Replica
+from livehist.storage.blobs.replica_reads import read_from_any_replica
 from livehist.storage.interface import BlobStore
-from livehist.storage.quorum_writer import QuorumWriter
-from livehist.storage.replica import RemoteBlobStore, Replica
-from livehist.storage.replica_reads import read_from_any_replica
+from livehist.storage.metadata.fenced import FencedStore
 from livehist.transport.interface import Network, Reply, Request
 
 MAX_LARGE_WRITES_PER_PEER = 2  # More would only fill the link's queue, in which commits and views also wait.

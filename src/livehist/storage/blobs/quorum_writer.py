@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 from livehist.errors import UnavailableError
 from livehist.model.codec import Buffer, count_bytes
-from livehist.storage.blob_names import SMALL_BLOB_BYTES
-from livehist.storage.replica import Replica
+from livehist.storage.blobs.names import SMALL_BLOB_BYTES
+from livehist.storage.blobs.replica import Replica
 
 _MAX_BACKGROUND_WRITES = 64
 _HEDGE_CHECK_INTERVAL_SECONDS = 0.1

@@ -4,8 +4,8 @@ import asyncio
 
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError
 from livehist.model.codec import Buffer
-from livehist.storage.blob_names import SMALL_BLOB_BYTES, BlobProperties, hash_content, parse_blob_name
-from livehist.storage.replica import REPLICA_ERRORS, Replica
+from livehist.storage.blobs.names import SMALL_BLOB_BYTES, BlobProperties, hash_content, parse_blob_name
+from livehist.storage.blobs.replica import REPLICA_ERRORS, Replica
 
 _MIN_HEDGE_DELAY_SECONDS = 1.0
 _LOCAL_DISK_BYTES_PER_SECOND = 50e6

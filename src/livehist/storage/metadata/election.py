@@ -10,8 +10,8 @@ from msgspec import Struct
 
 from livehist.errors import UnavailableError
 from livehist.model.codec import check_format_version, decode, encode
-from livehist.storage.fenced import FENCE_KEY, FencedStore, encode_fence
 from livehist.storage.interface import MetadataStore
+from livehist.storage.metadata.fenced import FENCE_KEY, FencedStore, encode_fence
 
 logger = logging.getLogger(__name__)
 

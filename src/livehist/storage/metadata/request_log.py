@@ -14,7 +14,7 @@ from livehist import errors
 from livehist.model.client_messages import Mutation
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.message import Done, Message
-from livehist.storage.fenced import Entries, FencedStore
+from livehist.storage.metadata.fenced import Entries, FencedStore
 
 REQUEST_PREFIX = "requests/"
 OUTCOME_FORMAT_VERSION = 1

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from livehist.errors import InvalidRequestError, LivehistError
-from livehist.storage.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from livehist.storage.metadata.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from livehist.system.linux import set_parent_death_signal
 from livehist.transport.addresses import join_address
 

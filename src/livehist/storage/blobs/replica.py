@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from livehist.errors import LivehistError, NotFoundError
 from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes, decode
-from livehist.storage.blob_names import SMALL_BLOB_BYTES, parse_blob_name
+from livehist.storage.blobs.names import SMALL_BLOB_BYTES, parse_blob_name
 from livehist.storage.interface import BlobStore
 from livehist.transport.interface import Network
 

@@ -9,13 +9,13 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
-from livehist.storage.etcd import EtcdGateway, EtcdStore
-from livehist.storage.etcd_admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
-from livehist.storage.etcd_admission import Admission, Announcement, Phase, decide_admission
-from livehist.storage.etcd_announcements import receive_announcements, send_announcements
-from livehist.storage.etcd_log import commit_logged_entries, has_corrupt_frame, read_log_position
-from livehist.storage.etcd_process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
-from livehist.storage.etcd_state_file import MemberStateFile
+from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
+from livehist.storage.etcd.admission import Admission, Announcement, Phase, decide_admission
+from livehist.storage.etcd.announcements import receive_announcements, send_announcements
+from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, read_log_position
+from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
+from livehist.storage.etcd.state_file import MemberStateFile
+from livehist.storage.etcd.store import EtcdGateway, EtcdStore
 from livehist.system.durable_files import sync_path, write_file
 
 __all__ = ["FORCE_FILE_NAME", "EtcdMember", "EtcdPeer", "EtcdTlsFiles"]

@@ -14,7 +14,7 @@ import msgspec
 
 from livehist.errors import ProtocolError
 from livehist.model.codec import check_format_version
-from livehist.storage.etcd_admission import STATE_VERSION, MemberState, Phase
+from livehist.storage.etcd.admission import STATE_VERSION, MemberState, Phase
 from livehist.system.durable_files import (
     create_directory,
     delete_temporary_files,

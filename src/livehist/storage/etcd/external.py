@@ -8,8 +8,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
-from livehist.storage.etcd import EtcdStore
-from livehist.storage.etcd_process import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS
+from livehist.storage.etcd.process import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS
+from livehist.storage.etcd.store import EtcdStore
 from livehist.system.durable_files import write_file
 
 logger = logging.getLogger(__name__)

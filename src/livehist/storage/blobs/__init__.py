@@ -1,0 +1,1 @@
+"""Immutable checksummed blobs, replicated on a majority of the masters."""

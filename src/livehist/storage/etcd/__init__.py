@@ -1,0 +1,1 @@
+"""The etcd client, and the supervision of a master's etcd member."""

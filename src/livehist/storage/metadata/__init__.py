@@ -1,0 +1,1 @@
+"""The metadata store, and leader election and fencing on it."""
