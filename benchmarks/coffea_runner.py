@@ -19,7 +19,7 @@ import livehist
 from benchmarks.engines.coffea_dask import _DASK_CONFIG
 from benchmarks.engines.queries import tune_garbage_collector
 from benchmarks.timing import format_times, time_call
-from livehist.events.generator import WIDE_FILLER_COUNT, generate_dataset
+from livehist.testing.generator import WIDE_FILLER_COUNT, generate_dataset
 
 BRANCH_FILTER = r"/^(run|luminosityBlock|event|nMuon|nJet|(MET|Muon|Jet)_(pt|eta|phi|mass|charge))$/"
 

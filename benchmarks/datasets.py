@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from livehist import EventRange
-from livehist.events import generator
+from livehist.testing import generator
 
 DEFAULT_DATA_DIRECTORY = Path(tempfile.gettempdir(), "bench-data")
 SITES = ("cern", "desy", "fnal", "in2p3", "infn", "ral")

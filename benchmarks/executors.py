@@ -15,11 +15,11 @@ import uvloop
 from benchmarks import workloads
 from examples import adl_awkward
 from livehist.events.files import describe_file
-from livehist.events.generator import WIDE_FILLER_COUNT, generate_dataset
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.shipping.bundle import build_bundle
+from livehist.testing.generator import WIDE_FILLER_COUNT, generate_dataset
 from livehist.worker.executors import processes
 from livehist.worker.executors.pool import ExecutorPool
 

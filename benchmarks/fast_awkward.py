@@ -14,8 +14,8 @@ from benchmarks.engines.queries import get_analysis
 from benchmarks.reference import check_outputs
 from benchmarks.workloads import HeavyAnalysis, process_light
 from livehist.environment.profile import build_profile_environment
-from livehist.events.generator import write_file
 from livehist.fast_awkward import patches
+from livehist.testing.generator import write_file
 
 RUN_COUNT = 9
 ANALYSES = {

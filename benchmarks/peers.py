@@ -12,7 +12,7 @@ from pathlib import Path
 from benchmarks import cold_read, decompression_cache, latency, peer_comparison
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, prepare_dataset
 from benchmarks.engines.launcher import ENGINES
-from livehist.events.generator import WIDE_FILLER_COUNT
+from livehist.testing.generator import WIDE_FILLER_COUNT
 
 SHAPES = {
     "wide": {"file_count": 128, "event_count": 40_000, "filler_count": WIDE_FILLER_COUNT},  # 9.3 GB

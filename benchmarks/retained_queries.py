@@ -16,8 +16,8 @@ from pathlib import Path
 import livehist
 from benchmarks.large_catalog import read_peak_megabytes
 from benchmarks.timing import QUERY_TIMEOUT, format_times, run_query, time_call, wait_until
-from livehist.events.generator import generate_dataset
 from livehist.model.codec import encode
+from livehist.testing.generator import generate_dataset
 
 COPIES_PER_START = 50_000
 MAX_UNARCHIVED_KEYS = 20_000

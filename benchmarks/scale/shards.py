@@ -6,7 +6,7 @@
 import argparse
 from pathlib import Path
 
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 
 EVENTS_PER_FILE = 40_000
 FILLER_COUNT = 26  # 50 branches in total

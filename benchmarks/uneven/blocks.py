@@ -6,7 +6,7 @@ import awkward as ak
 import numpy as np
 
 from benchmarks.uneven.layout import BLOCK_SIZE, HEAVY_BLOCKS, ORDINARY_BLOCKS
-from livehist.events.generator_sampling import sample_events
+from livehist.testing.generator_sampling import sample_events
 
 MEAN_JET_COUNTS = ((ORDINARY_BLOCKS, 3.4), (HEAVY_BLOCKS, 10.6))  # A heavy event has 30 times as many trijets.
 

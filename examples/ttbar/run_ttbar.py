@@ -9,7 +9,7 @@ from typing import NamedTuple
 import ttbar_analysis
 
 import livehist
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 from livehist.web.server import WebServer
 
 

@@ -11,8 +11,8 @@ import pytest
 
 import livehist
 from livehist.errors import InvalidRequestError
-from livehist.events.generator import generate_dataset
 from livehist.model.client_messages import OutputSelection
+from livehist.testing.generator import generate_dataset
 
 EVENT_COUNT = 800
 

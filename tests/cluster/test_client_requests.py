@@ -11,9 +11,9 @@ import livehist
 from livehist.cli.main import app
 from livehist.client.connection import LeaderConnection
 from livehist.errors import AuthenticationError, IncompleteResultError, InvalidRequestError, NotFoundError
-from livehist.events.generator import generate_dataset
 from livehist.model.client_messages import Mutation
 from livehist.model.codec import encode
+from livehist.testing.generator import generate_dataset
 
 EVENT_COUNT = 40
 QUOTA_BYTES = 3_000_000

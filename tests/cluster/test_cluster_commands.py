@@ -12,7 +12,7 @@ import livehist
 from livehist.client.settings import read_settings
 from livehist.deploy.hosting import read_cluster_record
 from livehist.deploy.ports import PortReservations
-from livehist.events.generator import generate_dataset, write_file
+from livehist.testing.generator import generate_dataset, write_file
 from livehist.transport.addresses import split_address
 from tests.storage_servers import start_https_server
 

@@ -12,7 +12,7 @@ import uproot
 from coffea import analysis_tools, nanoevents, processor
 
 import livehist
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 
 pytestmark = pytest.mark.filterwarnings("ignore:::coffea")
 

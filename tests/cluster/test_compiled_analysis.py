@@ -5,7 +5,7 @@ from numba.core import event as numba_events
 
 import livehist
 from examples import adl_awkward, adl_compiled
-from livehist.events.generator import generate_dataset
+from livehist.testing.generator import generate_dataset
 
 
 def is_central(jet):

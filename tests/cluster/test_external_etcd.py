@@ -15,9 +15,9 @@ from livehist.deploy.hosting import start_configured_cluster
 from livehist.deploy.provisioning import initialize_cluster
 from livehist.deploy.topology import SiteSpec, Topology
 from livehist.errors import InvalidRequestError, LivehistError
-from livehist.events.generator import generate_dataset
 from livehist.storage.etcd.external import ExternalEtcdStore
 from livehist.storage.etcd.store import EtcdStore
+from livehist.testing.generator import generate_dataset
 from livehist.transport.credentials import TlsFiles
 from tests.cluster.etcd_cluster import HOST, create_tls_files
 from tests.metadata_checks import check_metadata_store

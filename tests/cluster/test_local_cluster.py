@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from livehist import LivehistError, LocalCluster
-from livehist.events.generator import generate_dataset
+from livehist.testing.generator import generate_dataset
 
 TIMEOUT = 120
 FILE_COUNT, EVENTS_PER_FILE = 6, 500

@@ -9,7 +9,7 @@ import pytest
 import uproot
 
 import livehist
-from livehist.events.generator import generate_dataset
+from livehist.testing.generator import generate_dataset
 
 SITES = ["cern", "desy", "fnal", "in2p3", "infn", "ral"]
 CHUNK_SIZE = 700

@@ -4,7 +4,7 @@ import os
 import time
 
 import livehist
-from livehist.events.generator import generate_dataset
+from livehist.testing.generator import generate_dataset
 
 CHUNK_COUNT = 12
 TIMEOUT = 60

@@ -7,8 +7,8 @@ import pytest
 
 import livehist
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
-from livehist.events.generator import generate_dataset
 from livehist.master.queries.table import SEGMENT_BYTES
+from livehist.testing.generator import generate_dataset
 
 EVENT_COUNT = 40
 DATASETS = {"dy": {"padding": "x" * (SEGMENT_BYTES // 3)}}  # Three queries with this metadata fill a segment.

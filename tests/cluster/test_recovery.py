@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import livehist
-from livehist.events.generator import generate_dataset
+from livehist.testing.generator import generate_dataset
 
 EVENT_COUNT = 1200
 

@@ -11,7 +11,7 @@ from jupyter_client.manager import KernelManager
 from playwright.sync_api import expect, sync_playwright
 
 import livehist
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 from livehist.web.query_feed import QueryFeed
 from livehist.web.server import WebServer
 from tests.cluster.web_analyses import MARKUP, fill_histograms, fill_many_histograms, raise_markup_error

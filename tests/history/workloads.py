@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from benchmarks.scale import shards
 from benchmarks.workloads import HeavyAnalysis, process_light, process_typical
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 from tests.history.analyses import CombinedAnalysis, process_large, process_signature, process_spectrum
 
 REPLICA_COUNT_BY_DIRECTORY = {"single": 1, "replicated": 2}

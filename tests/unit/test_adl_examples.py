@@ -11,7 +11,7 @@ import uproot
 import vector
 
 from examples import adl_awkward, adl_compiled
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 
 
 @pytest.fixture(scope="module")

@@ -4,7 +4,7 @@ import uproot
 from benchmarks.reference import check_outputs, compute_reference
 from benchmarks.workloads import HeavyAnalysis, process_light, process_typical
 from livehist import EventRange
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 
 
 @pytest.fixture

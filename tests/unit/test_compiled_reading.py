@@ -9,9 +9,9 @@ import uproot
 
 import livehist
 from livehist.events.files import describe_file
-from livehist.events.generator import write_file
 from livehist.events.reader import ChunkColumns, EventReader
 from livehist.events.sources import open_source
+from livehist.testing.generator import write_file
 
 
 @livehist.jit

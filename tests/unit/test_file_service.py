@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file
-from livehist.events.generator import write_file
 from livehist.events.index import IndexBuilder
 from livehist.events.sources import decode_index_and_blocks
 from livehist.file_service import read_queue, remote, scanner, scanner_pool
@@ -18,6 +17,7 @@ from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges
 from livehist.model.codec import encode
 from livehist.model.files import ColumnPrediction, StorageRoot
+from livehist.testing.generator import write_file
 from livehist.transport.interface import Request, Response
 from tests.storage_servers import start_https_server
 

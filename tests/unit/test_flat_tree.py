@@ -11,7 +11,7 @@ from livehist.events.formats import ttree
 from livehist.events.formats.flat_tree import FlatTree, parse_flat_tree
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
-from livehist.events.generator import write_file
+from livehist.testing.generator import write_file
 
 
 def read_record(path, tree="Events"):

@@ -9,7 +9,7 @@ import pytest
 import uproot
 
 from livehist.errors import InvalidRequestError
-from livehist.events.generator import generate_dataset, plan_files, write_file
+from livehist.testing.generator import generate_dataset, plan_files, write_file
 
 
 def read_events(path):
@@ -46,7 +46,7 @@ def test_fillers_and_compression_do_not_change_the_other_branches(tmp_path, comp
 def test_bytes_do_not_depend_on_the_path_clock_or_instruction_set(tmp_path):
     options = {"seed": 5, "file_index": 7, "event_count": 20_000, "filler_count": 12}
     write_file(tmp_path / "first.root", **options)
-    program = f"from livehist.events.generator import write_file; write_file('second.root', **{options})"
+    program = f"from livehist.testing.generator import write_file; write_file('second.root', **{options})"
     environment = os.environ | {
         "TZ": "UTC-11",
         "NPY_DISABLE_CPU_FEATURES": " ".join(np._core._multiarray_umath.__cpu_dispatch__),

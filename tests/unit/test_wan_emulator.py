@@ -10,8 +10,8 @@ import time
 import pytest
 import uvloop
 
-from livehist.deploy import wan
 from livehist.deploy.ports import PortReservations
+from livehist.testing import wan
 from livehist.transport.addresses import split_address
 
 

@@ -43,7 +43,7 @@ def generate_files(
     process_count: Annotated[int | None, Option("--processes", min=1, help="Default: up to one per core.")] = None,
 ) -> None:
     """Write seeded NanoAOD-like ROOT files with a Z peak, spread over sites."""
-    from livehist.events.generator import WIDE_FILLER_COUNT, generate_dataset
+    from livehist.testing.generator import WIDE_FILLER_COUNT, generate_dataset
 
     if not (shard_match := re.fullmatch(r"(\d+)/(\d+)", shard)):
         raise InvalidRequestError(f"--shard must have the form I/N, not {shard!r}")
@@ -95,7 +95,7 @@ def run_demo(
 ) -> None:
     """Generate data, start six sites on this machine, and watch a dimuon spectrum fill in."""
     from livehist.deploy.local_cluster import LocalCluster
-    from livehist.events.generator import generate_dataset
+    from livehist.testing.generator import generate_dataset
 
     # Like Ctrl-C, SIGTERM must remove the cluster and its files.
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -184,7 +184,7 @@ class LocalCluster:
         self._config_directory = ConfigDirectory(self.state_directory / "config")
         self.client_settings_path = self._config_directory.client_settings_path
         ports = resources.enter_context(closing(PortReservations(self._config_directory.path / "addresses.toml")))
-        self._wan = resources.enter_context(closing(ServiceProcess("livehist.deploy.wan", log_directory / "wan.log")))
+        self._wan = resources.enter_context(closing(ServiceProcess("livehist.testing.wan", log_directory / "wan.log")))
         self._group = resources.enter_context(closing(NodeGroup(log_directory)))
         self._planner = LocalPlanner(
             self._location_by_site, self.state_directory, self._config_directory, ports, self._wan

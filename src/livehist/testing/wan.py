@@ -13,8 +13,8 @@ import uvloop
 
 from livehist.deploy.files import raise_file_limit
 from livehist.deploy.service_process import serve_parent
-from livehist.deploy.socket_owners import SocketOwners
-from livehist.deploy.wan_link import Link
+from livehist.testing.socket_owners import SocketOwners
+from livehist.testing.wan_link import Link
 from livehist.transport.addresses import join_address, split_address
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS
 

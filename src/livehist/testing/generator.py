@@ -26,7 +26,7 @@ import numpy as np
 import uproot
 
 from livehist.errors import InvalidRequestError
-from livehist.events.generator_sampling import sample_events
+from livehist.testing.generator_sampling import sample_events
 
 TREE_NAME = "Events"
 WIDE_FILLER_COUNT = 976  # 1,000 branches in total

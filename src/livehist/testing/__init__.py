@@ -1,0 +1,1 @@
+"""Generated events and emulated links, for demos, tests and benchmarks."""
