@@ -9,9 +9,9 @@ import time
 import pytest
 
 from livehist.errors import InvalidRequestError, QueryFailedError
-from livehist.executor.protocol import AnalysisHeader
 from livehist.model.codec import decode
 from livehist.shipping import bundle_files
+from livehist.shipping.artifact import AnalysisHeader
 from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 

@@ -16,11 +16,12 @@ from livehist.executor.function_caches import FunctionCaches
 from livehist.executor.global_generators import get_global_state, seed_global_generators
 from livehist.executor.import_hook import ImportHook
 from livehist.executor.object_graph import LibraryObjects
-from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY, AnalysisArtifact
+from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
 from livehist.executor.snapshot import Origin, Snapshot
 from livehist.executor.state_records import MappingRecord, Record, create_process_records, list_changed_keys
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.codec import decode
+from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.behaviors import list_behavior_data
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.module_settings import apply_settings

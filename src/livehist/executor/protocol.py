@@ -8,7 +8,6 @@ from livehist.model.chunks import Chunk
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.queries import ChunkFailure, Job, Usage
 
-ANALYSIS_FORMAT_VERSION = 1
 READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
 
 # The contents of an executor's code directory, which belongs to one (user, code version).
@@ -24,25 +23,6 @@ MODULES_BY_LIBRARY = {
     "correctionlib": ("correctionlib.highlevel",),
     "scipy": ("scipy.special", "scipy.stats"),
 }
-
-
-class AnalysisHeader(Struct, frozen=True):
-    """The part of an `AnalysisArtifact` that a daemon reads. `libraries` are the installed packages in use."""
-
-    format_version: int
-    libraries: list[str]
-
-
-class AnalysisArtifact(AnalysisHeader, frozen=True):
-    """The artifact that `Code.function_digest` names.
-
-    `source_lines` has, by file name and line number, the source of the code that is pickled by value.
-    `assigned_constants` has, by module and name, the literals that the client assigned in shipped modules.
-    """
-
-    pickled_analysis: bytes
-    source_lines: dict[str, dict[int, str]]
-    assigned_constants: dict[str, dict[str, str]]
 
 
 class TemplateSettings(Struct, frozen=True):

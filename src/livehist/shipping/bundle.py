@@ -8,10 +8,10 @@ from types import ModuleType
 from typing import Any
 
 from livehist.errors import InvalidRequestError
-from livehist.executor.protocol import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.model.codec import encode
 from livehist.model.queries import Code
 from livehist.shipping.aliases import build_view_reductions
+from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram

@@ -5,6 +5,7 @@ import inspect
 import io
 import os
 import pickle
+import re
 import sys
 from collections.abc import Callable, Mapping
 from importlib.machinery import SourceFileLoader
@@ -155,6 +156,10 @@ class AnalysisUnpickler(pickle.Unpickler):
     def __init__(self, data: bytes) -> None:
         super().__init__(io.BytesIO(data))
         self._sets: dict[int, object] = {}
+
+    def find_class(self, module_name: str, name: str) -> Any:
+        """Pickles of format version 1 call this package `livehist.execution`."""
+        return super().find_class(re.sub(r"^livehist\.execution\.", f"{__package__}.", module_name), name)
 
     def persistent_load(self, identifier: tuple[type, list[str]]) -> object:
         set_type, items = identifier

@@ -15,6 +15,7 @@ from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError
 from livehist.executor import protocol
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.queries import Code
+from livehist.shipping.artifact import READABLE_FORMAT_VERSIONS, AnalysisHeader
 from livehist.worker.executors.interface import FetchArtifacts
 
 CodeKey = tuple[str, Code]
@@ -91,7 +92,7 @@ class CodeStore:
         return CodeDirectory(directory, frozenset(protocol.MODULES_BY_LIBRARY.keys() & header.libraries), byte_count)
 
 
-def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> protocol.AnalysisHeader:
+def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> AnalysisHeader:
     for digest, content in artifacts.items():
         if hashlib.sha256(content).hexdigest() != digest:
             raise UnavailableError(f"the content of artifact {digest} does not match its digest")
@@ -100,12 +101,12 @@ def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> protocol.Anal
         if path.is_absolute() or ".." in path.parts or not path.parts or "\0" in relative_path:
             raise InvalidRequestError(f"the shipped file {relative_path!r} is outside the working directory")
     try:
-        header = decode(artifacts[code.function_digest], protocol.AnalysisHeader)
+        header = decode(artifacts[code.function_digest], AnalysisHeader)
     except ProtocolError as error:
         raise InvalidRequestError(f"the analysis artifact is invalid: {error}") from error
-    if header.format_version != protocol.ANALYSIS_FORMAT_VERSION:
+    if header.format_version not in READABLE_FORMAT_VERSIONS:
         raise InvalidRequestError(
             f"the analysis has format version {header.format_version}; "
-            f"this worker reads version {protocol.ANALYSIS_FORMAT_VERSION}"
+            f"this worker reads versions {READABLE_FORMAT_VERSIONS}"
         )
     return header

@@ -1,4 +1,4 @@
-"""What a worker needs from its executors. `execution.pool` implements it with processes."""
+"""What a worker needs from its executors. `ExecutorPool` implements it with processes."""
 
 from __future__ import annotations
 
