@@ -171,7 +171,7 @@ class TimedNetwork(TcpNetwork):
         self._unanswered_pulls = deque()
 
     def send(self, address, message):
-        if isinstance(message, Report) and message.notices and message.notices[-1].sequence == message.sequence:
+        if isinstance(message, Report) and message.job_events and message.job_events[-1].sequence == message.sequence:
             self._unanswered_pulls.append((message.sequence, time.monotonic()))
         super().send(address, message)
 

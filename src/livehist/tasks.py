@@ -19,7 +19,7 @@ def get_time() -> float:
     return asyncio.get_running_loop().time()
 
 
-async def run_sized(byte_count: int, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+async def run_in_thread_if_large(byte_count: int, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
     """Call `function` in a thread, unless it handles so few bytes that the hand-over would cost more."""
     if byte_count <= MAX_INLINE_BYTES:
         return function(*args, **kwargs)

@@ -5,7 +5,7 @@ from pyroaring import BitMap
 from livehist.control.commands import Send
 from livehist.control.uplink import Uplink
 from livehist.model.chunks import ChunkPlan
-from livehist.model.control_messages import Capacity, Directive, Orders
+from livehist.model.control_messages import Capacity, Directive, JobDirective
 from livehist.model.files import FileRecord
 from livehist.model.queries import Code, Job, QueryOptions
 
@@ -29,25 +29,25 @@ class FakeChild:
         for _ in ("handshake", "attachment"):
             self.send_report(None, now=0.0)
 
-    def send_report(self, holding, now, partials=()):
+    def send_report(self, job_report, now, partials=()):
         """Return the orders of the directive that answers."""
-        report = self.uplink.build_report({} if holding is None else {"job": holding}, 0, now)
+        report = self.uplink.build_report({} if job_report is None else {"job": job_report}, 0, now)
         report.partials = dict(partials)
         self._machine.receive_report(report, now)
-        return self.receive_orders(self._machine.take_commands(now), now)
+        return self.receive_job_directive(self._machine.take_commands(now), now)
 
-    def receive_orders(self, commands, now):
-        orders = Orders()
+    def receive_job_directive(self, commands, now):
+        job_directive = JobDirective()
         for command in commands:
             match command:
                 case Send(self.uplink.name, Directive() as directive):
                     self.uplink.accept_directive(directive, now)
-                    orders = directive.orders.get("job", orders)
-        self.assigned.update(chunk.index for assignment in orders.assignments for chunk in assignment.chunks)
-        return orders
+                    job_directive = directive.job_directives.get("job", job_directive)
+        self.assigned.update(chunk.index for assignment in job_directive.assignments for chunk in assignment.chunks)
+        return job_directive
 
 
 def deliver_directives(machine, children, now):
     commands = machine.take_commands(now)
     for child in children:
-        child.receive_orders(commands, now)
+        child.receive_job_directive(commands, now)

@@ -4,7 +4,7 @@ import pytest
 from pyroaring import BitMap
 
 from livehist.control.ledger import Ledger
-from livehist.model.control_messages import Holding
+from livehist.model.control_messages import JobReport
 from tests.simulation.invariants import list_ledger_errors
 
 
@@ -16,8 +16,8 @@ def ledger():
     assert list_ledger_errors(ledger) == []
 
 
-def report_holding(ledger, name, working=(), finished=(), acknowledged_sequence=100):
-    ledger.reconcile(name, Holding(BitMap(working), BitMap(finished)), acknowledged_sequence)
+def send_job_report(ledger, name, working=(), finished=(), acknowledged_sequence=100):
+    ledger.reconcile(name, JobReport(BitMap(working), BitMap(finished)), acknowledged_sequence)
 
 
 def list_revoked(ledger, name):
@@ -26,9 +26,9 @@ def list_revoked(ledger, name):
 
 def test_lost_assignment_is_requeued_only_once_a_later_directive_is_acknowledged(ledger):
     ledger.assign_chunks("a", BitMap([0, 1]), directive_sequence=5)
-    report_holding(ledger, "a", acknowledged_sequence=4)
+    send_job_report(ledger, "a", acknowledged_sequence=4)
     assert list(ledger.pending) == [2, 3, 4, 5]
-    report_holding(ledger, "a", acknowledged_sequence=6)
+    send_job_report(ledger, "a", acknowledged_sequence=6)
     assert ledger.pending == ledger.owned
     assert ledger.holders == {}
 
@@ -36,9 +36,9 @@ def test_lost_assignment_is_requeued_only_once_a_later_directive_is_acknowledged
 def test_first_claim_wins_and_the_duplicate_is_revoked(ledger):
     for name in "ab":
         ledger.assign_chunks(name, BitMap([0]), directive_sequence=1)
-    report_holding(ledger, "b", finished=[0])
+    send_job_report(ledger, "b", finished=[0])
     assert "a" in ledger.take_holders_to_notify()
-    report_holding(ledger, "a", finished=[0])
+    send_job_report(ledger, "a", finished=[0])
     assert (list_revoked(ledger, "a"), list_revoked(ledger, "b")) == ([0], [])
     assert not ledger.accept_delivery("a", BitMap([0]))
     assert ledger.accept_delivery("b", BitMap([0]))
@@ -52,8 +52,8 @@ def test_invalid_delivery_is_rejected_whole(ledger, coverage):
 
 
 def test_removed_holder_releases_only_what_no_other_has(ledger):
-    report_holding(ledger, "a", working=[0, 1], finished=[2, 3])
-    report_holding(ledger, "b", working=[1])
+    send_job_report(ledger, "a", working=[0, 1], finished=[2, 3])
+    send_job_report(ledger, "b", working=[1])
     assert ledger.accept_delivery("a", BitMap([3]))
     ledger.remove_holder("a")
     assert list(ledger.pending) == [0, 2, 4, 5]
@@ -61,18 +61,18 @@ def test_removed_holder_releases_only_what_no_other_has(ledger):
 
 
 def test_saved_chunks_are_revoked_and_never_requeued(ledger):
-    report_holding(ledger, "a", working=[0], finished=[1])
+    send_job_report(ledger, "a", working=[0], finished=[1])
     ledger.remove_chunks(BitMap([0, 1]))
     assert list_revoked(ledger, "a") == [0, 1]
-    report_holding(ledger, "a")
+    send_job_report(ledger, "a")
     assert list(ledger.pending) == [2, 3, 4, 5]
 
 
 def test_yielded_claim_passes_to_another_holder(ledger):
-    report_holding(ledger, "a", finished=[0, 1])
+    send_job_report(ledger, "a", finished=[0, 1])
     assert list(ledger.yield_claims("a")) == [0, 1]
-    report_holding(ledger, "a", finished=[0, 1])
-    report_holding(ledger, "b", finished=[0, 1])
+    send_job_report(ledger, "a", finished=[0, 1])
+    send_job_report(ledger, "b", finished=[0, 1])
     assert list(ledger.holders["b"].claimed) == list_revoked(ledger, "a") == [0, 1]
 
 
@@ -87,7 +87,7 @@ def test_random_operations_never_accept_a_chunk_twice():
                 case 0:
                     ledger.assign_chunks(name, chunks, sequence)
                 case 1 | 2:
-                    report_holding(ledger, name, chunks[:1], chunks[1:], generator.randint(0, sequence))
+                    send_job_report(ledger, name, chunks[:1], chunks[1:], generator.randint(0, sequence))
                 case 3 if ledger.accept_delivery(name, chunks):
                     accepted += chunks
                 case 4:

@@ -3,7 +3,7 @@ from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
-from livehist.model.control_messages import Backlog, Holding
+from livehist.model.control_messages import Backlog, JobReport
 from livehist.model.queries import Usage
 from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
 
@@ -20,7 +20,7 @@ def start_job(replicas_by_file, slot_count=1):
 
 
 def report_queue(site, now):
-    return site.send_report(Holding(site.assigned.copy(), backlog=Backlog(site.assigned.copy(), BitMap(), 1.0)), now)
+    return site.send_report(JobReport(site.assigned.copy(), backlog=Backlog(site.assigned.copy(), BitMap(), 1.0)), now)
 
 
 @pytest.mark.parametrize(("own_chunk_count", "expected_count"), [(950, 0), (500, 3)])
@@ -43,21 +43,21 @@ def test_site_with_a_slow_link_finishes_early(delivery_seconds, pending_count, e
     assert machine.accept_delivery("job", "a", fast.assigned[:1])
     batch, buffered = slow.assigned[:1], slow.assigned[1:]
     for now in (1.0, 1.0 + delivery_seconds):
-        slow.send_report(Holding(buffered, batch, is_sending=True, backlog=Backlog(buffered)), now)
+        slow.send_report(JobReport(buffered, batch, is_sending=True, backlog=Backlog(buffered)), now)
     assert machine.accept_delivery("job", "b", batch)
     machine.remove_chunks("job", job.ledger.pending[pending_count:])
 
-    holding = Holding(finished=buffered, ready_bytes=20_000_000)
-    assert bool(slow.send_report(holding, now=10.0).assignments) == expects_grant
+    job_report = JobReport(finished=buffered, ready_bytes=20_000_000)
+    assert bool(slow.send_report(job_report, now=10.0).assignments) == expects_grant
     assert bool(machine.credits.grant_periodic(0, 1e9, now=11.0)) == expects_credit
 
 
 def test_contested_chunk_is_confirmed_after_its_site_has_yielded_its_claims():
     _, job, (site, _) = start_job(["a"])
-    holding = Holding(finished=site.assigned, backlog=Backlog(unconfirmed_claims=site.assigned))
-    site.send_report(holding, now=0.1)
+    job_report = JobReport(finished=site.assigned, backlog=Backlog(unconfirmed_claims=site.assigned))
+    site.send_report(job_report, now=0.1)
     job.ledger.yield_claims("a")
-    assert site.send_report(holding, now=0.2).claimed == BitMap([0])
+    assert site.send_report(job_report, now=0.2).claimed == BitMap([0])
 
 
 def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
@@ -66,10 +66,10 @@ def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
     spec, plan = build_job(["a"] * 4)
     job = ClusterJob(spec, BitMap([0]), Usage())
     machine.start_job(job, now=0.0)
-    orders = site.send_report(Holding(BitMap([0, 1]), BitMap([2]), ready_bytes=100, is_final=True), now=0.1)
-    assert (orders.revoked, orders.assignments, orders.has_credit) == (BitMap([0]), [], False)
+    job_directive = site.send_report(JobReport(BitMap([0, 1]), BitMap([2]), ready_bytes=100, is_final=True), now=0.1)
+    assert (job_directive.revoked, job_directive.assignments, job_directive.has_credit) == (BitMap([0]), [], False)
     job.set_plan(plan)
-    site.send_report(Holding(BitMap([1]), BitMap([2])), now=0.2)
+    site.send_report(JobReport(BitMap([1]), BitMap([2])), now=0.2)
     assert (site.assigned, job.spec.chunk_count) == (BitMap([3]), 3)
 
 
@@ -77,5 +77,5 @@ def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
 def test_idle_site_recalls_only_chunks_that_it_would_finish_sooner(chunk_seconds, expects_recall):
     _, _, (helper, victim) = start_job(["b"] * 20, slot_count=10)
     report_queue(victim, now=0.1)
-    helper.send_report(Holding(backlog=Backlog(chunk_seconds=chunk_seconds)), now=0.1)
+    helper.send_report(JobReport(backlog=Backlog(chunk_seconds=chunk_seconds)), now=0.1)
     assert bool(report_queue(victim, now=0.1).recalled) == expects_recall

@@ -4,7 +4,7 @@ import pytest
 from prometheus_client import REGISTRY
 from pyroaring import BitMap
 
-from livehist.model.control_messages import Assignment, Capacity, Holding
+from livehist.model.control_messages import Assignment, Capacity, JobReport
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.submaster.machine import SubmasterMachine
@@ -26,7 +26,7 @@ def grant_chunks(machine, workers, spec, chunks, now):
 def tick_without_progress(machine, workers, times):
     for now in times:
         for worker in workers:
-            worker.send_report(Holding(worker.assigned.copy()), now)
+            worker.send_report(JobReport(worker.assigned.copy()), now)
         machine.tick(now)
         deliver_directives(machine, workers, now)
 
@@ -77,7 +77,7 @@ def test_provisional_packet_keeps_its_slot_after_releasing_chunks():
     machine, [worker] = start_site("a", slot_count=2)
     spec, plan = build_job("a" * 6)
     job = grant_chunks(machine, [worker], spec, plan.chunks, now=0.0)
-    assert not worker.send_report(Holding(working=BitMap([0, 3])), now=0.3).assignments
+    assert not worker.send_report(JobReport(working=BitMap([0, 3])), now=0.3).assignments
     assert (list(job.ledger.pending), job.packet_count) == ([1, 2, 4, 5], 2)
 
 
@@ -97,6 +97,6 @@ def test_partial_in_a_report_counts_as_received_bytes():
     job = grant_chunks(machine, [worker], spec, plan.chunks, now=0.0)
     content = b"".join(Partial(BitMap([0]), Outputs.from_user(7, 0)).encode())
     byte_count = REGISTRY.get_sample_value("livehist_received_bytes_total")
-    worker.send_report(Holding(finished=BitMap([0])), now=0.1, partials={"job": content})
+    worker.send_report(JobReport(finished=BitMap([0])), now=0.1, partials={"job": content})
     assert job.ledger.received == BitMap([0])
     assert REGISTRY.get_sample_value("livehist_received_bytes_total") == byte_count + len(content)

@@ -4,7 +4,7 @@ import pytest
 
 from livehist.control.parent import LEASE_SECONDS, SILENCE_TIMEOUT_SECONDS, Parent
 from livehist.control.uplink import Uplink
-from livehist.model.control_messages import Capacity, Notice
+from livehist.model.control_messages import Capacity, JobEvents
 from livehist.model.queries import Usage
 
 
@@ -16,7 +16,7 @@ class IdleParent(Parent):
         self.receive_report(report, now)
         return next((command.message for command in self.take_directives(LEASE_SECONDS, now)), None)
 
-    def _serve_child(self, child, notices, now):
+    def _serve_child(self, child, job_events, now):
         """This parent has no jobs."""
 
 
@@ -81,20 +81,20 @@ def test_delayed_directive_of_the_previous_parent_is_ignored(parent, uplink):
 
 def test_notices_and_capacity_are_repeated_until_acknowledged(parent, uplink):
     for _ in range(2):
-        uplink.add_notice(Notice("job", usage=Usage(chunk_count=1)))
+        uplink.add_events(JobEvents("job", usage=Usage(chunk_count=1)))
     uplink.set_capacity(build_capacity(4))
     build_report(uplink)
-    assert [notice.usage.chunk_count for notice in exchange_messages(uplink, parent).notices] == [2]
+    assert [events.usage.chunk_count for events in exchange_messages(uplink, parent).job_events] == [2]
     report = build_report(uplink)
-    assert (report.notices, report.capacity, parent.slot_count) == ([], None, 4)
+    assert (report.job_events, report.capacity, parent.slot_count) == ([], None, 4)
 
 
 def test_notice_is_never_offered_to_two_parents(uplink):
     handshake = IdleParent("successor").answer_report(build_report(uplink))
-    uplink.add_notice(Notice("job"))
-    assert build_report(uplink).notices
+    uplink.add_events(JobEvents("job"))
+    assert build_report(uplink).job_events
     assert uplink.accept_directive(handshake, 0.0)
-    assert build_report(uplink).notices == []
+    assert build_report(uplink).job_events == []
 
 
 def test_delayed_report_does_not_give_a_new_parent_an_old_capacity(parent):

@@ -6,7 +6,7 @@ import pytest
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.model.control_messages import Assignment, Capacity, Directive, Holding, Orders
+from livehist.model.control_messages import Assignment, Capacity, Directive, JobDirective, JobReport
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.worker.machine import PROVISIONAL_PACKET_SECONDS, ReleaseChunks, Work, WorkerMachine
@@ -17,15 +17,15 @@ def take_commands(machine, command_type):
     return [command for command in machine.take_commands(now=0.0) if isinstance(command, command_type)]
 
 
-def take_holdings(machine):
-    return [command.message.holdings["job"] for command in take_commands(machine, Send)]
+def take_job_reports(machine):
+    return [command.message.job_reports["job"] for command in take_commands(machine, Send)]
 
 
 def assign_packets(machine, packets, sequence, is_provisional=False):
     spec, plan = build_job("a" * 12)
     assignments = [Assignment(plan.build_chunks(BitMap(packet)), is_provisional=is_provisional) for packet in packets]
-    orders = {"job": Orders(spec, assignments)}
-    machine.receive_directive(Directive("site", "site", sequence, "first", 1, math.inf, orders), now=0.0)
+    job_directive = {"job": JobDirective(spec, assignments)}
+    machine.receive_directive(Directive("site", "site", sequence, "first", 1, math.inf, job_directive), now=0.0)
 
 
 def start_packets(packets, is_provisional=False, slot_count=None):
@@ -61,14 +61,14 @@ def test_large_partial_waits_for_a_credit(value):
     machine, [work] = start_packets([[0]])
     [report] = finish_packet(machine, work, value)
     assert not report.partials
-    assert report.holdings["job"].ready_bytes
+    assert report.job_reports["job"].ready_bytes
 
 
 def test_packets_share_a_report_until_the_queue_runs_low():
     machine, running = start_packets([[index] for index in range(12)], slot_count=8)
     first, second, [report] = (finish_packet(machine, work, 1) for work in running[:3])
     assert first == second == []
-    assert list(report.holdings["job"].finished) == [0, 1, 2]
+    assert list(report.job_reports["job"].finished) == [0, 1, 2]
 
 
 def test_drained_worker_returns_to_its_own_site_although_it_is_offered_packets():
@@ -78,8 +78,8 @@ def test_drained_worker_returns_to_its_own_site_although_it_is_offered_packets()
     assert machine.take_commands(30.0)[-1].address == "other:1"
     machine.receive_probe_reply(30.0)
     spec, plan = build_job("a")
-    orders = {"job": Orders(spec, [Assignment(plan.chunks)])}
-    machine.receive_directive(Directive("other:1", "parent", 1, "first", 1, 40.0, orders), 30.0)
+    job_directive = {"job": JobDirective(spec, [Assignment(plan.chunks)])}
+    machine.receive_directive(Directive("other:1", "parent", 1, "first", 1, 40.0, job_directive), 30.0)
     machine.tick(30.1, is_stalled=False)
     assert [command.address for command in machine.take_commands(30.1)] == ["own:1"]
 
@@ -87,23 +87,23 @@ def test_drained_worker_returns_to_its_own_site_although_it_is_offered_packets()
 def test_packets_share_a_report_while_the_submaster_knows_of_an_idle_slot():
     machine, running = start_packets([[0], [1], [2], [3]])
     finish_work(machine, running[0])
-    assert [list(holding.finished) for holding in take_holdings(machine)] == [[0]]
+    assert [list(job_report.finished) for job_report in take_job_reports(machine)] == [[0]]
     finish_work(machine, running[1])
     finish_work(machine, running[2])
-    assert take_holdings(machine) == []
+    assert take_job_reports(machine) == []
     machine.tick(0.1, is_stalled=False)
-    assert [list(holding.finished) for holding in take_holdings(machine)] == [[0, 1, 2]]
+    assert [list(job_report.finished) for job_report in take_job_reports(machine)] == [[0, 1, 2]]
     finish_work(machine, running[3])
-    assert [holding.is_final for holding in take_holdings(machine)] == [True]
+    assert [job_report.is_final for job_report in take_job_reports(machine)] == [True]
 
 
 def test_new_packet_ends_the_deferral_of_a_report():
     machine, running = start_packets([[0], [1], [2]])
     for work in running[:2]:
         finish_work(machine, work)
-        take_holdings(machine)
+        take_job_reports(machine)
     assign_packets(machine, [[3]], sequence=2)
-    assert [list(holding.working) for holding in take_holdings(machine)] == [[2, 3]]
+    assert [list(job_report.working) for job_report in take_job_reports(machine)] == [[2, 3]]
 
 
 def test_idle_slot_releases_the_unstarted_chunks_of_a_provisional_packet():
@@ -111,7 +111,7 @@ def test_idle_slot_releases_the_unstarted_chunks_of_a_provisional_packet():
     finish_work(machine, running[0])
     assert take_commands(machine, ReleaseChunks) == [ReleaseChunks("job", BitMap([2, 3, 4]))]
     machine.finish_release("job", BitMap([3, 4]))
-    assert [list(holding.working) for holding in take_holdings(machine)] == [[2]]
+    assert [list(job_report.working) for job_report in take_job_reports(machine)] == [[2]]
 
 
 def test_provisional_packet_is_released_after_its_time_limit():
@@ -133,4 +133,4 @@ def test_partial_with_a_released_chunk_is_dropped():
     machine, running = start_packets([[0, 1], [2]], is_provisional=True)
     machine.finish_release("job", BitMap([1]))
     finish_work(machine, running[0], coverage=BitMap([0, 1]))
-    assert take_holdings(machine) == [Holding(working=BitMap([2]))]
+    assert take_job_reports(machine) == [JobReport(working=BitMap([2]))]

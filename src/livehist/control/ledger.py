@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
-from livehist.model.control_messages import Holding
+from livehist.model.control_messages import JobReport
 from livehist.outputs.partial import are_disjoint
 
 
@@ -16,7 +16,7 @@ class Holder:
     `yielded` chunks are finished, but another holder may claim them.
     """
 
-    reported: Holding = field(default_factory=Holding)
+    reported: JobReport = field(default_factory=JobReport)
     held: BitMap = field(default_factory=BitMap)
     claimed: BitMap = field(default_factory=BitMap)
     delivered: BitMap = field(default_factory=BitMap)
@@ -59,17 +59,17 @@ class Ledger:
         holder.unconfirmed.append((directive_sequence, chunks))
         self._hold_chunks(holder, holder.held | chunks)
 
-    def reconcile(self, name: str, holding: Holding, acknowledged_sequence: int) -> None:
+    def reconcile(self, name: str, job_report: JobReport, acknowledged_sequence: int) -> None:
         """Replace what `name` holds by its report, decide its claims, and requeue what it no longer holds."""
         holder = self._get_holder(name)
-        previous, holder.reported = holder.reported, holding
-        is_only_working = not (holder.unconfirmed or holder.delivered or holding.finished or previous.finished)
-        if is_only_working and holder.held and holding.working == holder.held:
+        previous, holder.reported = holder.reported, job_report
+        is_only_working = not (holder.unconfirmed or holder.delivered or job_report.finished or previous.finished)
+        if is_only_working and holder.held and job_report.working == holder.held:
             return
         holder.unconfirmed = [item for item in holder.unconfirmed if item[0] > acknowledged_sequence]
         holder.delivered &= self.received
-        holder.yielded &= holding.finished
-        held = holding.working | holding.finished
+        holder.yielded &= job_report.finished
+        held = job_report.working | job_report.finished
         for _, chunks in holder.unconfirmed:
             held |= chunks
         self._hold_chunks(holder, held)

@@ -10,7 +10,7 @@ from pyroaring import BitMap
 from livehist.control.commands import Send
 from livehist.control.credits import Credits, Key
 from livehist.control.ledger import Ledger
-from livehist.model.control_messages import Assignment, Capacity, Directive, Holding, Notice, Orders, Report
+from livehist.model.control_messages import Assignment, Capacity, Directive, JobDirective, JobEvents, JobReport, Report
 from livehist.model.queries import Job
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
@@ -33,7 +33,7 @@ class Child:
 
     name: str
     report: Report
-    heard_at: float
+    last_received_at: float
     capacity: Capacity
     attachment_sequence: int
     slot_count: int = 0
@@ -42,11 +42,11 @@ class Child:
     credit_sequences: dict[str, float] = field(default_factory=dict)
 
     def is_responsive(self, now: float) -> bool:
-        return now - self.heard_at < MAX_REPORT_AGE_SECONDS
+        return now - self.last_received_at < MAX_REPORT_AGE_SECONDS
 
 
 class Parent(ABC, Generic[J]):
-    """Tracks children and their holdings. A subclass decides which chunks each child gets."""
+    """Tracks children and the chunks that they hold. A subclass decides which chunks each child gets."""
 
     def __init__(self, address: str, incarnation: str, profile: dict[str, str], budget_bytes: int) -> None:
         self.incarnation = incarnation
@@ -58,13 +58,13 @@ class Parent(ABC, Generic[J]):
         self._profile = profile
         self._sequence = 1  # The number of the directives being prepared.
         self._removal_sequence = 0  # The value of `_sequence` when a silent child was last removed.
-        self._orders: dict[str, dict[str, Orders]] = {}  # By child name, then job ID.
+        self._job_directives: dict[str, dict[str, JobDirective]] = {}  # By child name, then job ID.
         self._due_children: dict[str, None] = {}  # Those that get a directive now.
         self._unattached: list[Report] = []
         self._ticked_at = math.inf
 
-    def receive_report(self, report: Report, now: float) -> list[Notice]:
-        """Apply `report` and return its notices that are new."""
+    def receive_report(self, report: Report, now: float) -> list[JobEvents]:
+        """Apply `report` and return its job events that are new."""
         child = self.children.get(report.name)
         if child is not None and child.report.incarnation != report.incarnation:
             child = None
@@ -74,16 +74,18 @@ class Parent(ABC, Generic[J]):
         if report.parent_incarnation != self.incarnation or not (child := child or self._attach_child(report, now)):
             self._unattached.append(report)
             return []
-        child.report, child.heard_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
+        child.report, child.last_received_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
         if report.capacity is not None and report.capacity != child.capacity:
             self._set_capacity(child, report.capacity)
         self._schedule_directive(child.name)
-        for job_id in {**child.job_ids, **report.holdings}:
+        for job_id in {**child.job_ids, **report.job_reports}:
             if job := self.jobs.get(job_id):
-                self._reconcile(child, job, report.holdings.get(job_id) or Holding(), now)
-        notices = [item for item in report.notices if item.sequence > previous_sequence and item.job_id in self.jobs]
-        self._serve_child(child, notices, now)
-        return notices
+                self._reconcile(child, job, report.job_reports.get(job_id) or JobReport(), now)
+        job_events = [
+            item for item in report.job_events if item.sequence > previous_sequence and item.job_id in self.jobs
+        ]
+        self._serve_child(child, job_events, now)
+        return job_events
 
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
         job = self.jobs.get(job_id)
@@ -102,19 +104,19 @@ class Parent(ABC, Generic[J]):
             self.credits.remove_job(job_id)
             for name in job.ledger.holders:
                 self._detach_job(self.children[name], job_id)
-                self._orders.get(name, {}).pop(job_id, None)
+                self._job_directives.get(name, {}).pop(job_id, None)
                 if job.ledger.owned:
                     self._schedule_directive(name)
 
     def take_directives(self, lease_seconds: float, now: float) -> list[Send]:
-        """Return a directive for every child that reported or has new orders."""
+        """Return a directive for every child that reported or has new job directives."""
         commands = [Send(report.address, self._build_handshake(report)) for report in self._unattached]
         for name in self._due_children:
             child = self.children[name]
-            lease = min(LEASE_SECONDS, now - child.heard_at + lease_seconds)
+            lease = min(LEASE_SECONDS, now - child.last_received_at + lease_seconds)
             directive = self._build_directive(child.report, lease)
-            directive.orders = self._take_orders(child)
-            job_ids = dict.fromkeys([*child.report.holdings, *child.report.executor_job_ids])
+            directive.job_directives = self._take_job_directives(child)
+            job_ids = dict.fromkeys([*child.report.job_reports, *child.report.executor_job_ids])
             directive.ended_job_ids = [job_id for job_id in job_ids if job_id not in self.jobs]
             commands.append(Send(child.report.address, directive))
         if commands:
@@ -123,13 +125,13 @@ class Parent(ABC, Generic[J]):
         return commands
 
     @abstractmethod
-    def _serve_child(self, child: Child, notices: list[Notice], now: float) -> None:
-        """Learn from a child's new notices and give it work."""
+    def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
+        """Learn from a child's new job events and give it work."""
 
     def _attach_child(self, report: Report, now: float) -> Child | None:
         """Attach the sender only if `report` answers a recent handshake.
 
-        A delayed report would otherwise displace a newer incarnation, restore an old capacity or repeat its notices.
+        A delayed report would otherwise displace a newer incarnation, restore an old capacity or repeat its events.
         """
         replaced = self.children.get(report.name)
         min_sequence = self._removal_sequence if replaced is None else replaced.attachment_sequence
@@ -150,7 +152,7 @@ class Parent(ABC, Generic[J]):
             self.jobs[job_id].ledger.remove_holder(child.name)
             self.credits.release((job_id, child.name))
         self._set_capacity(child, Capacity("", {}, {}))
-        self._orders.pop(child.name, None)
+        self._job_directives.pop(child.name, None)
         self._due_children.pop(child.name, None)
         del self.children[child.name]
 
@@ -158,8 +160,8 @@ class Parent(ABC, Generic[J]):
         gap, self._ticked_at = now - self._ticked_at, now
         for child in list(self.children.values()):
             if gap > MAX_TICK_GAP_SECONDS:
-                child.heard_at = min(now, child.heard_at + gap)
-            elif now - child.heard_at > SILENCE_TIMEOUT_SECONDS:
+                child.last_received_at = min(now, child.last_received_at + gap)
+            elif now - child.last_received_at > SILENCE_TIMEOUT_SECONDS:
                 self._remove_child(child)
                 self._removal_sequence = self._sequence
 
@@ -167,16 +169,16 @@ class Parent(ABC, Generic[J]):
         job.ledger.assign_chunks(child.name, chunks, self._sequence)
         child.job_ids[job.spec.id] = None
         self.credits.revoke_final((job.spec.id, child.name))
-        orders = self._get_orders(child.name, job.spec.id)
-        orders.assignments.append(assignment)
+        job_directive = self._get_job_directive(child.name, job.spec.id)
+        job_directive.assignments.append(assignment)
         self._schedule_directive(child.name)
-        if job.spec.id not in child.report.holdings:
-            orders.job = job.spec
+        if job.spec.id not in child.report.job_reports:
+            job_directive.job = job.spec
 
     def _send_credits(self, keys: list[Key], is_urgent: bool = True) -> None:
         """A credit that is not urgent waits for the child's next directive."""
         for job_id, name in keys:
-            self._get_orders(name, job_id).has_credit = True
+            self._get_job_directive(name, job_id).has_credit = True
             self.children[name].credit_sequences[job_id] = math.inf
             if is_urgent:
                 self._schedule_directive(name)
@@ -184,28 +186,28 @@ class Parent(ABC, Generic[J]):
     def _schedule_directive(self, name: str) -> None:
         self._due_children[name] = None
 
-    def _get_orders(self, name: str, job_id: str) -> Orders:
-        orders = self._orders.setdefault(name, {})
-        if job_id not in orders:
-            orders[job_id] = Orders()
-        return orders[job_id]
+    def _get_job_directive(self, name: str, job_id: str) -> JobDirective:
+        job_directives = self._job_directives.setdefault(name, {})
+        if job_id not in job_directives:
+            job_directives[job_id] = JobDirective()
+        return job_directives[job_id]
 
-    def _take_orders(self, child: Child) -> dict[str, Orders]:
-        orders_by_job = self._orders.pop(child.name, {})
+    def _take_job_directives(self, child: Child) -> dict[str, JobDirective]:
+        job_directives = self._job_directives.pop(child.name, {})
         for job_id in child.job_ids:
-            orders = orders_by_job.setdefault(job_id, Orders())
-            self._complete_orders(child, self.jobs[job_id], orders)
-            if orders.has_credit:
+            job_directive = job_directives.setdefault(job_id, JobDirective())
+            self._complete_job_directive(child, self.jobs[job_id], job_directive)
+            if job_directive.has_credit:
                 child.credit_sequences[job_id] = self._sequence
-        return orders_by_job
+        return job_directives
 
-    def _complete_orders(self, child: Child, job: J, orders: Orders) -> None:
-        """Add the orders that follow from the ledger. Every directive repeats them until the child has complied."""
-        orders.revoked = job.ledger.compute_revoked(job.ledger.holders[child.name]) or None
+    def _complete_job_directive(self, child: Child, job: J, job_directive: JobDirective) -> None:
+        """Add what follows from the ledger. Every directive repeats it until the child has complied."""
+        job_directive.revoked = job.ledger.compute_revoked(job.ledger.holders[child.name]) or None
 
-    def _reconcile(self, child: Child, job: J, holding: Holding, now: float) -> None:
+    def _reconcile(self, child: Child, job: J, job_report: JobReport, now: float) -> None:
         job_id = job.spec.id
-        job.ledger.reconcile(child.name, holding, child.acknowledged_sequence)
+        job.ledger.reconcile(child.name, job_report, child.acknowledged_sequence)
         self._notify_holders(job)
         holder = job.ledger.holders.get(child.name)
         if holder is None:
@@ -213,11 +215,11 @@ class Parent(ABC, Generic[J]):
             self.credits.release((job_id, child.name))
             return
         child.job_ids[job_id] = None
-        if holding.is_sending or child.credit_sequences.get(job_id, 0) > child.acknowledged_sequence:
+        if job_report.is_sending or child.credit_sequences.get(job_id, 0) > child.acknowledged_sequence:
             return
-        if holding.ready_bytes:
-            is_final = holding.is_final and not holder.unconfirmed
-            self._request_credit((job_id, child.name), holding.ready_bytes, is_final, now)
+        if job_report.ready_bytes:
+            is_final = job_report.is_final and not holder.unconfirmed
+            self._request_credit((job_id, child.name), job_report.ready_bytes, is_final, now)
         else:
             self.credits.release((job_id, child.name))
 

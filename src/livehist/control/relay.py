@@ -15,7 +15,7 @@ from livehist.model.control_messages import Directive
 from livehist.model.node_messages import GetArtifacts
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.outputs.partial import Partial, merge_partials
-from livehist.tasks import TaskSet, run_sized
+from livehist.tasks import TaskSet, run_in_thread_if_large
 from livehist.transport.interface import Network
 
 CALL_TIMEOUT_SECONDS = 5.0
@@ -31,7 +31,7 @@ async def perform_merge(machine: MergingMachine, merge: Merge) -> Partial | None
     inputs = (partials.pop() for _ in range(len(partials)))  # Each is freed once it has been added.
     try:
         with metrics.MERGE_SECONDS.time():
-            return await run_sized(merge.byte_count * (len(partials) > 1), merge_partials, inputs)
+            return await run_in_thread_if_large(merge.byte_count * (len(partials) > 1), merge_partials, inputs)
     except OutputError as error:
         machine.fail_merge(merge, ChunkFailure(merge.coverage.min(), FailureKind.USER, str(error)))
         return None
@@ -70,7 +70,7 @@ class ArtifactCache:
         try:
             request = GetArtifacts(list(digests))
             response = await self._network.call(self._uplink.parent_address, request, timeout=CALL_TIMEOUT_SECONDS)
-            artifacts = await run_sized(len(response.payload), decode, response.payload, dict[str, bytes])
+            artifacts = await run_in_thread_if_large(len(response.payload), decode, response.payload, dict[str, bytes])
             self._artifacts.update(artifacts)
             return artifacts
         finally:

@@ -24,7 +24,7 @@ from livehist.outputs.partial import Partial
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import RequestLog
-from livehist.tasks import TaskSet, get_time, run_sized
+from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
@@ -76,8 +76,8 @@ class Leader:
         self.tasks.spawn(self._maintain_blobs())
 
     def receive_report(self, report: Report) -> None:
-        for notice in self._machine.receive_report(report, get_time()):
-            self._table.queries[self._machine.jobs[notice.job_id].spec.query_id].logs.extend(notice.logs)
+        for events in self._machine.receive_report(report, get_time()):
+            self._table.queries[self._machine.jobs[events.job_id].spec.query_id].logs.extend(events.logs)
         self._execute_commands()
 
     async def handle_request(self, request: Request) -> Reply:
@@ -102,7 +102,7 @@ class Leader:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
 
     async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:
-        batch = await run_sized(len(payload), Partial.decode, payload)
+        batch = await run_in_thread_if_large(len(payload), Partial.decode, payload)
         if (job := self._machine.jobs.get(job_id)) and (
             not job.has_plan or self._runner.committers[job.spec.query_id].is_suspended
         ):

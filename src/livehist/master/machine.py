@@ -11,12 +11,12 @@ from livehist.control.parent import Child, Parent
 from livehist.master import grant_policy, slow_links
 from livehist.master.cluster_job import ClusterJob
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Capacity, Notice, Orders
+from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents
 from livehist.model.queries import FailureKind, Status
 
 BATCH_BUDGET_BYTES = 600_000_000
 PERIODIC_BYTES_PER_SECOND = 20e6
-ADOPTION_SECONDS = 1.5  # A new leader waits this long for the holdings of every site before it grants chunks.
+ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
 MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
 MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
 BALANCE_SPACING_SECONDS_PER_JOB = 0.015  # Bounds the time spent on searching for chunks to recall or duplicate.
@@ -87,10 +87,10 @@ class MasterMachine(Parent[ClusterJob]):
         super()._set_capacity(child, capacity)
         self.topology_version += 1
 
-    def _serve_child(self, child: Child, notices: list[Notice], now: float) -> None:
+    def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         self._unheard_sites.discard(child.name)
-        for notice in notices:
-            self._apply_notice(self.jobs[notice.job_id], notice, now)
+        for events in job_events:
+            self._apply_events(self.jobs[events.job_id], events, now)
         for job in self.jobs.values():
             self._update_progress(job, child, now)
             self._grant_chunks(job, child, now)
@@ -102,22 +102,22 @@ class MasterMachine(Parent[ClusterJob]):
         else:
             super()._request_credit(key, byte_count, is_final, now)
 
-    def _complete_orders(self, child: Child, job: ClusterJob, orders: Orders) -> None:
-        super()._complete_orders(child, job, orders)
-        orders.chunk_seconds = job.fastest_chunk_seconds
+    def _complete_job_directive(self, child: Child, job: ClusterJob, job_directive: JobDirective) -> None:
+        super()._complete_job_directive(child, job, job_directive)
+        job_directive.chunk_seconds = job.fastest_chunk_seconds
         holder = job.ledger.holders[child.name]
         if holder.reported.backlog and holder.reported.backlog.unconfirmed_claims:
-            orders.claimed = holder.reported.backlog.unconfirmed_claims & (holder.claimed | holder.yielded)
+            job_directive.claimed = holder.reported.backlog.unconfirmed_claims & (holder.claimed | holder.yielded)
         queued, local = job.compute_queued(child.name), job.availability.local_by_site.get(child.name)
         if job.reservations or local is None or not queued.issubset(local):
             recalled = queued & job.availability.readable
             if local is not None:  # Keep what the site can still read.
                 recalled -= local | job.sites[child.name].remote
-            orders.recalled = recalled | (queued & job.compute_reserved_for_others(child.name)) or None
+            job_directive.recalled = recalled | (queued & job.compute_reserved_for_others(child.name)) or None
 
-    def _apply_notice(self, job: ClusterJob, notice: Notice, now: float) -> None:
-        job.usage.add(notice.usage)
-        for failure in notice.failures:
+    def _apply_events(self, job: ClusterJob, events: JobEvents, now: float) -> None:
+        job.usage.add(events.usage)
+        for failure in events.failures:
             if failure.kind is FailureKind.USER:
                 self._end_query(EndQuery(job, Status.FAILED, failure.message))
             elif failure.chunk_index in job.ledger.owned:
@@ -126,21 +126,21 @@ class MasterMachine(Parent[ClusterJob]):
                     self._end_query(EndQuery(job, Status.FAILED, f"no chunk has succeeded: {failure.message}"))
 
     def _update_progress(self, job: ClusterJob, site: Child, now: float) -> None:
-        if (holding := site.report.holdings.get(job.spec.id)) is None:
+        if (job_report := site.report.job_reports.get(job.spec.id)) is None:
             return
         progress = job.sites[site.name]
-        progress.partial_bytes = holding.ready_bytes or progress.partial_bytes
-        if holding.backlog is not None:
-            if progress.chunk_seconds is None and holding.backlog.chunk_seconds is not None:
+        progress.partial_bytes = job_report.ready_bytes or progress.partial_bytes
+        if job_report.backlog is not None:
+            if progress.chunk_seconds is None and job_report.backlog.chunk_seconds is not None:
                 self._commands.append(RecordEvent(job.spec.query_id, f"first packet finished at {site.name}"))
-            if holding.backlog.chunk_seconds and holding.backlog.chunk_seconds != progress.chunk_seconds:
-                job.set_chunk_seconds(site.name, holding.backlog.chunk_seconds)
-            progress.remote_chunk_seconds = holding.backlog.remote_chunk_seconds
-            job.availability.set_slow_roots(site.name, holding.backlog.slow_roots)
-        progress.startup_error = holding.backlog.startup_error if holding.backlog else None
+            if job_report.backlog.chunk_seconds and job_report.backlog.chunk_seconds != progress.chunk_seconds:
+                job.set_chunk_seconds(site.name, job_report.backlog.chunk_seconds)
+            progress.remote_chunk_seconds = job_report.backlog.remote_chunk_seconds
+            job.availability.set_slow_roots(site.name, job_report.backlog.slow_roots)
+        progress.startup_error = job_report.backlog.startup_error if job_report.backlog else None
         if progress.startup_error and self._prepare_job(job, now):
             self._fail_if_unstartable(job)
-        if not holding.is_sending:
+        if not job_report.is_sending:
             progress.waiting_since = None
         elif progress.waiting_since is None:
             progress.waiting_since, progress.waited_seconds = now, 0.0
@@ -198,7 +198,7 @@ class MasterMachine(Parent[ClusterJob]):
                 grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
             self._assign(site, job, part, grant)
         # A restarted sub-master reports the batches of a job without knowing the job, so every grant carries it.
-        self._get_orders(site.name, job.spec.id).job = job.spec
+        self._get_job_directive(site.name, job.spec.id).job = job.spec
 
     def _select_source(self, grant: Assignment, job: ClusterJob, chunk: Chunk) -> Chunk:
         """Narrow `chunk` to one replica at another site, and add that replica's file service to `grant`."""

@@ -22,7 +22,7 @@ class Capacity(Struct):
 
 
 class Backlog(Struct, array_like=True):
-    """What the master needs to balance a job between sites. The bitmaps are subsets of `Holding.working`.
+    """What the master needs to balance a job between sites. The bitmaps are subsets of `JobReport.working`.
 
     `startup_error` is set once no worker of the site has been able to start the job's code for its timeout.
     """
@@ -33,10 +33,10 @@ class Backlog(Struct, array_like=True):
     remote_chunk_seconds: float | None = None
     startup_error: str | None = None
     slow_roots: list[str] = []
-    unconfirmed_claims: BitMap | None = None  # Finished chunks that wait for `Orders.claimed`.
+    unconfirmed_claims: BitMap | None = None  # Finished chunks that wait for `JobDirective.claimed`.
 
 
-class Holding(Struct, array_like=True):
+class JobReport(Struct, array_like=True):
     """The chunks of one job that a child holds: `working` have no outputs yet, and `finished` do.
 
     `ready_bytes` is the size of the partial that waits for a credit; `is_final` says that it will not grow.
@@ -50,7 +50,7 @@ class Holding(Struct, array_like=True):
     backlog: Backlog | None = None
 
 
-class Notice(Struct, array_like=True):
+class JobEvents(Struct, array_like=True):
     """What happened to a job before report `sequence`. It is repeated until a directive acknowledges that report."""
 
     job_id: str
@@ -75,8 +75,8 @@ class Report(Message):
     sent_at: float
     parent_incarnation: str
     acknowledged_sequence: int
-    holdings: dict[str, Holding] = {}
-    notices: list[Notice] = []
+    job_reports: dict[str, JobReport] = {}
+    job_events: list[JobEvents] = []
     busy_slot_count: int = 0
     capacity: Capacity | None = None
     partials: dict[str, bytes] = {}
@@ -101,7 +101,7 @@ class Collection(Struct, array_like=True):
     chunks: BitMap
 
 
-class Orders(Struct, omit_defaults=True):
+class JobDirective(Struct, omit_defaults=True):
     """A parent's instructions for one job.
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
@@ -133,7 +133,7 @@ class Directive(Message):
     child_incarnation: str
     acknowledged_sequence: int
     lease_deadline: float
-    orders: dict[str, Orders] = {}
+    job_directives: dict[str, JobDirective] = {}
     ended_job_ids: list[str] = []
     needs_capacity: bool = False
     profile: dict[str, str] | None = None

@@ -103,7 +103,7 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
     prefixes = _sort_prefixes(tuple(directories))
     if type(value) is FunctionType and not value.__closure__:
         return _compute_function_digest(value.__module__, value.__code__, prefixes)
-    digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
+    digest_by_id: dict[int, tuple[object, bytes]] = {}  # JobReport each object keeps its ID unique.
 
     def hash_value(item: Any, depth: int) -> bytes:
         if type(item) is str:

@@ -11,7 +11,7 @@ from livehist.control.commands import Merge, Send
 from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.uplink import Uplink
 from livehist.model.codec import Buffer
-from livehist.model.control_messages import Backlog, Capacity, Directive, Holding, Notice, Orders, Report
+from livehist.model.control_messages import Backlog, Capacity, Directive, JobDirective, JobEvents, JobReport, Report
 from livehist.model.node_messages import Receipt
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
@@ -75,13 +75,13 @@ class SubmasterMachine:
         self._get_outbox(job_id).batches.append(Batch(name, job_id, coverage))
 
     def receive_report(self, report: Report, now: float) -> None:
-        for notice in self.packetizer.receive_report(report, now):
-            self.uplink.add_notice(notice)
-            job = self.packetizer.jobs[notice.job_id]
+        for events in self.packetizer.receive_report(report, now):
+            self.uplink.add_events(events)
+            job = self.packetizer.jobs[events.job_id]
             queue_length = len(job.ledger.pending)
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
             self._is_report_due |= job.contested.intersect(job.ledger.claimed)
-            if notice.failures or 2 * queue_length < self._reported_queue_lengths.get(notice.job_id, 0):
+            if events.failures or 2 * queue_length < self._reported_queue_lengths.get(events.job_id, 0):
                 self._is_report_due = True
         for job_id, content in report.partials.items():
             if self.packetizer.take_attachment(report, job_id):
@@ -93,13 +93,17 @@ class SubmasterMachine:
             return
         for job_id in directive.ended_job_ids:
             self.packetizer.end_job(job_id)
-            self._discard(job_id, self._get_outbox(job_id).compute_coverage())
+            self._discard_chunks(job_id, self._get_outbox(job_id).compute_coverage())
             del self._outboxes[job_id]
-        for job_id, orders in directive.orders.items():
-            self._apply_orders(job_id, orders)
+        for job_id, job_directive in directive.job_directives.items():
+            self._apply_job_directive(job_id, job_directive)
         # The lease is renewed only now that the saved chunks are gone.
         self.packetizer.lease_deadline = directive.lease_deadline
-        if grants := [(orders.job, orders.assignments) for orders in directive.orders.values() if orders.job]:
+        if grants := [
+            (job_directive.job, job_directive.assignments)
+            for job_directive in directive.job_directives.values()
+            if job_directive.job
+        ]:
             for spec, _ in grants:
                 self._get_outbox(spec.id)
             self.packetizer.add_grants(grants, now)
@@ -119,8 +123,8 @@ class SubmasterMachine:
 
     def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
         if merge.job_id in self._outboxes:
-            self._discard(merge.job_id, merge.coverage)
-            self.uplink.add_notice(Notice(merge.job_id, failures=[failure]))
+            self._discard_chunks(merge.job_id, merge.coverage)
+            self.uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
 
     def finish_logging(self, batch: Batch, content: list[Buffer]) -> None:
         batch.content = content
@@ -143,7 +147,7 @@ class SubmasterMachine:
                 batch.receiver_incarnation = receipt.incarnation
                 self._is_report_due |= bool(outbox.buffer.coverage)
             else:
-                self._discard(batch.job_id, batch.coverage)
+                self._discard_chunks(batch.job_id, batch.coverage)
 
     def tick(self, now: float) -> None:
         self.packetizer.tick(self._merging_bytes.total(), now)
@@ -164,7 +168,7 @@ class SubmasterMachine:
         spacing = REPORT_SPACING_SECONDS_PER_JOB * (len(self._outboxes) - 1)
         if self._is_report_due and now - self.uplink.reported_at >= spacing:
             report = self._build_report(now)
-            is_attached = now - self.uplink.heard_at < LEADER_SEARCH_SECONDS
+            is_attached = now - self.uplink.last_received_at < LEADER_SEARCH_SECONDS
             addresses = [self.uplink.parent_address] if is_attached else self._master_addresses
             commands += [Send(address, report) for address in addresses]
         return commands
@@ -176,22 +180,22 @@ class SubmasterMachine:
         self._changed_job_ids[job_id] = None
         return self._outboxes[job_id]
 
-    def _apply_orders(self, job_id: str, orders: Orders) -> None:
+    def _apply_job_directive(self, job_id: str, job_directive: JobDirective) -> None:
         if job_id not in self._outboxes:
             return
-        if orders.revoked:
-            self._discard(job_id, orders.revoked)
-        if orders.has_credit:
+        if job_directive.revoked:
+            self._discard_chunks(job_id, job_directive.revoked)
+        if job_directive.has_credit:
             self._get_outbox(job_id).buffer.grant_credit()
         if job := self.packetizer.jobs.get(job_id):
-            job.fastest_site_chunk_seconds = orders.chunk_seconds
-            if orders.claimed:
-                self.packetizer.confirm_claims(job, orders.claimed)
-            if orders.recalled and (recalled := orders.recalled & job.ledger.pending):
+            job.fastest_site_chunk_seconds = job_directive.chunk_seconds
+            if job_directive.claimed:
+                self.packetizer.confirm_claims(job, job_directive.claimed)
+            if job_directive.recalled and (recalled := job_directive.recalled & job.ledger.pending):
                 self.packetizer.remove_chunks(job_id, recalled)
                 self._is_report_due = True
 
-    def _discard(self, job_id: str, chunks: BitMap) -> None:
+    def _discard_chunks(self, job_id: str, chunks: BitMap) -> None:
         """Give up `chunks` and all that is merged with them. The master grants again whatever it still needs."""
         coverage, batches = self._get_outbox(job_id).discard_overlapping(chunks)
         self.packetizer.remove_chunks(job_id, chunks | coverage)
@@ -236,8 +240,8 @@ class SubmasterMachine:
             servers = {root: items[:MAX_SERVERS_PER_ROOT] for root, items in self.list_servers_by_root().items()}
             self.uplink.set_capacity(replace(self._own_capacity, slots_by_worker=slots, servers_by_root=servers))
         self._reported_queue_lengths = {key: len(job.ledger.pending) for key, job in self.packetizer.jobs.items()}
-        holdings = {job_id: self._build_holding(job_id, outbox) for job_id, outbox in self._outboxes.items()}
-        return self.uplink.build_report(holdings, self.packetizer.count_busy_slots(), now)
+        job_reports = {job_id: self._build_job_report(job_id, outbox) for job_id, outbox in self._outboxes.items()}
+        return self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now)
 
     def list_servers_by_root(self) -> dict[str, list[str]]:
         """Return the file services of each storage root. The sub-master serves a root only if no worker does."""
@@ -246,20 +250,20 @@ class SubmasterMachine:
             for root, workers in self.packetizer.locality.workers_by_root.items()
         }
 
-    def _build_holding(self, job_id: str, outbox: Outbox) -> Holding:
-        holding = Holding(
+    def _build_job_report(self, job_id: str, outbox: Outbox) -> JobReport:
+        job_report = JobReport(
             finished=outbox.compute_coverage(),
             ready_bytes=outbox.buffer.ready_bytes,
             is_final=self._is_final(job_id),
             is_sending=outbox.buffer.has_credit or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
         )
         if job := self.packetizer.jobs.get(job_id):
-            holding.finished |= job.ledger.claimed
-            holding.working = job.ledger.owned - holding.finished
-            overdue = job.overdue & holding.working
-            holding.backlog = Backlog(job.ledger.pending.copy(), overdue, job.times.median, job.remote_times.median)
-            holding.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children)
+            job_report.finished |= job.ledger.claimed
+            job_report.working = job.ledger.owned - job_report.finished
+            overdue = job.overdue & job_report.working
+            job_report.backlog = Backlog(job.ledger.pending.copy(), overdue, job.times.median, job.remote_times.median)
+            job_report.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children)
             job.contested |= overdue
-            holding.backlog.unconfirmed_claims = job.contested & job.ledger.claimed or None
-            holding.backlog.slow_roots = list(job.slow_roots)
-        return holding
+            job_report.backlog.unconfirmed_claims = job.contested & job.ledger.claimed or None
+            job_report.backlog.slow_roots = list(job.slow_roots)
+        return job_report

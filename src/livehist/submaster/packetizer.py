@@ -8,7 +8,7 @@ from pyroaring import BitMap
 from livehist.control.commands import Send
 from livehist.control.credits import Key
 from livehist.control.parent import Child, Parent
-from livehist.model.control_messages import Assignment, Capacity, Collection, Notice, Orders, Report
+from livehist.model.control_messages import Assignment, Capacity, Collection, JobDirective, JobEvents, Report
 from livehist.model.queries import Job
 from livehist.scheduling.packet_size import compute_packet_size
 from livehist.submaster import speculation
@@ -74,7 +74,7 @@ class Packetizer(Parent[SiteJob]):
         worker, job = self.children.get(report.name), self.jobs.get(job_id)
         if worker is None or job is None or worker.report is not report:
             return False
-        if not report.holdings[job_id].finished.issubset(job.compute_confirmed_claims(worker.name)):
+        if not report.job_reports[job_id].finished.issubset(job.compute_confirmed_claims(worker.name)):
             return False
         self.credits.release((job_id, worker.name))
         return True
@@ -104,15 +104,15 @@ class Packetizer(Parent[SiteJob]):
         self._send_credits(self.credits.grant_final(backlog_bytes))
         return self.take_directives(self.lease_deadline - now, now)
 
-    def _serve_child(self, child: Child, notices: list[Notice], now: float) -> None:
+    def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         ended_packets = self._slots.remove_ended_packets(child)
         for packet in ended_packets:
             self._end_packet(packet)
-        for notice in notices:
-            job, usage = self.jobs[notice.job_id], notice.usage
+        for events in job_events:
+            job, usage = self.jobs[events.job_id], events.usage
             self._job_order.shares.charge_user(job.spec.user, usage.slot_seconds)
-            if notice.startup_error:
-                job.startup_failures.record_failure(child.name, notice.startup_error, now)
+            if events.startup_error:
+                job.startup_failures.record_failure(child.name, events.startup_error, now)
             if usage.chunk_count:
                 job.startup_failures.clear_worker(child.name)
                 packets = [packet for packet in ended_packets if packet.job is job]
@@ -122,9 +122,9 @@ class Packetizer(Parent[SiteJob]):
                 is_slow = speculation.is_slow_read(job, usage)
                 if (is_slow or job.slow_roots) and (root := speculation.find_local_root(packets)):
                     self._classify_root(job, root, is_slow, now)
-            if notice.failures:  # The master decides what happens to a failed chunk.
-                failed = BitMap(failure.chunk_index for failure in notice.failures)
-                self.remove_chunks(notice.job_id, failed & job.ledger.pending)
+            if events.failures:  # The master decides what happens to a failed chunk.
+                failed = BitMap(failure.chunk_index for failure in events.failures)
+                self.remove_chunks(events.job_id, failed & job.ledger.pending)
         while self._issue_packet(child, now):
             pass
         self._slots.update_slots(child, now)
@@ -143,11 +143,11 @@ class Packetizer(Parent[SiteJob]):
         for packet in self._slots.remove_worker(child):
             self._end_packet(packet)
 
-    def _complete_orders(self, child: Child, job: SiteJob, orders: Orders) -> None:
-        super()._complete_orders(child, job, orders)
-        orders.claimed = job.compute_confirmed_claims(child.name) or None
+    def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
+        super()._complete_job_directive(child, job, job_directive)
+        job_directive.claimed = job.compute_confirmed_claims(child.name) or None
         holder = job.ledger.holders[child.name]
-        orders.accepted = holder.delivered & holder.held or None
+        job_directive.accepted = holder.delivered & holder.held or None
 
     def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
         job = self.jobs[key[0]]
@@ -163,11 +163,12 @@ class Packetizer(Parent[SiteJob]):
             self._job_order.is_contended
             and job.is_confined
             and bool(job.ledger.pending)
-            and sum(holding.ready_bytes for holding in worker.report.holdings.values()) <= MAX_IDLE_PARTIAL_BYTES
+            and sum(job_report.ready_bytes for job_report in worker.report.job_reports.values())
+            <= MAX_IDLE_PARTIAL_BYTES
         )
 
     def _end_packet(self, packet: Packet) -> None:
-        """The estimated charge is refunded, because the worker's notice has the measured time."""
+        """The estimated charge is refunded, because the worker's report has the measured time."""
         packet.job.packet_count -= 1
         self.locality.add_readers(packet.assignment, -1)
         self._job_order.shares.charge_user(packet.job.spec.user, -packet.charged_seconds)
@@ -321,7 +322,9 @@ class Packetizer(Parent[SiteJob]):
         for job, collector, source in self._merge_tree.pair_workers(self.credits.list_waiting_final(), now):
             job_id, chunks = job.spec.id, job.ledger.yield_claims(source)
             job.ledger.assign_chunks(collector, chunks, self._sequence)
-            self._get_orders(collector, job_id).collection = Collection(self.children[source].report.address, chunks)
+            self._get_job_directive(collector, job_id).collection = Collection(
+                self.children[source].report.address, chunks
+            )
             self._schedule_directive(collector)
             self.credits.release((job_id, source))
             self.credits.revoke_final((job_id, collector))

@@ -20,7 +20,7 @@ from livehist.outputs.partial import Partial, warm_up
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch
-from livehist.tasks import TaskSet, get_time, run_sized
+from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
@@ -75,7 +75,7 @@ class SubmasterServer:
     async def handle_request(self, request: Request) -> Reply:
         match request.message:
             case DeliverPartial(job_id, sender):
-                partial = await run_sized(len(request.payload), Partial.decode, request.payload)
+                partial = await run_in_thread_if_large(len(request.payload), Partial.decode, request.payload)
                 is_accepted = self._machine.receive_partial(job_id, sender, partial)
                 metrics.record_delivery(len(request.payload), is_accepted)
                 if is_accepted:
@@ -132,7 +132,7 @@ class SubmasterServer:
 
     async def _log_batch(self, batch: Batch, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
-            content = await run_sized(partial.byte_count, partial.encode)
+            content = await run_in_thread_if_large(partial.byte_count, partial.encode)
             try:
                 await self._batch_log.write(batch.name, content)
             except OSError as error:

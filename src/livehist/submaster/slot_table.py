@@ -30,8 +30,8 @@ class SlotTable:
         """Remove and return the packets that the worker has received and no longer lists as working."""
         ended = []
         for packet in list(self._packets[worker.name]):
-            holding = worker.report.holdings.get(packet.job.spec.id)
-            working = BitMap() if holding is None else holding.working
+            job_report = worker.report.job_reports.get(packet.job.spec.id)
+            working = BitMap() if job_report is None else job_report.working
             if packet.directive_sequence > worker.acknowledged_sequence or packet.chunks.issubset(working):
                 continue
             if packet.assignment.is_provisional and packet.chunks.intersect(working):

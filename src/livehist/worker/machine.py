@@ -10,7 +10,16 @@ from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.parent import SILENCE_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
-from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Holding, Notice, Orders, Probe
+from livehist.model.control_messages import (
+    Assignment,
+    Capacity,
+    Collection,
+    Directive,
+    JobDirective,
+    JobEvents,
+    JobReport,
+    Probe,
+)
 from livehist.model.queries import ChunkFailure, Job
 from livehist.outputs.partial import Partial
 
@@ -73,22 +82,22 @@ class _WorkerJob:
         self.deliveries: list[Merge] = []
         self._attached: Partial | None = None
 
-    def build_holding(self) -> Holding:
-        holding = Holding(finished=self.buffer.coverage.copy(), ready_bytes=self.buffer.ready_bytes)
+    def build_job_report(self) -> JobReport:
+        job_report = JobReport(finished=self.buffer.coverage.copy(), ready_bytes=self.buffer.ready_bytes)
         for work in self.work:
-            holding.working |= work.chunks
+            job_report.working |= work.chunks
         for partial in self.unclaimed:
-            holding.finished |= partial.coverage
-            holding.ready_bytes = max(holding.ready_bytes, partial.byte_count, 1)
+            job_report.finished |= partial.coverage
+            job_report.ready_bytes = max(job_report.ready_bytes, partial.byte_count, 1)
         for merge in self.deliveries:
-            holding.finished |= merge.coverage
-        holding.is_final = not self.work
-        holding.is_sending = bool(self.deliveries) or self.buffer.has_credit
-        return holding
+            job_report.finished |= merge.coverage
+        job_report.is_final = not self.work
+        job_report.is_sending = bool(self.deliveries) or self.buffer.has_credit
+        return job_report
 
     def has_outputs(self, chunks: BitMap) -> bool:
         """A claim names chunks, not packets, so a second copy of a chunk must not wait beside the first."""
-        return chunks.intersect(self.build_holding().finished)
+        return chunks.intersect(self.build_job_report().finished)
 
     def encode_attachment(self) -> bytes | None:
         """Return the small partial of a job's only packet, once. In a report it needs no credit and no call."""
@@ -140,25 +149,25 @@ class WorkerMachine:
         self._is_report_due |= directive.needs_capacity
         for job_id in directive.ended_job_ids:
             if job := self._jobs.get(job_id):
-                holding = job.build_holding()
-                self._discard(job, holding.working | holding.finished)
-        for job_id, orders in directive.orders.items():
-            if job_id not in self._jobs and orders.job is not None:
-                self._jobs[job_id] = _WorkerJob(orders.job)
+                job_report = job.build_job_report()
+                self._discard_chunks(job, job_report.working | job_report.finished)
+        for job_id, job_directive in directive.job_directives.items():
+            if job_id not in self._jobs and job_directive.job is not None:
+                self._jobs[job_id] = _WorkerJob(job_directive.job)
             if job := self._jobs.get(job_id):
-                self._apply_orders(job, orders)
+                self._apply_job_directive(job, job_directive)
             else:
-                self._is_report_due |= bool(orders.assignments)
+                self._is_report_due |= bool(job_directive.assignments)
 
     def receive_probe_reply(self, now: float) -> None:
         if self._submaster_index != 0:
             self._drain_deadline = min(self._drain_deadline, now + DRAIN_TIMEOUT_SECONDS)
 
-    def finish_work(self, work: Work, partial: Partial | None, notice: Notice | None) -> None:
+    def finish_work(self, work: Work, partial: Partial | None, events: JobEvents | None) -> None:
         if work in self._running:
             self._running.remove(work)
-        if notice is not None:
-            self.uplink.add_notice(notice)
+        if events is not None:
+            self.uplink.add_events(events)
         job = self._jobs.get(work.job.id)
         if job is not None and work in job.work:
             job.work.remove(work)
@@ -183,8 +192,8 @@ class WorkerMachine:
 
     def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
         if job := self._jobs.get(merge.job_id):
-            self._discard(job, merge.coverage)
-            self.uplink.add_notice(Notice(merge.job_id, failures=[failure]))
+            self._discard_chunks(job, merge.coverage)
+            self.uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
 
     def finish_delivery(self, merge: Merge) -> None:
         job = self._jobs[merge.job_id]
@@ -235,17 +244,21 @@ class WorkerMachine:
         if self._is_report_due or (self._has_deferred_report and self._needs_pull()):
             self._is_report_due = self._has_deferred_report = False
             self._has_open_pull = len(self._running) < self._slot_count
-            holdings = {job_id: job.build_holding() for job_id, job in self._jobs.items()}
-            holdings = {job_id: holding for job_id, holding in holdings.items() if holding.working or holding.finished}
-            self._jobs = {job_id: self._jobs[job_id] for job_id in holdings}
-            report = self.uplink.build_report(holdings, len(self._running), now)
+            job_reports = {job_id: job.build_job_report() for job_id, job in self._jobs.items()}
+            job_reports = {
+                job_id: job_report
+                for job_id, job_report in job_reports.items()
+                if job_report.working or job_report.finished
+            }
+            self._jobs = {job_id: self._jobs[job_id] for job_id in job_reports}
+            report = self.uplink.build_report(job_reports, len(self._running), now)
             report.partials = {key: content for key, job in self._jobs.items() if (content := job.encode_attachment())}
             commands.append(Send(address, report))
         return commands
 
     def _has_chunks(self) -> bool:
-        holdings = (job.build_holding() for job in self._jobs.values())
-        return any(holding.working or holding.finished for holding in holdings)
+        job_reports = (job.build_job_report() for job in self._jobs.values())
+        return any(job_report.working or job_report.finished for job_report in job_reports)
 
     def _needs_pull(self) -> bool:
         return not self._has_open_pull and len(self._queued) < math.ceil(self._slot_count / 4)
@@ -256,31 +269,35 @@ class WorkerMachine:
         self._drain_deadline = math.inf
         self._is_report_due = True
 
-    def _apply_orders(self, job: _WorkerJob, orders: Orders) -> None:
-        if orders.revoked:
-            self._discard(job, orders.revoked)
-        if orders.accepted:
-            job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(orders.accepted)]
-        if orders.claimed:
+    def _apply_job_directive(self, job: _WorkerJob, job_directive: JobDirective) -> None:
+        if job_directive.revoked:
+            self._discard_chunks(job, job_directive.revoked)
+        if job_directive.accepted:
+            job.unclaimed = [
+                partial for partial in job.unclaimed if not partial.coverage.issubset(job_directive.accepted)
+            ]
+        if job_directive.claimed:
             for partial in job.unclaimed:
-                if partial.coverage.issubset(orders.claimed):
+                if partial.coverage.issubset(job_directive.claimed):
                     job.buffer.add_partial(partial)
-                    self._is_report_due |= not (job.work or orders.assignments or orders.has_credit)
-            job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(orders.claimed)]
-        if orders.has_credit:
+                    self._is_report_due |= not (job.work or job_directive.assignments or job_directive.has_credit)
+            job.unclaimed = [
+                partial for partial in job.unclaimed if not partial.coverage.issubset(job_directive.claimed)
+            ]
+        if job_directive.has_credit:
             job.buffer.grant_credit()
-        if orders.collection is not None:
-            job.work.append(Work(job.spec, orders.collection.chunks, orders.collection))
+        if job_directive.collection is not None:
+            job.work.append(Work(job.spec, job_directive.collection.chunks, job_directive.collection))
             self._commands.append(job.work[-1])
         if self._drain_deadline == math.inf:
-            for assignment in orders.assignments:
+            for assignment in job_directive.assignments:
                 self._has_open_pull = False
                 job.work.append(Work(job.spec, BitMap(chunk.index for chunk in assignment.chunks), assignment))
                 self._queued.insert(0 if assignment.is_urgent else len(self._queued), job.work[-1])
                 if assignment.is_urgent and len(self._running) == self._slot_count:
                     self._commands.append(ShortenPacket())
 
-    def _discard(self, job: _WorkerJob, chunks: BitMap) -> None:
+    def _discard_chunks(self, job: _WorkerJob, chunks: BitMap) -> None:
         """Drop every packet and partial that overlaps `chunks`, apart from a partial that is being delivered."""
         overlapping = [work for work in job.work if work.chunks.intersect(chunks)]
         for work in overlapping:

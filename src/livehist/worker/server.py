@@ -16,12 +16,12 @@ from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_p
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError
 from livehist.file_service.service import FileService
-from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, Notice, ProbeReply, Report
+from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, JobEvents, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import Partial, warm_up
-from livehist.tasks import TaskSet, get_time, run_sized
+from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 from livehist.transport.interface import Network, Reply, Request
 from livehist.worker.executors.interface import Executors, FetchArtifacts, PacketResult
 from livehist.worker.machine import CancelWork, Deliver, ReleaseChunks, ShortenPacket, Work, WorkerMachine
@@ -31,7 +31,7 @@ ARTIFACT_CACHE_BYTES = 32 * 1024**2
 DELIVERY_ATTEMPT_COUNT = 2
 MERGE_POLL_SECONDS = 0.005
 
-WorkResult = tuple[Partial | None, Notice | None]
+WorkResult = tuple[Partial | None, JobEvents | None]
 
 logger = logging.getLogger(__name__)
 
@@ -134,9 +134,9 @@ class WorkerServer:
             if isinstance(work.source, Collection):
                 message = TakePartial(work.job.id, work.chunks)
                 response = await self._network.call(work.source.address, message, timeout=CALL_TIMEOUT_SECONDS)
-                return await run_sized(len(response.payload), Partial.decode, response.payload), None
+                return await run_in_thread_if_large(len(response.payload), Partial.decode, response.payload), None
             result = await self._executors.run_packet(work.job, work.source.chunks, work.source.servers)
-            return result.partial, self._build_notice(work.job.id, work.source, result)
+            return result.partial, self._build_events(work.job.id, work.source, result)
         except LivehistError as error:
             logger.warning("%d chunks of job %s will be issued again: %s", len(work.chunks), work.job.id, error)
             await asyncio.sleep(TICK_SECONDS)
@@ -144,11 +144,11 @@ class WorkerServer:
 
     def _finish_work(self, work: Work, task: asyncio.Task[WorkResult]) -> None:
         del self._work_tasks[work]
-        partial, notice = (None, None) if task.cancelled() or task.exception() else task.result()
-        self._machine.finish_work(work, partial, notice)
+        partial, events = (None, None) if task.cancelled() or task.exception() else task.result()
+        self._machine.finish_work(work, partial, events)
         self._execute_commands()
 
-    def _build_notice(self, job_id: str, assignment: Assignment, result: PacketResult) -> Notice:
+    def _build_events(self, job_id: str, assignment: Assignment, result: PacketResult) -> JobEvents:
         usage = result.usage
         if assignment.is_cross_site:
             usage.node_bytes, usage.remote_bytes = 0, usage.node_bytes
@@ -162,7 +162,7 @@ class WorkerServer:
         logs = [LogRecord(time.time(), self._name, text) for text in texts if text]
         # A packet that has text but no attempted chunk failed to get its code or an executor.
         startup_error = None if usage.chunk_count or result.failures else result.printed_text.strip()
-        return Notice(job_id, usage=usage, failures=result.failures, logs=logs, startup_error=startup_error)
+        return JobEvents(job_id, usage=usage, failures=result.failures, logs=logs, startup_error=startup_error)
 
     async def _merge_partials(self, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
@@ -172,7 +172,7 @@ class WorkerServer:
     async def _deliver_partial(self, merge: Merge, address: str) -> None:
         """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
         if (partial := await perform_merge(self._machine, merge)) is not None:
-            content = await run_sized(partial.byte_count, partial.encode)
+            content = await run_in_thread_if_large(partial.byte_count, partial.encode)
             del partial
             message = DeliverPartial(merge.job_id, self._name)
             for _ in range(DELIVERY_ATTEMPT_COUNT):
@@ -189,5 +189,5 @@ class WorkerServer:
             if (merge := self._machine.hand_over_partial(job_id)) is None:
                 await asyncio.sleep(MERGE_POLL_SECONDS)
             elif (partial := await perform_merge(self._machine, merge)) is not None:
-                return Reply(payload=await run_sized(partial.byte_count, partial.encode))
+                return Reply(payload=await run_in_thread_if_large(partial.byte_count, partial.encode))
         raise NotFoundError(f"worker {self._name} has no partial of job {job_id} with the requested coverage")

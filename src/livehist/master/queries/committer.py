@@ -16,7 +16,7 @@ from livehist.model.queries import Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import get_time, run_sized
+from livehist.tasks import get_time, run_in_thread_if_large
 
 LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
@@ -118,7 +118,7 @@ class Committer:
         self._next_commit_at = get_time() + interval
         try:
             with metrics.COMMIT_SECONDS.time():
-                delta = await run_sized(byte_count, merge_partials, batches)
+                delta = await run_in_thread_if_large(byte_count, merge_partials, batches)
                 batches.clear()
                 coverage = delta.coverage.copy()
                 await self.query.commit_delta(delta, event_count_by_site)

@@ -31,7 +31,7 @@ from livehist.storage.blobs.names import parse_blob_name
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import get_time, run_sized
+from livehist.tasks import get_time, run_in_thread_if_large
 
 MAX_BLOB_COUNT = 32
 CHECKPOINT_SIZE_RATIO = 2
@@ -120,8 +120,8 @@ class StoredQuery:
             total = Partial(BitMap(), Outputs())
             for name in self.state.blobs:
                 content = await self._blobs.get(name)
-                partial = await run_sized(len(content), Partial.decode, content)
-                total = await run_sized(len(content), merge_partials, [total, partial])
+                partial = await run_in_thread_if_large(len(content), Partial.decode, content)
+                total = await run_in_thread_if_large(len(content), merge_partials, [total, partial])
             if total.coverage != self.state.coverage:
                 raise ProtocolError(f"the blobs of query {self.id} do not match its committed coverage")
             self.total = total
@@ -173,9 +173,9 @@ class StoredQuery:
             previous.byte_count <= CHECKPOINT_SIZE_RATIO * delta.byte_count + SMALL_CHECKPOINT_BYTES
             or len(self.state.blobs) >= MAX_BLOB_COUNT
         )
-        total = delta if is_checkpoint else await run_sized(byte_count, previous.copy)
-        await run_sized(byte_count, total.merge, previous if is_checkpoint else delta)
-        blob = await self._blobs.put(self.id, await run_sized(byte_count, delta.encode))
+        total = delta if is_checkpoint else await run_in_thread_if_large(byte_count, previous.copy)
+        await run_in_thread_if_large(byte_count, total.merge, previous if is_checkpoint else delta)
+        blob = await self._blobs.put(self.id, await run_in_thread_if_large(byte_count, delta.encode))
         try:
             while get_time() < self.next_commit_at:
                 await asyncio.sleep(PUBLICATION_POLL_SECONDS)

@@ -32,7 +32,7 @@ from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import run_gil_bound, run_sized
+from livehist.tasks import run_gil_bound, run_in_thread_if_large
 
 PLAN_CACHE_CHUNKS = 500_000
 MAX_INLINE_PLAN_CHUNKS = 500
@@ -262,7 +262,7 @@ class QueryTable:
     async def _store_artifacts(self, request: Submit, artifacts: dict[str, bytes], pinned: dict[str, str]) -> None:
         async def store_artifact(digest: str) -> None:
             artifact = artifacts.get(digest, b"")
-            if (await run_sized(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
+            if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
                 raise InvalidRequestError(f"artifact {digest[:100]!r} is absent or does not match its digest")
             # Concurrent submissions often have modules in common.
             async with self._artifact_locks.setdefault(digest, asyncio.Lock()):

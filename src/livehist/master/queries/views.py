@@ -9,7 +9,7 @@ from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.client_messages import GetView, OutputSelection, ViewHeader
 from livehist.model.codec import Buffer
 from livehist.outputs.partial import Partial
-from livehist.tasks import get_time, run_sized
+from livehist.tasks import get_time, run_in_thread_if_large
 from livehist.transport.interface import Reply
 
 MAX_WAIT_SECONDS = 30.0
@@ -57,7 +57,7 @@ class ViewPublisher:
         async with self._build_permits:
             sequence, content = self._latest.get(key, (-1, []))
             if sequence != header.info.sequence:
-                content = await run_sized(total.byte_count, _encode_view, total, request.selections)
+                content = await run_in_thread_if_large(total.byte_count, _encode_view, total, request.selections)
                 self._latest[key] = (header.info.sequence, content)
         if is_watching and total.byte_count > MIN_PACED_BYTES and not header.info.status.is_final:
             query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS

@@ -13,7 +13,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.model.urls import strip_credentials
 from livehist.outputs.partial import Partial
-from livehist.tasks import run_sized
+from livehist.tasks import run_in_thread_if_large
 from livehist.worker.executors.interface import PacketResult
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
@@ -105,7 +105,7 @@ class PacketSupervisor:
         self._executor.channel.close()  # A process in an uninterruptible read does not close its end.
 
     async def _validate_result(self, report: PacketReport, payload: memoryview) -> PacketResult:
-        partial = await run_sized(len(payload), Partial.decode, payload) if payload else None
+        partial = await run_in_thread_if_large(len(payload), Partial.decode, payload) if payload else None
         replicas = {chunk.index: chunk.file.replicas[0] for chunk in self._packet.chunks}
         coverage = BitMap() if partial is None else partial.coverage
         if not coverage.issubset(BitMap(replicas)) or (partial is not None and not coverage):
