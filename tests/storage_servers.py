@@ -5,6 +5,7 @@ import contextlib
 import http.server
 import os
 import re
+import signal
 import socket
 import ssl
 import subprocess
@@ -104,10 +105,18 @@ class XrootdServer:
         self._options = ["-I", "v4", "-c", config_path, *(["-R", "nobody"] if os.geteuid() == 0 else [])]
         self.start()
 
-    def start_daemon(self, program, port, log_name):
-        command = [program, *self._options, "-p", str(port), "-l", self.directory.parent / log_name]
+    def start_daemon(self, program, port, log_name, attempt_count=3):
+        """About one start in 700 of XRootD 5.5 ends with SIGSEGV before the first log line, and is repeated."""
+        log_path = self.directory.parent / log_name
+        log_path.unlink(missing_ok=True)
+        command = [program, *self._options, "-p", str(port), "-l", log_path]
         # xrootd resolves the address of each interface before it listens, and each lost DNS query delays it by 5 s.
-        return subprocess.Popen(command, cwd=self.directory.parent, env=os.environ | {"RES_OPTIONS": "attempts:0"})
+        process = subprocess.Popen(command, cwd=self.directory.parent, env=os.environ | {"RES_OPTIONS": "attempts:0"})
+        while process.poll() is None and not (log_path.exists() and log_path.stat().st_size):
+            time.sleep(0.01)
+        if process.returncode == -signal.SIGSEGV and attempt_count > 1:
+            return self.start_daemon(program, port, log_name, attempt_count - 1)
+        return process
 
     def start(self):
         self.process = self.start_daemon(self._program, self._port, "log")
@@ -117,7 +126,8 @@ class XrootdServer:
                 return
             time.sleep(0.05)
         self.close()
-        raise RuntimeError(f"xrootd did not start:\n{(self.directory.parent / 'log').read_text()}")
+        log = (self.directory.parent / "log").read_text()
+        raise RuntimeError(f"xrootd did not start; its exit code is {self.process.returncode}:\n{log}")
 
     def close(self):
         self.process.kill()
