@@ -84,7 +84,10 @@ def test_archived_queries_count_towards_the_quota_until_they_are_deleted(tmp_pat
     with livehist.LocalCluster(sites, 1, state_directory=state_directory) as cluster:
         cluster.connect().register_dataset("dy", "dy/*.root")
         clients = [cluster.connect("alice"), cluster.connect("alice"), cluster.connect("bob")] * 2
-        queries = [item.submit(build_analysis(index, sites["cern"]), DATASETS) for index, item in enumerate(clients)]
+        queries = [  # Equal environments would share one blob, which outlives the query that stored it.
+            client.submit(build_analysis(index, sites["cern"]), DATASETS, environment={"INDEX": str(index)})
+            for index, client in enumerate(clients)
+        ]
         infos = [query.result(timeout=120).info for query in queries]
 
     byte_count = sum(info.stored_byte_count for info in infos if info.user == "alice")
