@@ -14,7 +14,7 @@ from livehist import errors
 from livehist.deploy.certificates import CertificateAuthority
 from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, ProtocolError, UnavailableError
 from livehist.model import codec
-from livehist.model.client_messages import ListDatasets as Command
+from livehist.model.client_messages import VerifyDataset as Command
 from livehist.transport import caller, frames, listener, sender
 from livehist.transport.addresses import split_address
 from livehist.transport.blocking import BlockingCaller
