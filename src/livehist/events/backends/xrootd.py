@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import math
+import socket
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -172,7 +173,9 @@ def is_file(location: str) -> bool:
 def _locate_directory(location: str, data_server_count: int | None) -> list[str]:
     """Return the URL of `location` at each data server. A redirector's own listing has at most one server's files."""
     url = URL(location)
-    host_type = call_with_retries(lambda: _call_server(location, _open_file_system(url).protocol), location).hostinfo
+    protocol = call_with_retries(lambda: _call_server(location, _open_file_system(url).protocol), location)
+    # XRootD clients up to 6.2.0 leave both fields in network byte order. A protocol version has 16 bits.
+    host_type = socket.ntohl(protocol.hostinfo) if protocol.version > 0xFFFF else protocol.hostinfo
     if not host_type & HostTypes.IS_MANAGER:
         return [location]
     # The prefix selects every server that exports the path, without the redirector's cache of file locations.
