@@ -14,6 +14,7 @@ from livehist.submaster.locality import Locality
 from livehist.submaster.machine import SubmasterMachine
 from livehist.submaster.packetizer import Packetizer
 from livehist.worker.machine import WorkerMachine
+from livehist.worker.output_machine import OutputMachine
 
 
 def _accept_any(result):
@@ -32,10 +33,10 @@ PROBES = {
     "batch recovered from the log": (SubmasterMachine, "recover_batch", _accept_any),
     "batch kept in memory on a full disk": (SubmasterMachine, "fail_logging", _accept_any),
     "schema mismatch at a sub-master": (SubmasterMachine, "fail_merge", _accept_any),
-    "schema mismatch at a worker": (WorkerMachine, "fail_merge", _accept_any),
+    "schema mismatch at a worker": (OutputMachine, "fail_merge", _accept_any),
     "merged partial discarded": (MergeBuffer, "discard_overlapping", bool),
     "claims yielded": (Ledger, "yield_claims", bool),
-    "partial handed over in the merge tree": (WorkerMachine, "hand_over_partial", bool),
+    "partial handed over in the merge tree": (OutputMachine, "hand_over_partial", bool),
     "worker returned from another site": (WorkerMachine, "receive_probe_reply", _accept_any),
     "packet duplicated within a site": (Packetizer, "_duplicate_packet", bool),
     "chunks duplicated across sites": (grant_policy, "select_duplicates", bool),

@@ -43,7 +43,7 @@ DURABILITY_STEPS = (
 )
 # A cluster of ten nodes reaches these limits only if they are lower than in production.
 REDUCED_LIMITS = {
-    "livehist.submaster.packetizer.FLUSH_BUDGET_BYTES": 10_000_000,
+    "livehist.submaster.output_collector.FLUSH_BUDGET_BYTES": 10_000_000,
     "livehist.master.machine.BATCH_BUDGET_BYTES": 30_000_000,
     "livehist.master.grant_policy.MAX_QUEUED_CHUNKS": 12,
     "livehist.master.queries.stored_query.MAX_BLOB_COUNT": 3,

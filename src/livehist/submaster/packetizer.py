@@ -6,21 +6,17 @@ import math
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.control.credits import Key
-from livehist.control.parent import Child, Parent
-from livehist.model.control_messages import Assignment, Capacity, Collection, JobDirective, JobEvents, Report
+from livehist.control.parent import Child
+from livehist.model.control_messages import Assignment, Capacity, JobEvents
 from livehist.model.queries import Job
 from livehist.scheduling.packet_size import compute_packet_size
 from livehist.submaster import speculation
 from livehist.submaster.job_order import JobOrder
 from livehist.submaster.locality import Locality
-from livehist.submaster.merge_tree import MergeTree
+from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.site_job import Packet, SiteJob
 from livehist.submaster.slot_table import SlotTable
 
-FLUSH_BUDGET_BYTES = 300_000_000
-PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
-MAX_IDLE_PARTIAL_BYTES = 100_000_000  # Per worker.
 FIRST_PACKET_SECONDS = 0.5  # Charged for a chunk of an unmeasured job until its packet ends.
 MAX_PROVISIONAL_CHUNKS_PER_SLOT = 32  # Issuing more at once would delay the first chunk.
 MAX_WAITING_PER_SLOT = 3  # Packets, urgent ones included.
@@ -31,15 +27,14 @@ IDLE_SCAN_SECONDS_PER_SLOT = 3e-4
 BUSY_SCAN_SECONDS_PER_SLOT = 2e-3
 
 
-class Packetizer(Parent[SiteJob]):
+class Packetizer(OutputCollector):
     def __init__(self, address: str, incarnation: str, profile: dict[str, str], locality: Locality) -> None:
-        super().__init__(address, incarnation, profile, FLUSH_BUDGET_BYTES)
+        super().__init__(address, incarnation, profile)
         self.locality = locality
         self.lease_deadline = -math.inf
         self.capacity_version = 0
         self._job_order = JobOrder()
         self._slots = SlotTable()
-        self._merge_tree = MergeTree(self.jobs)
         self._speculated_at = -math.inf
 
     def add_grants(self, grants_of_jobs: list[tuple[Job, list[Assignment]]], now: float) -> None:
@@ -64,21 +59,6 @@ class Packetizer(Parent[SiteJob]):
             job.forget_chunks(chunks & job.ledger.owned)
         super().remove_chunks(job_id, chunks)
 
-    def confirm_claims(self, job: SiteJob, chunks: BitMap) -> None:
-        job.contested -= chunks
-        job.ledger.notify_holders(chunks)
-        self._notify_holders(job)
-
-    def take_attachment(self, report: Report, job_id: str) -> bool:
-        """Return whether the claim on a partial in `report` is confirmed. The partial then needs no credit."""
-        worker, job = self.children.get(report.name), self.jobs.get(job_id)
-        if worker is None or job is None or worker.report is not report:
-            return False
-        if not report.job_reports[job_id].finished.issubset(job.compute_confirmed_claims(worker.name)):
-            return False
-        self.credits.release((job_id, worker.name))
-        return True
-
     def count_busy_slots(self) -> int:
         return self.slot_count - sum(
             self._slots.count_free_slots(worker) for worker in self._slots.idle_workers.values()
@@ -86,7 +66,6 @@ class Packetizer(Parent[SiteJob]):
 
     def tick(self, backlog_bytes: int, now: float) -> None:
         self._remove_silent_children(now)
-        self._merge_tree.expire_collections(now)
         self._job_order.update_jobs(self.jobs.values(), self.slot_count, now)
         if self.jobs:
             self._return_unreadable_chunks()
@@ -95,13 +74,10 @@ class Packetizer(Parent[SiteJob]):
             if now >= self._speculated_at + self.slot_count * interval:
                 self._speculated_at = now
                 self._speculate(now)
-            bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
-            supplied_job_ids = {job_id for job_id, job in self.jobs.items() if job.ledger.received}
-            self._send_credits(self.credits.grant_periodic(backlog_bytes, bytes_per_second, now, supplied_job_ids))
-            self._order_collections(now)
+        self._start_periodic_flushes(backlog_bytes, now)
 
     def take_commands(self, backlog_bytes: int, now: float) -> list[Send]:
-        self._send_credits(self.credits.grant_final(backlog_bytes))
+        self._start_final_flushes(backlog_bytes, now)
         return self.take_directives(self.lease_deadline - now, now)
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
@@ -143,29 +119,8 @@ class Packetizer(Parent[SiteJob]):
         for packet in self._slots.remove_worker(child):
             self._end_packet(packet)
 
-    def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
-        super()._complete_job_directive(child, job, job_directive)
-        job_directive.claimed = job.compute_confirmed_claims(child.name) or None
-        holder = job.ledger.holders[child.name]
-        job_directive.accepted = holder.delivered & holder.held or None
-
-    def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
-        job = self.jobs[key[0]]
-        job.partial_bytes = byte_count
-        if not self._merge_tree.is_being_collected(key):
-            is_confirmed = not job.contested.intersect(job.ledger.holders[key[1]].claimed)
-            is_final = is_final and is_confirmed and not self._expects_more_packets(job, self.children[key[1]])
-            super()._request_credit(key, byte_count, is_final, now)
-
     def _expects_more_packets(self, job: SiteJob, worker: Child) -> bool:
-        """A worker keeps a large partial while it runs other jobs, since the job will return to it."""
-        return (
-            self._job_order.is_contended
-            and job.is_confined
-            and bool(job.ledger.pending)
-            and sum(job_report.ready_bytes for job_report in worker.report.job_reports.values())
-            <= MAX_IDLE_PARTIAL_BYTES
-        )
+        return self._job_order.is_contended and job.is_confined and bool(job.ledger.pending)
 
     def _end_packet(self, packet: Packet) -> None:
         """The estimated charge is refunded, because the worker's report has the measured time."""
@@ -317,14 +272,3 @@ class Packetizer(Parent[SiteJob]):
         if duplicate := speculation.plan_duplicate(packet, workers, self.locality, now):
             self._add_packet(duplicate.worker, packet.job, duplicate.chunks, duplicate.assignment, now)
         return duplicate is not None
-
-    def _order_collections(self, now: float) -> None:
-        for job, collector, source in self._merge_tree.pair_workers(self.credits.list_waiting_final(), now):
-            job_id, chunks = job.spec.id, job.ledger.yield_claims(source)
-            job.ledger.assign_chunks(collector, chunks, self._sequence)
-            self._get_job_directive(collector, job_id).collection = Collection(
-                self.children[source].report.address, chunks
-            )
-            self._schedule_directive(collector)
-            self.credits.release((job_id, source))
-            self.credits.revoke_final((job_id, collector))

@@ -5,27 +5,24 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
-from livehist.control.commands import Merge, Send
+from livehist.control.commands import Send
 from livehist.control.credits import SMALL_PARTIAL_BYTES
-from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.parent import SILENCE_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
 from livehist.model.control_messages import (
     Assignment,
     Capacity,
-    Collection,
     Directive,
     JobDirective,
     JobEvents,
-    JobReport,
     Probe,
 )
-from livehist.model.queries import ChunkFailure, Job
+from livehist.model.queries import Job
 from livehist.outputs.partial import Partial
+from livehist.worker.output_machine import OutputCommand, OutputMachine
 
 HEARTBEAT_SECONDS = 0.6
 PROVISIONAL_PACKET_SECONDS = 0.25
-MAX_ATTACHED_PARTIAL_BYTES = 32 * 1024
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
 DRAIN_TIMEOUT_SECONDS = 10.0
@@ -33,11 +30,11 @@ DRAIN_TIMEOUT_SECONDS = 10.0
 
 @dataclass(slots=True, eq=False)
 class Work:
-    """Run a packet, or collect another worker's partial, and call `finish_work`."""
+    """Run a packet, and call `finish_work`."""
 
     job: Job
     chunks: BitMap
-    source: Assignment | Collection
+    source: Assignment
     release_at: float = math.inf  # Finite while a provisional packet runs.
 
 
@@ -60,59 +57,21 @@ class ReleaseChunks:
     chunks: BitMap
 
 
-@dataclass(slots=True)
-class Deliver:
-    """Perform `merge`, send the result to the sub-master at `address`, and call `finish_delivery`."""
-
-    merge: Merge
-    address: str
-
-
-Command = Send | Merge | Work | CancelWork | ShortenPacket | ReleaseChunks | Deliver
+Command = Send | Work | CancelWork | ShortenPacket | ReleaseChunks | OutputCommand
 
 
 class _WorkerJob:
-    """Outputs move from `unclaimed`, where each packet is kept apart, to `buffer`, to `deliveries`."""
-
     def __init__(self, spec: Job) -> None:
         self.spec = spec
         self.work: list[Work] = []
-        self.unclaimed: list[Partial] = []
-        self.buffer = MergeBuffer(spec.id)
-        self.deliveries: list[Merge] = []
-        self._attached: Partial | None = None
 
-    def build_job_report(self) -> JobReport:
-        job_report = JobReport(finished=self.buffer.coverage.copy(), ready_bytes=self.buffer.ready_bytes)
-        for work in self.work:
-            job_report.working |= work.chunks
-        for partial in self.unclaimed:
-            job_report.finished |= partial.coverage
-            job_report.ready_bytes = max(job_report.ready_bytes, partial.byte_count, 1)
-        for merge in self.deliveries:
-            job_report.finished |= merge.coverage
-        job_report.is_final = not self.work
-        job_report.is_sending = bool(self.deliveries) or self.buffer.has_credit
-        return job_report
-
-    def has_outputs(self, chunks: BitMap) -> bool:
-        """A claim names chunks, not packets, so a second copy of a chunk must not wait beside the first."""
-        return chunks.intersect(self.build_job_report().finished)
-
-    def encode_attachment(self) -> bytes | None:
-        """Return the small partial of a job's only packet, once. In a report it needs no credit and no call."""
-        if self.work or self.buffer.coverage or len(self.unclaimed) != 1:
-            return None
-        [partial] = self.unclaimed
-        if partial is self._attached or partial.byte_count > MAX_ATTACHED_PARTIAL_BYTES:
-            return None
-        self._attached = partial
-        return b"".join(partial.encode())
+    def compute_working_chunks(self) -> BitMap:
+        return BitMap().union(*(work.chunks for work in self.work))
 
 
 def _can_defer_report(work: Work, partial: Partial) -> bool:
     """Return whether the packet may share a report with later ones."""
-    is_ordinary = isinstance(work.source, Assignment) and not (work.source.is_urgent or work.source.is_speculative)
+    is_ordinary = not (work.source.is_urgent or work.source.is_speculative)
     return is_ordinary and partial.coverage == work.chunks and partial.byte_count < SMALL_PARTIAL_BYTES
 
 
@@ -123,6 +82,7 @@ class WorkerMachine:
         self, name: str, address: str, incarnation: str, submaster_addresses: list[str], capacity: Capacity
     ) -> None:
         self.uplink = Uplink(name, address, incarnation, capacity)
+        self.outputs = OutputMachine(self.uplink)
         self._address = address
         self._slot_count = capacity.slots_by_worker[name]
         self._submaster_addresses = submaster_addresses
@@ -148,9 +108,9 @@ class WorkerMachine:
         self._attach_deadline = now + SILENCE_TIMEOUT_SECONDS
         self._is_report_due |= directive.needs_capacity
         for job_id in directive.ended_job_ids:
+            self.outputs.end_job(job_id)
             if job := self._jobs.get(job_id):
-                job_report = job.build_job_report()
-                self._discard_chunks(job, job_report.working | job_report.finished)
+                self._discard_chunks(job, job.compute_working_chunks())
         for job_id, job_directive in directive.job_directives.items():
             if job_id not in self._jobs and job_directive.job is not None:
                 self._jobs[job_id] = _WorkerJob(job_directive.job)
@@ -173,9 +133,9 @@ class WorkerMachine:
             job.work.remove(work)
             if not self._queued and (chunks := [item.chunks for item in job.work if item.release_at < math.inf]):
                 self._commands.append(ReleaseChunks(work.job.id, BitMap().union(*chunks)))
-            if partial is not None and partial.coverage.issubset(work.chunks) and not job.has_outputs(partial.coverage):
-                job.unclaimed.append(partial)
-                if job.work and _can_defer_report(work, partial):
+            if partial is not None and partial.coverage.issubset(work.chunks):
+                is_kept = self.outputs.add_partial(work.job.id, partial)
+                if is_kept and job.work and _can_defer_report(work, partial):
                     self._has_deferred_report = True
                     return
         self._is_report_due = True
@@ -185,30 +145,6 @@ class WorkerMachine:
             if work.job.id == job_id and work.chunks.intersect(chunks):
                 work.chunks, work.release_at = work.chunks - chunks, math.inf
                 self._is_report_due = True
-
-    def finish_merge(self, merge: Merge, partial: Partial) -> None:
-        if job := self._jobs.get(merge.job_id):
-            job.buffer.finish_merge(merge, partial)
-
-    def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
-        if job := self._jobs.get(merge.job_id):
-            self._discard_chunks(job, merge.coverage)
-            self.uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
-
-    def finish_delivery(self, merge: Merge) -> None:
-        job = self._jobs[merge.job_id]
-        job.deliveries.remove(merge)
-        # The sub-master needs to know at once only if it can then give another credit.
-        self._is_report_due |= merge.byte_count >= SMALL_PARTIAL_BYTES or bool(job.buffer.coverage or job.unclaimed)
-
-    def has_partial(self, job_id: str, chunks: BitMap) -> bool:
-        job = self._jobs.get(job_id)
-        return job is not None and job.buffer.coverage == chunks
-
-    def hand_over_partial(self, job_id: str) -> Merge | None:
-        """Give up the job's merged outputs for another worker to deliver. Return None while a merge is running."""
-        self._is_report_due = True
-        return self._jobs[job_id].buffer.take_all()
 
     def tick(self, now: float, is_stalled: bool) -> None:
         """`is_stalled` says that the worker itself did not run, so the silence is not the sub-master's."""
@@ -233,32 +169,22 @@ class WorkerMachine:
         while self._queued and len(self._running) < self._slot_count and now < self.uplink.lease_deadline:
             self._running.append(work := self._queued.pop(0))
             commands.append(work)
-            if isinstance(work.source, Assignment) and work.source.is_provisional:
+            if work.source.is_provisional:
                 work.release_at = now + PROVISIONAL_PACKET_SECONDS
-        for job in self._jobs.values():
-            if job.buffer.has_credit and (merge := job.buffer.take_all()):
-                job.deliveries.append(merge)
-                commands.append(Deliver(merge, address))
-            elif merge := job.buffer.start_merge():
-                commands.append(merge)
-        if self._is_report_due or (self._has_deferred_report and self._needs_pull()):
+        commands += self.outputs.take_commands(address)
+        if self._is_report_due or self.outputs.is_report_due or (self._has_deferred_report and self._needs_pull()):
             self._is_report_due = self._has_deferred_report = False
             self._has_open_pull = len(self._running) < self._slot_count
-            job_reports = {job_id: job.build_job_report() for job_id, job in self._jobs.items()}
-            job_reports = {
-                job_id: job_report
-                for job_id, job_report in job_reports.items()
-                if job_report.working or job_report.finished
-            }
+            working_by_job = {job_id: job.compute_working_chunks() for job_id, job in self._jobs.items()}
+            job_reports = self.outputs.build_job_reports(working_by_job)
             self._jobs = {job_id: self._jobs[job_id] for job_id in job_reports}
             report = self.uplink.build_report(job_reports, len(self._running), now)
-            report.partials = {key: content for key, job in self._jobs.items() if (content := job.encode_attachment())}
+            report.partials = self.outputs.encode_attachments(job_reports)
             commands.append(Send(address, report))
         return commands
 
     def _has_chunks(self) -> bool:
-        job_reports = (job.build_job_report() for job in self._jobs.values())
-        return any(job_report.working or job_report.finished for job_report in job_reports)
+        return any(job.work for job in self._jobs.values()) or self.outputs.has_chunks()
 
     def _needs_pull(self) -> bool:
         return not self._has_open_pull and len(self._queued) < math.ceil(self._slot_count / 4)
@@ -272,23 +198,7 @@ class WorkerMachine:
     def _apply_job_directive(self, job: _WorkerJob, job_directive: JobDirective) -> None:
         if job_directive.revoked:
             self._discard_chunks(job, job_directive.revoked)
-        if job_directive.accepted:
-            job.unclaimed = [
-                partial for partial in job.unclaimed if not partial.coverage.issubset(job_directive.accepted)
-            ]
-        if job_directive.claimed:
-            for partial in job.unclaimed:
-                if partial.coverage.issubset(job_directive.claimed):
-                    job.buffer.add_partial(partial)
-                    self._is_report_due |= not (job.work or job_directive.assignments or job_directive.has_credit)
-            job.unclaimed = [
-                partial for partial in job.unclaimed if not partial.coverage.issubset(job_directive.claimed)
-            ]
-        if job_directive.has_credit:
-            job.buffer.grant_credit()
-        if job_directive.collection is not None:
-            job.work.append(Work(job.spec, job_directive.collection.chunks, job_directive.collection))
-            self._commands.append(job.work[-1])
+        self.outputs.apply_job_directive(job.spec.id, job_directive, bool(job.work or job_directive.assignments))
         if self._drain_deadline == math.inf:
             for assignment in job_directive.assignments:
                 self._has_open_pull = False
@@ -298,7 +208,7 @@ class WorkerMachine:
                     self._commands.append(ShortenPacket())
 
     def _discard_chunks(self, job: _WorkerJob, chunks: BitMap) -> None:
-        """Drop every packet and partial that overlaps `chunks`, apart from a partial that is being delivered."""
+        """Drop every packet that overlaps `chunks`."""
         overlapping = [work for work in job.work if work.chunks.intersect(chunks)]
         for work in overlapping:
             job.work.remove(work)
@@ -306,7 +216,4 @@ class WorkerMachine:
                 self._queued.remove(work)
             else:
                 self._commands.append(CancelWork(work))
-        unclaimed = [partial for partial in job.unclaimed if not partial.coverage.intersect(chunks)]
-        if job.buffer.discard_overlapping(chunks) or overlapping or len(unclaimed) < len(job.unclaimed):
-            self._is_report_due = True
-        job.unclaimed = unclaimed
+        self._is_report_due |= bool(overlapping)

@@ -7,29 +7,25 @@ import secrets
 import time
 from collections.abc import Callable
 
-from pyroaring import BitMap
-
 from livehist import metrics
-from livehist.control.commands import Merge, Send
+from livehist.control.commands import Send
 from livehist.control.parent import MAX_TICK_GAP_SECONDS
-from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
+from livehist.control.relay import ArtifactCache, accept_profile
 from livehist.control.ticker import call_periodically
-from livehist.errors import AuthenticationError, LivehistError, NotFoundError
+from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.service import FileService
-from livehist.model.control_messages import Assignment, Capacity, Collection, Directive, JobEvents, ProbeReply, Report
+from livehist.model.control_messages import Assignment, Capacity, Directive, JobEvents, ProbeReply, Report
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, TakePartial
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import Partial, warm_up
-from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
+from livehist.tasks import TaskSet, get_time
 from livehist.transport.interface import Network, Reply, Request
 from livehist.worker.executors.interface import Executors, FetchArtifacts, PacketResult
-from livehist.worker.machine import CancelWork, Deliver, ReleaseChunks, ShortenPacket, Work, WorkerMachine
+from livehist.worker.machine import CancelWork, ReleaseChunks, ShortenPacket, Work, WorkerMachine
+from livehist.worker.output_server import OutputRequest, OutputServer
 
 TICK_SECONDS = 0.1
 ARTIFACT_CACHE_BYTES = 32 * 1024**2
-DELIVERY_ATTEMPT_COUNT = 2
-MERGE_POLL_SECONDS = 0.005
 
 WorkResult = tuple[Partial | None, JobEvents | None]
 
@@ -60,6 +56,7 @@ class WorkerServer:
             ArtifactCache(network, self._machine.uplink, ARTIFACT_CACHE_BYTES).get_artifacts
         )
         self._tasks = TaskSet()
+        self._outputs = OutputServer(self._machine.outputs, name, network, self._tasks, self._execute_commands)
         self._work_tasks: dict[Work, asyncio.Task[WorkResult]] = {}
         self._unanswered_report: Report | None = None
         self._ticked_at = 0.0
@@ -91,8 +88,8 @@ class WorkerServer:
         asyncio.get_running_loop().call_soon(self._executors.set_lease_deadline, self._machine.uplink.lease_deadline)
 
     async def handle_request(self, request: Request) -> Reply:
-        if isinstance(request.message, TakePartial):
-            return await self._hand_over_partial(request.message.job_id, request.message.chunks)
+        if isinstance(request.message, OutputRequest):
+            return await self._outputs.handle_request(request.message, request.payload)
         return await self._file_service.handle_request(request)
 
     async def authenticate_user(self, token: str) -> str:
@@ -124,17 +121,11 @@ class WorkerServer:
                     if released := self._executors.release_chunks(job_id, chunks):
                         self._machine.finish_release(job_id, released)
                         asyncio.get_running_loop().call_soon(self._execute_commands)
-                case Merge():
-                    self._tasks.spawn(self._merge_partials(command))
-                case Deliver(merge, address):
-                    self._tasks.spawn(self._deliver_partial(merge, address))
+                case _:
+                    self._outputs.execute_command(command)
 
     async def _perform_work(self, work: Work) -> WorkResult:
         try:
-            if isinstance(work.source, Collection):
-                message = TakePartial(work.job.id, work.chunks)
-                response = await self._network.call(work.source.address, message, timeout=CALL_TIMEOUT_SECONDS)
-                return await run_in_thread_if_large(len(response.payload), Partial.decode, response.payload), None
             result = await self._executors.run_packet(work.job, work.source.chunks, work.source.servers)
             return result.partial, self._build_events(work.job.id, work.source, result)
         except LivehistError as error:
@@ -163,31 +154,3 @@ class WorkerServer:
         # A packet that has text but no attempted chunk failed to get its code or an executor.
         startup_error = None if usage.chunk_count or result.failures else result.printed_text.strip()
         return JobEvents(job_id, usage=usage, failures=result.failures, logs=logs, startup_error=startup_error)
-
-    async def _merge_partials(self, merge: Merge) -> None:
-        if (partial := await perform_merge(self._machine, merge)) is not None:
-            self._machine.finish_merge(merge, partial)
-        self._execute_commands()
-
-    async def _deliver_partial(self, merge: Merge, address: str) -> None:
-        """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
-        if (partial := await perform_merge(self._machine, merge)) is not None:
-            content = await run_in_thread_if_large(partial.byte_count, partial.encode)
-            del partial
-            message = DeliverPartial(merge.job_id, self._name)
-            for _ in range(DELIVERY_ATTEMPT_COUNT):
-                try:
-                    await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
-                    break
-                except LivehistError as error:
-                    logger.info("delivery for job %s to %s failed: %s", merge.job_id, address, error)
-        self._machine.finish_delivery(merge)
-        self._execute_commands()
-
-    async def _hand_over_partial(self, job_id: str, chunks: BitMap) -> Reply:
-        while self._machine.has_partial(job_id, chunks):
-            if (merge := self._machine.hand_over_partial(job_id)) is None:
-                await asyncio.sleep(MERGE_POLL_SECONDS)
-            elif (partial := await perform_merge(self._machine, merge)) is not None:
-                return Reply(payload=await run_in_thread_if_large(partial.byte_count, partial.encode))
-        raise NotFoundError(f"worker {self._name} has no partial of job {job_id} with the requested coverage")
