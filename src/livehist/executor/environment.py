@@ -18,6 +18,7 @@ from types import CodeType, FrameType
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livehist.environment.library_patches import SWITCH_VARIABLE
 from livehist.environment.profile import build_profile_environment
 from livehist.errors import InvalidRequestError
 from livehist.executor.failures import AnalysisRefusedError
@@ -93,7 +94,8 @@ def attach_environment(
 
 
 def _build_base_environment(*inherited_names: str) -> dict[str, str]:
-    inherited = {name: os.environ[name] for name in (*_INSTALLATION_VARIABLES, *inherited_names) if name in os.environ}
+    names = (*_INSTALLATION_VARIABLES, SWITCH_VARIABLE, *inherited_names)
+    inherited = {name: os.environ[name] for name in names if name in os.environ}
     return inherited | build_profile_environment() | {"LANG": "C.UTF-8", "TZ": "UTC"}
 
 

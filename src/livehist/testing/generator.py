@@ -15,18 +15,22 @@ import shutil
 import struct
 import threading
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
 
 import awkward as ak
+import cachetools
 import loky
 import numpy as np
 import uproot
 
 from livehist.errors import InvalidRequestError
 from livehist.testing.generator_sampling import sample_events
+
+# Takes a generator, the first event number and the event count, and returns the branches.
+ClusterSampler = Callable[[np.random.Generator, int, int], dict[str, Any]]
 
 TREE_NAME = "Events"
 WIDE_FILLER_COUNT = 976  # 1,000 branches in total
@@ -70,17 +74,17 @@ def _create_codec(compression: str) -> Any:
     return codec
 
 
-@functools.lru_cache(maxsize=4)
-def _create_template(filler_count: int) -> tuple[io.BytesIO, Any]:
+@cachetools.cached(cachetools.LRUCache(4), key=str)
+def _create_template(types: dict[str, ak.types.Type]) -> tuple[io.BytesIO, Any]:
     """Return an in-memory file with an empty tree. It is cached because `mktree` is quadratic in the branch count."""
     stream = io.BytesIO()
-    branches = sample_events(np.random.default_rng(0), 0, 0, filler_count, DEFAULT_MEAN_JET_COUNT)
-    types = {name: ak.type(values).content for name, values in branches.items()}
     return stream, uproot.recreate(stream, uuid_function=lambda: _TEMPLATE_UUID).mktree(TREE_NAME, types)
 
 
-def _copy_template(filler_count: int) -> tuple[io.BytesIO, Any]:
-    template_stream, template_tree = _create_template(filler_count)
+def _copy_template(sample_cluster: ClusterSampler) -> tuple[io.BytesIO, Any]:
+    branches = sample_cluster(np.random.default_rng(0), 0, 0)
+    types = {name: ak.type(values).content for name, values in branches.items()}
+    template_stream, template_tree = _create_template(types)
     stream = io.BytesIO(template_stream.getvalue())
     # `deepcopy` supports neither the sink nor the `Struct` constants that the tree refers to.
     memo: dict[int, Any] = {id(v): v for v in vars(uproot.models.TLeaf).values() if isinstance(v, struct.Struct)}
@@ -108,20 +112,33 @@ def write_file(
 
     The `event` branch is `file_index * 2**32 + entry`, which is unique in a data set.
     """
+    _check_range("filler_count", filler_count, 0, 5_000)
+    _check_range("mean_jet_count", mean_jet_count, 0, 50)
+    sample_cluster = functools.partial(sample_events, filler_count=filler_count, mean_jet_count=mean_jet_count)
+    write_tree(path, sample_cluster, seed, file_index, event_count, cluster_size, compression)
+
+
+def write_tree(
+    path: str | Path,
+    sample_cluster: ClusterSampler,
+    seed: int,
+    file_index: int,
+    event_count: int,
+    cluster_size: int,
+    compression: str,
+) -> None:
     _check_range("seed", seed, 0, 2**64 - 1)
     _check_range("file_index", file_index, 0, 2**31 - 1)
     _check_range("event_count", event_count, 0, MAX_EVENT_COUNT)
-    _check_range("filler_count", filler_count, 0, 5_000)
     _check_range("cluster_size", cluster_size, 1, MAX_EVENT_COUNT)
-    _check_range("mean_jet_count", mean_jet_count, 0, 50)
     codec = _create_codec(compression)
     with _uproot_patch_lock, mock.patch.object(uproot._util, "datetime_to_code", lambda _: _TIMESTAMP):
-        stream, tree = _copy_template(filler_count)
+        stream, tree = _copy_template(sample_cluster)
         tree.compression = tree.file.compression = codec
         for start in range(0, event_count, cluster_size):
             rng = np.random.default_rng([seed, file_index, start])
             size = min(cluster_size, event_count - start)
-            tree.extend(sample_events(rng, (file_index << 32) + start, size, filler_count, mean_jet_count))
+            tree.extend(sample_cluster(rng, (file_index << 32) + start, size))
     with stream.getbuffer() as content:
         file_uuid = uuid.uuid5(_TEMPLATE_UUID, f"{seed} {file_index} {event_count} {len(content)}")
         content[:_HEADER_SIZE] = bytes(content[:_HEADER_SIZE]).replace(_TEMPLATE_UUID.bytes, file_uuid.bytes)
