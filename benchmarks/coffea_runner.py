@@ -49,7 +49,7 @@ def tune_worker():
     tune_garbage_collector()
 
 
-def start_coffea(stack, core_count):
+def start_coffea(stack, core_count, **runner_options):
     os.environ["MALLOC_MMAP_THRESHOLD_"] = "1000000000"
     stack.enter_context(dask.config.set(_DASK_CONFIG))
     cluster = distributed.LocalCluster(
@@ -61,14 +61,14 @@ def start_coffea(stack, core_count):
     )
     client = stack.enter_context(distributed.Client(stack.enter_context(cluster)))
     client.run(tune_worker)
-    runner = processor.Runner(processor.DaskExecutor(client=client, status=False, compression=None))
+    runner = processor.Runner(processor.DaskExecutor(client=client, status=False, compression=None), **runner_options)
     options = {"uproot_options": {"handler": uproot.MemmapSource}, "iteritems_options": {"filter_name": BRANCH_FILTER}}
     return partial(runner, treename="Events", **options)
 
 
-def start_livehist(stack, core_count, directory):
-    cluster = livehist.LocalCluster(sites={"site": directory}, workers_per_site=1, slots_per_worker=core_count)
-    return livehist.coffea.Runner(stack.enter_context(cluster).connect())
+def start_livehist(stack, core_count, directory, **runner_options):
+    cluster = livehist.LocalCluster(sites={"site": directory}, workers_per_site=core_count, slots_per_worker=1)
+    return livehist.coffea.Runner(stack.enter_context(cluster).connect(), **runner_options)
 
 
 def main():
