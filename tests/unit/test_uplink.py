@@ -1,11 +1,17 @@
 """Both sides of the control protocol, connected in memory."""
 
-import pytest
+import random
+from types import SimpleNamespace
 
+import pytest
+from pyroaring import BitMap
+
+from livehist.control.ledger import Ledger
 from livehist.control.parent import LEASE_SECONDS, SILENCE_TIMEOUT_SECONDS, Parent
 from livehist.control.uplink import Uplink
-from livehist.model.control_messages import Capacity, JobEvents
-from livehist.model.queries import Usage
+from livehist.model.codec import decode, encode
+from livehist.model.control_messages import Capacity, JobEvents, JobReport, Report
+from livehist.model.queries import QueryOptions, Usage
 
 
 class IdleParent(Parent):
@@ -17,7 +23,15 @@ class IdleParent(Parent):
         return next((command.message for command in self.take_directives(LEASE_SECONDS, now)), None)
 
     def _serve_child(self, child, job_events, now):
-        """This parent has no jobs."""
+        """This parent assigns no chunks."""
+
+    def add_jobs(self, job_count):
+        """Add jobs of ten chunks, and return job reports that hold the first two of each."""
+        for job_id in map(str, range(job_count)):
+            self.jobs[job_id] = SimpleNamespace(spec=SimpleNamespace(id=job_id), ledger=Ledger())
+            self.jobs[job_id].ledger.add_chunks(BitMap(range(10)))
+            self.credits.add_job(job_id, QueryOptions())
+        return dict.fromkeys(self.jobs, JobReport(BitMap([0, 1])))
 
 
 def build_capacity(slot_count):
@@ -30,6 +44,13 @@ def build_uplink(incarnation="first", slot_count=1):
 
 def build_report(uplink, now=0.0):
     return uplink.build_report({}, 0, now)
+
+
+def exchange_job_reports(uplink, parent, job_reports):
+    report = uplink.build_report(job_reports, 0, 0.0)
+    directive = parent.answer_report(decode(encode(report), Report))
+    assert uplink.accept_directive(directive, 0.0)
+    return report, directive
 
 
 def exchange_messages(uplink, parent, now=0.0):
@@ -114,6 +135,54 @@ def test_delayed_report_does_not_displace_a_newer_incarnation(parent):
     for report in delayed_reports:
         parent.answer_report(report)
     assert parent.slot_count == 4
+
+
+def test_messages_list_only_the_jobs_that_changed(parent, uplink):
+    job_reports = parent.add_jobs(300)
+    assert len(exchange_job_reports(uplink, parent, job_reports)[0].job_reports) == 300
+    job_reports["100"] = JobReport(BitMap([1]))
+    del job_reports["101"]
+    parent.remove_chunks("102", BitMap([0]))
+    report, directive = exchange_job_reports(uplink, parent, job_reports)
+    assert (list(report.job_reports), report.removed_job_ids) == (["100"], ["101"])
+    assert {job_id: list(item.revoked) for job_id, item in directive.job_directives.items()} == {"102": [0]}
+    assert [len(parent.jobs[job_id].ledger.pending) for job_id in ("100", "101", "103")] == [9, 10, 8]
+    report, directive = exchange_job_reports(uplink, parent, job_reports)
+    assert (report.job_reports, report.removed_job_ids, directive.job_directives) == ({}, [], {})
+    assert not parent.children["worker"].updates
+
+
+def test_job_that_is_not_covered_keeps_its_state_and_its_events(parent, uplink):
+    job_reports = parent.add_jobs(1)
+    exchange_job_reports(uplink, parent, job_reports)
+    uplink.add_events(JobEvents("0"))
+    report = uplink.build_report({}, 0, 0.0, other_job_ids={"0"})
+    assert (report.removed_job_ids, report.job_events) == ([], [])
+    assert len(parent.receive_report(uplink.build_report(job_reports, 0, 0.0), 0.0)) == 1
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_parent_knows_the_state_of_each_report_despite_loss_reordering_and_changes_of_parent(seed):
+    generator, uplink, parents = random.Random(seed), build_uplink(), [IdleParent("first"), IdleParent("second")]
+    job_reports = parents[0].add_jobs(20) | parents[1].add_jobs(20)
+    states, reports, directives, checked_count = {}, [], [], 0
+    for _ in range(500):
+        job_id = str(generator.randrange(20))
+        job_reports[job_id] = JobReport(BitMap([generator.randrange(3)]))
+        if generator.random() < 0.3:
+            del job_reports[job_id]
+        if generator.random() < 0.05:
+            parents.reverse()
+        report = uplink.build_report(job_reports, 0, 0.0)
+        states[report.sequence] = dict(job_reports)
+        reports.append(encode(report))
+        directives += filter(None, [parents[0].answer_report(decode(generator.choice(reports[-5:]), Report))])
+        uplink.accept_directive(generator.choice(directives[-3:]), 0.0)
+        if child := parents[0].children.get("worker"):
+            holders = {job_id: job.ledger.holders.get("worker") for job_id, job in parents[0].jobs.items()}
+            assert {job_id: item.reported for job_id, item in holders.items() if item} == states[child.report.sequence]
+            checked_count += 1
+    assert checked_count > 100
 
 
 def test_silent_child_needs_a_new_handshake(parent):

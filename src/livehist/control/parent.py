@@ -1,7 +1,9 @@
 """A parent's side of the control protocol, shared by the master and the sub-master."""
 
+import itertools
 import math
 from abc import ABC, abstractmethod
+from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
 
@@ -17,6 +19,7 @@ LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
 MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chunks.
 MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
+_EMPTY_JOB_DIRECTIVE = JobDirective()
 
 
 class ScheduledJob(Protocol):
@@ -28,8 +31,22 @@ J = TypeVar("J", bound=ScheduledJob)
 
 
 @dataclass(slots=True)
+class _Update:
+    """`job_directive` was first sent in directive `sequence`. With None, the next one counts as new even if equal."""
+
+    sequence: int = 0
+    job_directive: JobDirective | None = None
+    is_reconciled: bool = False
+
+
+@dataclass(slots=True)
 class Child:
-    """`job_ids` are the jobs in which it is a holder; `credit_sequences` has the last directive with a credit."""
+    """`report` is its latest, with the unchanged job reports filled in.
+
+    `job_ids` are the jobs in which it is a holder, the least recently reconciled first. `updates` has the dirty jobs:
+    every exchange covers them, until the child has acknowledged their job directives. `credit_sequences` has the
+    last directive with a credit.
+    """
 
     name: str
     report: Report
@@ -39,7 +56,12 @@ class Child:
     slot_count: int = 0
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
+    updates: defaultdict[str, _Update] = field(default_factory=lambda: defaultdict(_Update))
     credit_sequences: dict[str, float] = field(default_factory=dict)
+
+    def mark_dirty(self, job_id: str) -> None:
+        update = self.updates[job_id]
+        update.job_directive, update.is_reconciled = None, False
 
     def is_responsive(self, now: float) -> bool:
         return now - self.last_received_at < MAX_REPORT_AGE_SECONDS
@@ -74,13 +96,17 @@ class Parent(ABC, Generic[J]):
         if report.parent_incarnation != self.incarnation or not (child := child or self._attach_child(report, now)):
             self._unattached.append(report)
             return []
+        # One unchanged job is reconciled too, because credit decisions also depend on the time.
+        for job_id in [*_complete_report(report, child.report), *itertools.islice(child.job_ids, 1)]:
+            child.mark_dirty(job_id)
         child.report, child.last_received_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
         if report.capacity is not None and report.capacity != child.capacity:
             self._set_capacity(child, report.capacity)
         self._schedule_directive(child.name)
-        for job_id in {**child.job_ids, **report.job_reports}:
+        for job_id in list(child.updates):
             if job := self.jobs.get(job_id):
                 self._reconcile(child, job, report.job_reports.get(job_id) or JobReport(), now)
+            child.updates[job_id].is_reconciled = True
         job_events = [
             item for item in report.job_events if item.sequence > previous_sequence and item.job_id in self.jobs
         ]
@@ -91,6 +117,8 @@ class Parent(ABC, Generic[J]):
         job = self.jobs.get(job_id)
         if job is None or not job.ledger.accept_delivery(sender, coverage):
             return False
+        if sender in job.ledger.holders:
+            self.children[sender].mark_dirty(job_id)
         self._notify_holders(job)
         return True
 
@@ -116,8 +144,8 @@ class Parent(ABC, Generic[J]):
             lease = min(LEASE_SECONDS, now - child.last_received_at + lease_seconds)
             directive = self._build_directive(child.report, lease)
             directive.job_directives = self._take_job_directives(child)
-            job_ids = dict.fromkeys([*child.report.job_reports, *child.report.executor_job_ids])
-            directive.ended_job_ids = [job_id for job_id in job_ids if job_id not in self.jobs]
+            ended_job_ids = child.report.job_reports.keys() - self.jobs.keys()
+            directive.ended_job_ids = sorted(ended_job_ids | (child.report.executor_job_ids - self.jobs.keys()))
             commands.append(Send(child.report.address, directive))
         if commands:
             self._sequence += 1
@@ -166,6 +194,9 @@ class Parent(ABC, Generic[J]):
                 self._removal_sequence = self._sequence
 
     def _assign(self, child: Child, job: J, chunks: BitMap, assignment: Assignment) -> None:
+        if job.ledger.pending and job.ledger.pending.issubset(chunks):  # The partials of idle holders become final.
+            for name in job.ledger.holders:
+                self.children[name].mark_dirty(job.spec.id)
         job.ledger.assign_chunks(child.name, chunks, self._sequence)
         child.job_ids[job.spec.id] = None
         self.credits.revoke_final((job.spec.id, child.name))
@@ -175,13 +206,16 @@ class Parent(ABC, Generic[J]):
         if job.spec.id not in child.report.job_reports:
             job_directive.job = job.spec
 
-    def _send_credits(self, keys: list[Key], is_urgent: bool = True) -> None:
-        """A credit that is not urgent waits for the child's next directive."""
+    def _send_credits(self, keys: list[Key]) -> None:
         for job_id, name in keys:
             self._get_job_directive(name, job_id).has_credit = True
             self.children[name].credit_sequences[job_id] = math.inf
-            if is_urgent:
-                self._schedule_directive(name)
+            self._schedule_directive(name)
+
+    def _notify_child(self, name: str, job_id: str) -> None:
+        """Send the holder `name` what `_complete_job_directive` now gives for `job_id`."""
+        self.children[name].mark_dirty(job_id)
+        self._schedule_directive(name)
 
     def _schedule_directive(self, name: str) -> None:
         self._due_children[name] = None
@@ -190,19 +224,28 @@ class Parent(ABC, Generic[J]):
         job_directives = self._job_directives.setdefault(name, {})
         if job_id not in job_directives:
             job_directives[job_id] = JobDirective()
+            self.children[name].mark_dirty(job_id)
         return job_directives[job_id]
 
     def _take_job_directives(self, child: Child) -> dict[str, JobDirective]:
-        job_directives = self._job_directives.pop(child.name, {})
-        for job_id in child.job_ids:
-            job_directive = job_directives.setdefault(job_id, JobDirective())
-            self._complete_job_directive(child, self.jobs[job_id], job_directive)
-            if job_directive.has_credit:
-                child.credit_sequences[job_id] = self._sequence
+        prepared, job_directives = self._job_directives.pop(child.name, {}), {}
+        for job_id, update in list(child.updates.items()):
+            job_directive = prepared.get(job_id) or JobDirective()
+            if job_id in child.job_ids:
+                self._complete_job_directive(child, self.jobs[job_id], job_directive)
+                if job_directive.has_credit:
+                    child.credit_sequences[job_id] = self._sequence
+            is_empty = job_directive == _EMPTY_JOB_DIRECTIVE
+            if not is_empty and job_directive != update.job_directive:
+                update.sequence, update.job_directive = self._sequence, job_directive
+            if update.sequence <= child.acknowledged_sequence and update.is_reconciled:
+                del child.updates[job_id]
+            elif not is_empty:
+                job_directives[job_id] = job_directive
         return job_directives
 
     def _complete_job_directive(self, child: Child, job: J, job_directive: JobDirective) -> None:
-        """Add what follows from the ledger. Every directive repeats it until the child has complied."""
+        """Add what follows from the ledger. Directives repeat it until the child acknowledges one of them."""
         job_directive.revoked = job.ledger.compute_revoked(job.ledger.holders[child.name]) or None
 
     def _reconcile(self, child: Child, job: J, job_report: JobReport, now: float) -> None:
@@ -214,7 +257,7 @@ class Parent(ABC, Generic[J]):
             self._detach_job(child, job_id)
             self.credits.release((job_id, child.name))
             return
-        child.job_ids[job_id] = None
+        child.job_ids[job_id] = child.job_ids.pop(job_id, None)  # Moves it to the end.
         if job_report.is_sending or child.credit_sequences.get(job_id, 0) > child.acknowledged_sequence:
             return
         if job_report.ready_bytes:
@@ -232,7 +275,7 @@ class Parent(ABC, Generic[J]):
 
     def _notify_holders(self, job: J) -> None:
         for name in job.ledger.take_holders_to_notify():
-            self._schedule_directive(name)
+            self._notify_child(name, job.spec.id)
 
     def _build_directive(self, report: Report, lease_seconds: float) -> Directive:
         deadline = report.sent_at + lease_seconds
@@ -243,3 +286,14 @@ class Parent(ABC, Generic[J]):
         directive.needs_capacity = True
         directive.profile = self._profile
         return directive
+
+
+def _complete_report(report: Report, previous: Report) -> list[str]:
+    """Move the unchanged job reports from `previous` to `report`, and return the IDs of the other jobs."""
+    if report.capacity is not None:
+        return [*report.job_reports, *previous.job_reports]
+    changed, report.job_reports = report.job_reports, previous.job_reports
+    report.job_reports.update(changed)
+    for job_id in report.removed_job_ids:
+        report.job_reports.pop(job_id, None)
+    return [*changed, *report.removed_job_ids]

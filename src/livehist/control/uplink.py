@@ -2,6 +2,9 @@
 
 import math
 from collections import deque
+from collections.abc import Set
+
+from msgspec.structs import replace
 
 from livehist.model.control_messages import Capacity, Directive, JobEvents, JobReport, Report
 
@@ -10,7 +13,7 @@ MAX_LOG_RECORDS_PER_JOB = 100
 
 
 class Uplink:
-    """Numbers reports, filters stale directives, and repeats job events and capacity until they are acknowledged."""
+    """Numbers reports, filters stale directives, and repeats each change until it is acknowledged."""
 
     def __init__(self, name: str, address: str, incarnation: str, capacity: Capacity) -> None:
         self.name = name
@@ -22,7 +25,9 @@ class Uplink:
         self._address = address
         self._incarnation = incarnation
         self._capacity = capacity
-        self._capacity_sequence = 1  # The first report that carries the current capacity.
+        self._snapshot_sequence = 1  # Reports are snapshots until this one is acknowledged.
+        self._job_reports: dict[str, JobReport] = {}
+        self._change_sequences: dict[str, int] = {}  # By job ID: the first report with its unacknowledged change.
         self._sequence = 0
         self._acknowledged_sequence = 0
         self._directive_sequence = 0
@@ -31,22 +36,36 @@ class Uplink:
 
     def set_capacity(self, capacity: Capacity) -> None:
         self._capacity = capacity
-        self._capacity_sequence = self._sequence + 1
+        self._snapshot_sequence = self._sequence + 1
 
     def add_events(self, events: JobEvents) -> None:
         if events.job_id not in self._new_events:
-            self._new_events[events.job_id] = JobEvents(events.job_id, self._sequence + 1)
+            self._new_events[events.job_id] = JobEvents(events.job_id)
         combined = self._new_events[events.job_id]
         combined.usage.add(events.usage)
         combined.startup_error = events.startup_error
         combined.failures += events.failures
         combined.logs += events.logs[: MAX_LOG_RECORDS_PER_JOB - len(combined.logs)]
 
-    def build_report(self, job_reports: dict[str, JobReport], busy_slot_count: int, now: float) -> Report:
+    def build_report(
+        self, job_reports: dict[str, JobReport], busy_slot_count: int, now: float, other_job_ids: Set[str] = frozenset()
+    ) -> Report:
+        """The values of `job_reports` must not be mutated later.
+
+        The jobs in `other_job_ids` keep their reported state, and their events wait. All remaining jobs are removed.
+        """
         self._sequence += 1
         self.reported_at = now
-        self._sent_events.extend(self._new_events.values())
-        self._new_events.clear()
+        for job_id in sorted(self._job_reports.keys() - other_job_ids - job_reports.keys()):
+            del self._job_reports[job_id]
+            self._change_sequences[job_id] = self._sequence
+        for job_id, job_report in job_reports.items():
+            if job_report != self._job_reports.get(job_id):
+                self._job_reports[job_id], self._change_sequences[job_id] = job_report, self._sequence
+        for job_id in sorted(self._new_events.keys() - other_job_ids):
+            self._sent_events.append(replace(self._new_events.pop(job_id), sequence=self._sequence))
+        is_snapshot = self._acknowledged_sequence < self._snapshot_sequence
+        job_ids = self._job_reports.keys() if is_snapshot else self._change_sequences.keys()
         return Report(
             name=self.name,
             address=self._address,
@@ -55,10 +74,11 @@ class Uplink:
             sent_at=now,
             parent_incarnation=self.parent_incarnation,
             acknowledged_sequence=self._directive_sequence,
-            job_reports=job_reports,
+            job_reports={job_id: self._job_reports[job_id] for job_id in job_ids if job_id in self._job_reports},
+            removed_job_ids=[job_id for job_id in job_ids if job_id not in self._job_reports],
             job_events=list(self._sent_events),
             busy_slot_count=busy_slot_count,
-            capacity=self._capacity if self._acknowledged_sequence < self._capacity_sequence else None,
+            capacity=self._capacity if is_snapshot else None,
         )
 
     def accept_directive(self, directive: Directive, now: float) -> bool:
@@ -79,4 +99,9 @@ class Uplink:
         self._acknowledged_sequence = max(self._acknowledged_sequence, directive.acknowledged_sequence)
         while self._sent_events and self._sent_events[0].sequence <= directive.acknowledged_sequence:
             self._sent_events.popleft()
+        self._change_sequences = {
+            job_id: sequence
+            for job_id, sequence in self._change_sequences.items()
+            if sequence > directive.acknowledged_sequence
+        }
         return True

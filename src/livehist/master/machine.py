@@ -1,5 +1,6 @@
 """The leader's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
+import itertools
 import math
 from dataclasses import dataclass, field
 
@@ -20,7 +21,8 @@ ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every 
 MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
 MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
 BALANCE_SPACING_SECONDS_PER_JOB = 0.015  # Bounds the time spent on searching for chunks to recall or duplicate.
-MAX_JOBS_WITH_URGENT_CREDITS = 4  # A directive lists every job, so with more jobs a credit waits for a heartbeat.
+REVIEW_INTERVAL_SECONDS = 0.2  # For the decisions about a job that depend on the time or on other sites.
+MAX_REVIEWS_PER_TICK = 5
 MAX_JOBS_WITH_EARLY_RECALLS = 4  # With more, a site that has finished its part of one job has others to run.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
 
@@ -53,13 +55,27 @@ class MasterMachine(Parent[ClusterJob]):
         self.backlog_bytes = 0  # Of batches that wait for their commit.
         self._unheard_sites = set(site_names)
         self._adoption_deadline = math.inf
+        self._review_times: dict[str, float] = {}  # When each job is due, the earliest first.
         self._commands: list[Command] = []
 
     def start_job(self, job: ClusterJob, now: float) -> None:
         self.jobs[job.spec.id], job.started_at = job, now
         self.credits.add_job(job.spec.id, job.spec.options)
+        self.review_job(job, now)
+
+    def review_job(self, job: ClusterJob, now: float) -> None:
+        """Offer the job's chunks to every site, the one with the most idle slots first, or end it if it cannot run."""
+        self._review_times.pop(job.spec.id, None)
+        self._review_times[job.spec.id] = now + REVIEW_INTERVAL_SECONDS
+        if self._prepare_job(job, now):
+            self._fail_if_unstartable(job)
+            self._end_if_blocked(job, now)
         for site in sorted(self.children.values(), key=lambda site: site.report.busy_slot_count - site.slot_count):
             self._grant_chunks(job, site, now)
+
+    def end_job(self, job_id: str) -> None:
+        super().end_job(job_id)
+        self._review_times.pop(job_id, None)
 
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
         if not super().accept_delivery(job_id, sender, coverage):
@@ -72,11 +88,10 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
         if now >= self._adoption_deadline:
             self._unheard_sites.clear()
-        for job in self.jobs.values():
-            if self._prepare_job(job, now):
-                self._end_if_blocked(job, now)
-        keys = self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now)
-        self._send_credits(keys, is_urgent=len(self.jobs) <= MAX_JOBS_WITH_URGENT_CREDITS)
+        for job_id, due_at in list(itertools.islice(self._review_times.items(), MAX_REVIEWS_PER_TICK)):
+            if now >= due_at:
+                self.review_job(self.jobs[job_id], now)
+        self._send_credits(self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now))
 
     def take_commands(self, now: float) -> list[Command]:
         self._send_credits(self.credits.grant_final(self.backlog_bytes))
@@ -91,9 +106,11 @@ class MasterMachine(Parent[ClusterJob]):
         self._unheard_sites.discard(child.name)
         for events in job_events:
             self._apply_events(self.jobs[events.job_id], events, now)
-        for job in self.jobs.values():
+        for job in [self.jobs[job_id] for job_id in child.updates if job_id in self.jobs]:
             self._update_progress(job, child, now)
-            self._grant_chunks(job, child, now)
+            recipients = [name for name, item in job.reservations.items() if item.chunks.intersect(job.ledger.pending)]
+            for name in filter(self.children.__contains__, [*recipients, child.name]):
+                self._grant_chunks(job, self.children[name], now)
 
     def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
         job = self.jobs[key[0]]
@@ -138,8 +155,6 @@ class MasterMachine(Parent[ClusterJob]):
             progress.remote_chunk_seconds = job_report.backlog.remote_chunk_seconds
             job.availability.set_slow_roots(site.name, job_report.backlog.slow_roots)
         progress.startup_error = job_report.backlog.startup_error if job_report.backlog else None
-        if progress.startup_error and self._prepare_job(job, now):
-            self._fail_if_unstartable(job)
         if not job_report.is_sending:
             progress.waiting_since = None
         elif progress.waiting_since is None:
@@ -163,7 +178,8 @@ class MasterMachine(Parent[ClusterJob]):
         if not self._prepare_job(job, now) or not site.slot_count or not site.is_responsive(now):
             return
         if job.ledger.pending:
-            max_count = max(MIN_GRANT_LIMIT, MAX_CHUNKS_PER_DIRECTIVE // len(self.jobs))
+            job_count = 1 + len(self._job_directives.get(site.name, ()))
+            max_count = max(MIN_GRANT_LIMIT, MAX_CHUNKS_PER_DIRECTIVE // job_count)
             self._send_grant(job, site, grant_policy.select_local_grant(job, site, self.children, max_count, now), now)
             self._send_grant(job, site, grant_policy.select_remote_grant(job, site, now), now)
         progress = job.sites[site.name]
@@ -174,7 +190,7 @@ class MasterMachine(Parent[ClusterJob]):
         if job.get_reserved(site.name) or (has_queue and len(self.jobs) > MAX_JOBS_WITH_EARLY_RECALLS):
             return
         if victim := grant_policy.reserve_chunks(job, site, self.children, now):
-            self._schedule_directive(victim)
+            self._notify_child(victim, job.spec.id)
         elif not has_queue:
             self._send_grant(job, site, grant_policy.select_duplicates(job, site, now), now, is_speculative=True)
 

@@ -1,8 +1,8 @@
 """The control protocol between a parent and a child: master and sub-master, or sub-master and worker.
 
-A `Report` is heartbeat, pull and claim in one, and states everything that the child holds. A `Directive` answers
-it. Both are numbered, and a receiver ignores any that is older than one it has seen, so duplication and reordering
-become loss, which the next exchange repairs.
+A `Report` is heartbeat, pull and claim in one, and a `Directive` answers it. Each lists the jobs that have changed
+since the last message that the peer acknowledged. Both are numbered, and a receiver ignores any that is older than one
+it has seen, so duplication and reordering become loss, which the next exchange repairs.
 """
 
 from msgspec import Struct, field
@@ -64,6 +64,8 @@ class JobEvents(Struct, array_like=True):
 class Report(Message):
     """`acknowledged_sequence` is that of the last directive applied, which came from `parent_incarnation`.
 
+    A report with `capacity` is a snapshot, whose `job_reports` lists every job. In any other, a job that is neither
+    there nor in `removed_job_ids` is unchanged.
     `partials` has small encoded partials by job ID. The child keeps each until it is accepted, claimed or revoked.
     `executor_job_ids` are the jobs for which a worker has executors. The parent replies with those that have ended.
     """
@@ -76,6 +78,7 @@ class Report(Message):
     parent_incarnation: str
     acknowledged_sequence: int
     job_reports: dict[str, JobReport] = {}
+    removed_job_ids: list[str] = []
     job_events: list[JobEvents] = []
     busy_slot_count: int = 0
     capacity: Capacity | None = None

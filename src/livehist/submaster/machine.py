@@ -1,5 +1,7 @@
 """The sub-master's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
+import itertools
+import math
 from collections import Counter
 from dataclasses import dataclass
 
@@ -20,7 +22,7 @@ from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_jo
 from livehist.submaster.packetizer import Packetizer
 
 HEARTBEAT_SECONDS = 0.2
-REPORT_SPACING_SECONDS_PER_JOB = 0.004  # Bounds the master's time per site, since a report lists every job.
+JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
 MAX_SERVERS_PER_ROOT = 8
@@ -67,7 +69,9 @@ class SubmasterMachine:
         self._capacity_version = 0
         self._merging_bytes: Counter[str] = Counter()  # By job ID.
         self._is_report_due = False
-        self._reported_queue_lengths: dict[str, int] = {}
+        self._heartbeat_at = -math.inf
+        self._unreported_job_ids: dict[str, None] = {}  # Those that the next report covers.
+        self._reported_queue_lengths: dict[str, int] = {}  # By job ID, the least recently reported first.
 
     def recover_batch(self, name: str, coverage: BitMap) -> None:
         """Take over a batch that an earlier incarnation logged. Call this before any other input."""
@@ -80,21 +84,25 @@ class SubmasterMachine:
             job = self.packetizer.jobs[events.job_id]
             queue_length = len(job.ledger.pending)
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
-            self._is_report_due |= job.contested.intersect(job.ledger.claimed)
-            if events.failures or 2 * queue_length < self._reported_queue_lengths.get(events.job_id, 0):
-                self._is_report_due = True
+            is_contested = job.contested.intersect(job.ledger.claimed)
+            if is_contested or events.failures or 2 * queue_length < self._reported_queue_lengths.get(job.spec.id, 0):
+                self._report_job(job.spec.id)
         for job_id, content in report.partials.items():
             if self.packetizer.take_attachment(report, job_id):
                 is_accepted = self.receive_partial(job_id, report.name, Partial.decode(content))
                 metrics.record_delivery(len(content), is_accepted)
 
     def receive_directive(self, directive: Directive, now: float) -> None:
+        is_new_leader = directive.incarnation != self.uplink.parent_incarnation
         if not self.uplink.accept_directive(directive, now):
             return
+        if is_new_leader or directive.needs_capacity:
+            self._unreported_job_ids = dict.fromkeys(self._outboxes)
         for job_id in directive.ended_job_ids:
             self.packetizer.end_job(job_id)
             self._discard_chunks(job_id, self._get_outbox(job_id).compute_coverage())
             del self._outboxes[job_id]
+            self._reported_queue_lengths.pop(job_id, None)
         for job_id, job_directive in directive.job_directives.items():
             self._apply_job_directive(job_id, job_directive)
         # The lease is renewed only now that the saved chunks are gone.
@@ -106,15 +114,17 @@ class SubmasterMachine:
         ]:
             for spec, _ in grants:
                 self._get_outbox(spec.id)
+                self._report_job(spec.id)
             self.packetizer.add_grants(grants, now)
-            self._is_report_due = True
         self._is_report_due |= directive.needs_capacity
 
     def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
         if not self.packetizer.accept_delivery(job_id, sender, partial.coverage):
             return False
-        self._get_outbox(job_id).buffer.add_partial(partial)
-        self._is_report_due |= self._is_final(job_id)
+        buffer, is_final = self._get_outbox(job_id).buffer, self._is_final(job_id)
+        if is_final or not buffer.coverage:  # The report requests a credit.
+            self._report_job(job_id, is_urgent=is_final)
+        buffer.add_partial(partial)
         return True
 
     def finish_merge(self, merge: Merge, partial: Partial) -> None:
@@ -125,6 +135,7 @@ class SubmasterMachine:
         if merge.job_id in self._outboxes:
             self._discard_chunks(merge.job_id, merge.coverage)
             self.uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
+            self._report_job(merge.job_id)
 
     def finish_logging(self, batch: Batch, content: list[Buffer]) -> None:
         batch.content = content
@@ -145,14 +156,19 @@ class SubmasterMachine:
                 outbox.retry_at = now + RETRY_SECONDS
             elif receipt.is_accepted:
                 batch.receiver_incarnation = receipt.incarnation
-                self._is_report_due |= bool(outbox.buffer.coverage)
+                self._report_job(batch.job_id, is_urgent=bool(outbox.buffer.coverage))
             else:
                 self._discard_chunks(batch.job_id, batch.coverage)
 
     def tick(self, now: float) -> None:
         self.packetizer.tick(self._merging_bytes.total(), now)
-        self._changed_job_ids = dict.fromkeys(self._outboxes)
-        self._is_report_due |= now - self.uplink.reported_at >= HEARTBEAT_SECONDS
+        for job_id, outbox in self._outboxes.items():
+            if outbox.batches or outbox.buffer.has_credit:  # It may be waiting for a lease or a retry.
+                self._changed_job_ids[job_id] = None
+        if now >= self._heartbeat_at:
+            self._heartbeat_at, self._is_report_due = now + HEARTBEAT_SECONDS, True
+            for job_id in itertools.islice(self._reported_queue_lengths, JOBS_PER_HEARTBEAT):
+                self._report_job(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
         if self._changed_job_ids:
@@ -165,8 +181,7 @@ class SubmasterMachine:
             self._changed_job_ids = {}
         commands, self._commands = self._commands, []
         commands += self.packetizer.take_commands(self._merging_bytes.total(), now)
-        spacing = REPORT_SPACING_SECONDS_PER_JOB * (len(self._outboxes) - 1)
-        if self._is_report_due and now - self.uplink.reported_at >= spacing:
+        if self._is_report_due:
             report = self._build_report(now)
             is_attached = now - self.uplink.last_received_at < LEADER_SEARCH_SECONDS
             addresses = [self.uplink.parent_address] if is_attached else self._master_addresses
@@ -180,6 +195,11 @@ class SubmasterMachine:
         self._changed_job_ids[job_id] = None
         return self._outboxes[job_id]
 
+    def _report_job(self, job_id: str, is_urgent: bool = True) -> None:
+        """Cover the job in the next report. Unless `is_urgent`, that can be the next heartbeat."""
+        self._unreported_job_ids[job_id] = None
+        self._is_report_due |= is_urgent
+
     def _apply_job_directive(self, job_id: str, job_directive: JobDirective) -> None:
         if job_id not in self._outboxes:
             return
@@ -187,18 +207,20 @@ class SubmasterMachine:
             self._discard_chunks(job_id, job_directive.revoked)
         if job_directive.has_credit:
             self._get_outbox(job_id).buffer.grant_credit()
+            self._report_job(job_id, is_urgent=False)
         if job := self.packetizer.jobs.get(job_id):
             job.fastest_site_chunk_seconds = job_directive.chunk_seconds
             if job_directive.claimed:
                 self.packetizer.confirm_claims(job, job_directive.claimed)
             if job_directive.recalled and (recalled := job_directive.recalled & job.ledger.pending):
                 self.packetizer.remove_chunks(job_id, recalled)
-                self._is_report_due = True
+                self._report_job(job_id)
 
     def _discard_chunks(self, job_id: str, chunks: BitMap) -> None:
         """Give up `chunks` and all that is merged with them. The master grants again whatever it still needs."""
         coverage, batches = self._get_outbox(job_id).discard_overlapping(chunks)
         self.packetizer.remove_chunks(job_id, chunks | coverage)
+        self._report_job(job_id, is_urgent=False)
         if names := [batch.name for batch in batches if not batch.is_busy]:
             self._commands.append(DeleteBatches(names))
 
@@ -225,6 +247,7 @@ class SubmasterMachine:
                 name = format_batch_name(job_id, self.packetizer.incarnation, self._batch_count)
                 outbox.batches.append(Batch(name, job_id, merge.coverage, is_busy=True))
                 self._commands.append(LogBatch(outbox.batches[-1], merge))
+                self._report_job(job_id, is_urgent=False)
             for batch in undelivered:
                 if not batch.is_busy and now < self.uplink.lease_deadline:
                     batch.is_busy = True
@@ -239,9 +262,14 @@ class SubmasterMachine:
             slots = {name: worker.slot_count for name, worker in self.packetizer.children.items()}
             servers = {root: items[:MAX_SERVERS_PER_ROOT] for root, items in self.list_servers_by_root().items()}
             self.uplink.set_capacity(replace(self._own_capacity, slots_by_worker=slots, servers_by_root=servers))
-        self._reported_queue_lengths = {key: len(job.ledger.pending) for key, job in self.packetizer.jobs.items()}
-        job_reports = {job_id: self._build_job_report(job_id, outbox) for job_id, outbox in self._outboxes.items()}
-        return self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now)
+        job_reports = {}
+        for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
+            job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id])
+            self._reported_queue_lengths.pop(job_id, None)
+            self._reported_queue_lengths[job_id] = len(job_report.backlog.queued) if job_report.backlog else 0
+        self._unreported_job_ids = {}
+        other_job_ids = self._outboxes.keys() - job_reports.keys()
+        return self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now, other_job_ids)
 
     def list_servers_by_root(self) -> dict[str, list[str]]:
         """Return the file services of each storage root. The sub-master serves a root only if no worker does."""
