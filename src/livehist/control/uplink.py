@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from livehist.model.control_messages import Capacity, Directive, JobEvents, JobReport, Report
 
 MAX_UNACKNOWLEDGED_EVENTS = 1000
-MAX_LOG_RECORDS_PER_JOB = 100
 
 
 class Uplink:
@@ -41,11 +40,7 @@ class Uplink:
     def add_events(self, events: JobEvents) -> None:
         if events.job_id not in self._new_events:
             self._new_events[events.job_id] = JobEvents(events.job_id)
-        combined = self._new_events[events.job_id]
-        combined.usage.add(events.usage)
-        combined.startup_error = events.startup_error
-        combined.failures += events.failures
-        combined.logs += events.logs[: MAX_LOG_RECORDS_PER_JOB - len(combined.logs)]
+        self._new_events[events.job_id].add(events)
 
     def build_report(
         self, job_reports: dict[str, JobReport], busy_slot_count: int, now: float, other_job_ids: Set[str] = frozenset()

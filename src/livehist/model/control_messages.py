@@ -12,6 +12,8 @@ from livehist.model.chunks import Chunk
 from livehist.model.message import Message
 from livehist.model.queries import ChunkFailure, Job, LogRecord, Usage
 
+MAX_LOG_RECORDS_PER_JOB = 100
+
 
 class Capacity(Struct):
     """The slots and storage roots at or below a node. `servers_by_root` has addresses of file services."""
@@ -59,6 +61,13 @@ class JobEvents(Struct, array_like=True):
     failures: list[ChunkFailure] = []
     logs: list[LogRecord] = []
     startup_error: str | None = None
+
+    def add(self, other: "JobEvents") -> None:
+        """Append the later events `other`."""
+        self.usage.add(other.usage)
+        self.startup_error = other.startup_error
+        self.failures += other.failures
+        self.logs += other.logs[: MAX_LOG_RECORDS_PER_JOB - len(self.logs)]
 
 
 class Report(Message):
