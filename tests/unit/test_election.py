@@ -72,6 +72,33 @@ async def test_follower_replaces_an_isolated_leader():
 
 
 @run_with_virtual_clock
+async def test_renewal_that_is_seen_late_does_not_delay_the_takeover():
+    masters = await LeaderAndFollower().start()
+    masters.stores[1].is_available = False
+    await asyncio.sleep(0.4)
+    masters.holding.cancel()
+    start_time = get_time()
+    await asyncio.sleep(1.5)
+    masters.stores[1].is_available = True
+    await masters.acquiring
+    assert LEASE_SECONDS - 0.3 < get_time() - start_time < LEASE_SECONDS + 0.6
+    assert len(masters.entries) == 4
+
+
+@run_with_virtual_clock
+async def test_delayed_renewal_does_not_hide_a_later_one():
+    masters = await LeaderAndFollower().start()
+    masters.stores[1].is_available = False
+    await asyncio.sleep(5)
+    masters.stores[0].is_available = False
+    await asyncio.sleep(0.1)
+    assert masters.stores[0].apply_transaction(*masters.stores[0].transactions[-19])
+    masters.stores[1].is_available = True
+    await masters.acquiring
+    assert not masters.leader.has_lease
+
+
+@run_with_virtual_clock
 async def test_lease_expires_before_a_follower_takes_over():
     store = MemoryMetadataStore({})
     leader, follower = create_election(store, "a"), create_election(store, "b")

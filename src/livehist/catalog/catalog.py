@@ -128,7 +128,8 @@ class Catalog:
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
-        for key, value in (await self._store.get_prefix(DATASET_PREFIX)).items():
+        datasets, roots = await asyncio.gather(*map(self._store.get_prefix, (DATASET_PREFIX, ROOT_PREFIX)))
+        for key, value in datasets.items():
             entry = decode(value, _Entry)
             self._entries[entry.info.name] = entry
             if entry.format_version == 1:
@@ -138,7 +139,7 @@ class Catalog:
             check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)
-        self._known_roots = {key.removeprefix(ROOT_PREFIX) for key in await self._store.get_prefix(ROOT_PREFIX)}
+        self._known_roots = {key.removeprefix(ROOT_PREFIX) for key in roots}
 
     def close(self) -> None:
         """Cancel the scans in progress. Their clients repeat them with the next leader."""

@@ -9,6 +9,7 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import GetManifest
 from livehist.model.codec import decode
 from livehist.model.files import Manifest
+from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo
 
 MAX_CACHED_FILES = 500_000
@@ -22,24 +23,15 @@ class PlanCache:
     def __init__(self, connection: LeaderConnection) -> None:
         self._connection = connection
         manifests = LRUCache[object, Manifest](MAX_CACHED_FILES, lambda item: len(item.files) + ENTRY_OVERHEAD)
-        plans = LRUCache[object, ChunkPlan](MAX_CACHED_CHUNKS, lambda item: len(item.chunks) + ENTRY_OVERHEAD)
+        plans = LRUCache[object, ChunkPlan](MAX_CACHED_CHUNKS, lambda item: len(item.all_chunks) + ENTRY_OVERHEAD)
         self.get_manifest = cached(manifests, condition=threading.Condition())(self._fetch_manifest)
         self._get_cached_plan = cached(plans, condition=threading.Condition())(self._build_plan)
 
     def get_plan(self, info: QueryInfo) -> ChunkPlan:
-        manifest_blobs = tuple((dataset.name, dataset.manifest_blob) for dataset in info.datasets)
-        options = info.options
-        return self._get_cached_plan(manifest_blobs, options.chunk_size, options.max_events, options.fraction)
+        return self._get_cached_plan(PlanKey.from_query(info.datasets, info.options))
 
     def _fetch_manifest(self, blob: str) -> Manifest:
         return decode(self._connection.call(GetManifest(blob)).payload, Manifest)
 
-    def _build_plan(
-        self,
-        manifest_blobs: tuple[tuple[str, str], ...],
-        chunk_size: int,
-        max_events: int | None,
-        fraction: float | None,
-    ) -> ChunkPlan:
-        files_by_dataset = {name: self.get_manifest(blob).files for name, blob in manifest_blobs}
-        return ChunkPlan(files_by_dataset, chunk_size, max_events, fraction)
+    def _build_plan(self, key: PlanKey) -> ChunkPlan:
+        return key.build_plan(list(map(self.get_manifest, key.manifest_blobs)))

@@ -11,6 +11,7 @@ from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
+from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import QueryStorage
 from livehist.master.queries.table import QueryTable
@@ -18,7 +19,7 @@ from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Report
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
+from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadPlans, Receipt
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
 from livehist.storage.blobs.replication import ReplicatedBlobStore
@@ -30,12 +31,18 @@ from livehist.transport.interface import Network, Reply, Request
 TICK_SECONDS = 0.05
 MAX_EXPIRY_INTERVAL_SECONDS = 60.0
 QUOTA_CHECK_INTERVAL_SECONDS = 1.0
+PRELOAD_INTERVAL_SECONDS = 1.0
 ARCHIVE_LOAD_SECONDS = 5.0
 
 
 class Leader:
     def __init__(
-        self, settings: LeaderSettings, store: FencedStore, blobs: ReplicatedBlobStore, network: Network
+        self,
+        settings: LeaderSettings,
+        store: FencedStore,
+        blobs: ReplicatedBlobStore,
+        plans: PlanCache,
+        network: Network,
     ) -> None:
         self._requests = RequestLog(store)
         self.tasks = TaskSet()
@@ -48,7 +55,7 @@ class Leader:
         self._network = network
         self._machine = MasterMachine(settings.address, store.term, settings.profile, settings.site_names)
         storage = QueryStorage(store, blobs, settings.retention_seconds)
-        self._table = QueryTable(storage, self.catalog, settings.user_quota_bytes)
+        self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
         self._runner = QueryRunner(
             self._table,
             self._machine,
@@ -70,6 +77,7 @@ class Leader:
         self.is_loaded = True
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         self.tasks.spawn(call_periodically(self._runner.enforce_quotas, QUOTA_CHECK_INTERVAL_SECONDS))
+        self.tasks.spawn(call_periodically(self._send_plan_keys, PRELOAD_INTERVAL_SECONDS))
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._archive_and_expire_queries())
@@ -138,6 +146,12 @@ class Leader:
                     self._runner.committers[job.spec.query_id].request_end(command)
                 case RecordEvent(query_id, text):
                     self._table.queries[query_id].record_event(text)
+
+    def _send_plan_keys(self) -> None:
+        message = PreloadPlans(self._runner.list_plan_keys())
+        for replica in self._blobs.replicas:
+            if replica.address != self._settings.address:
+                self._network.send(replica.address, message)
 
     async def _maintain_blobs(self) -> None:
         # Listings are cheaper once the names are loaded, but a lost segment must not stop repair and collection.

@@ -7,16 +7,18 @@ import math
 from livehist import metrics
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.master.leader import Leader
+from livehist.master.queries.plans import PlanCache, PlanPreloader
 from livehist.master.settings import LeaderSettings
 from livehist.model import client_messages
 from livehist.model.control_messages import Report, ReportOverheard
 from livehist.model.message import Message
+from livehist.model.node_messages import PreloadPlans
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
 from livehist.storage.metadata.election import Election
 from livehist.storage.metadata.fenced import FencedStore
-from livehist.tasks import get_time
+from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Network, Reply, Request
 
 ISOLATION_TIMEOUT_SECONDS = 5.0  # A leader resigns once only its followers have heard sub-masters for this long.
@@ -50,6 +52,8 @@ class MasterServer:
         self._network = network
         self._blobs = blobs
         self._election = Election(metadata, name, address, is_sole_master=len(master_addresses) == 1)
+        self._plans = PlanCache()
+        self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None
         self._isolated_since = math.inf
 
@@ -61,6 +65,9 @@ class MasterServer:
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
+        await run_all([self._preloader.run(), self._run_terms()])
+
+    async def _run_terms(self) -> None:
         while True:
             store = await self._election.acquire()
             try:
@@ -73,6 +80,8 @@ class MasterServer:
     def handle_message(self, message: Message) -> None:
         if isinstance(message, ReportOverheard):
             self._check_isolation()
+        elif isinstance(message, PreloadPlans) and self._leader is None:
+            self._preloader.set_keys(message.keys)
         elif isinstance(message, Report):
             self._isolated_since = math.inf
             if leader := self.leader:
@@ -97,11 +106,9 @@ class MasterServer:
 
     async def _lead(self, store: FencedStore) -> None:
         """Serve until the term ends, which raises `UnavailableError`."""
-        address = self._settings.address
-        blobs = replication.ReplicatedBlobStore(self._blobs, self._network, address, self._master_addresses, store.term)
-        self._leader = Leader(self._settings, store, blobs, self._network)
+        self._leader = Leader(self._settings, store, self._open_blobs(store.term), self._plans, self._network)
         self._leader.tasks.spawn(self._hold_lease(store))
-        self._leader.tasks.spawn(self._leader.start())
+        self._leader.tasks.spawn(self._start_leader(self._leader))
         self._isolated_since = math.inf
         metrics.IS_LEADER.set(1)
         try:
@@ -110,6 +117,14 @@ class MasterServer:
             metrics.IS_LEADER.set(0)
             self._leader.catalog.close()
             self._leader = None
+
+    def _open_blobs(self, term: int) -> replication.ReplicatedBlobStore:
+        address = self._settings.address
+        return replication.ReplicatedBlobStore(self._blobs, self._network, address, self._master_addresses, term)
+
+    async def _start_leader(self, leader: Leader) -> None:
+        await leader.start()
+        self._preloader.set_keys([])  # The jobs now reference their plans.
 
     async def _hold_lease(self, store: FencedStore) -> None:
         await self._election.hold(store)

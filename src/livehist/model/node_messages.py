@@ -1,8 +1,9 @@
-"""Calls between nodes that move partials and code."""
+"""Messages between nodes that move partials, code and plans."""
 
 from pyroaring import BitMap
 
 from livehist.model.message import Message
+from livehist.model.plans import PlanKey
 
 
 class DeliverPartial(Message):
@@ -24,6 +25,12 @@ class TakePartial(Message):
 
     job_id: str
     chunks: BitMap
+
+
+class PreloadPlans(Message):
+    """From the leader to the other masters: the plans of all running queries."""
+
+    keys: list[PlanKey]
 
 
 class GetArtifacts(Message):

@@ -17,15 +17,15 @@ from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
 from livehist.model.client_messages import Submit
+from livehist.model.plans import PlanKey
 from livehist.model.queries import Job, Status
 from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import TaskSet, get_time
 
-MAX_RUNNING_QUERIES = 100
-MAX_QUEUED_QUERIES_PER_USER = 1000
+MAX_ACTIVE_QUERIES_PER_USER = 2000
 RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, in multiples of the encoded result.
 PLAN_BYTES_PER_CHUNK = 300
-MIN_RESULT_BYTES = 1024**2
+MIN_RESULT_BYTES = 512 * 1024
 FINISHED_MEMORY_FRACTION = 0.1
 
 
@@ -69,8 +69,8 @@ class QueryRunner:
         self._plan_lock = asyncio.Lock()
 
     async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str, commit: Commit) -> None:
-        if sum(query.state.info.user == user for query in self._queued.values()) >= MAX_QUEUED_QUERIES_PER_USER:
-            raise InvalidRequestError(f"user {user!r} already has {MAX_QUEUED_QUERIES_PER_USER} queued queries")
+        if sum(query.user == user for query in self.list_active()) >= MAX_ACTIVE_QUERIES_PER_USER:
+            raise InvalidRequestError(f"user {user!r} already has {MAX_ACTIVE_QUERIES_PER_USER} unfinished queries")
         is_admitted = not self._queued and self._has_capacity()
         self._starting_count += is_admitted
         try:
@@ -128,6 +128,9 @@ class QueryRunner:
         running_counts = Counter(committer.job.spec.user for committer in self.committers.values())
         return sorted(self._queued.values(), key=lambda query: running_counts[query.state.info.user])
 
+    def list_plan_keys(self) -> list[PlanKey]:
+        return list(dict.fromkeys(_build_plan_key(committer.query) for committer in self.committers.values()))
+
     def retain_result(self, query: StoredQuery) -> None:
         """Keep the total of a finished query in memory, and unload the least recently used ones."""
         self._finished[query.id] = query
@@ -145,15 +148,11 @@ class QueryRunner:
         self._wakeup.set()
 
     def _has_capacity(self) -> bool:
-        used_bytes = sum(
-            RESULT_COPY_COUNT * _estimate_result_bytes(item.query)
-            + PLAN_BYTES_PER_CHUNK * len(item.job.plan.all_chunks)
-            for item in self.committers.values()
-        )
-        used_bytes += self._starting_count * RESULT_COPY_COUNT * MIN_RESULT_BYTES
-        return (
-            len(self.committers) + self._starting_count < MAX_RUNNING_QUERIES and used_bytes < self._memory_limit_bytes
-        )
+        committers = self.committers.values()
+        result_bytes = sum(_estimate_result_bytes(item.query) for item in committers)
+        result_bytes += self._starting_count * MIN_RESULT_BYTES
+        chunk_count = sum(len(plan.all_chunks) for plan in {item.job.plan for item in committers})
+        return RESULT_COPY_COUNT * result_bytes + PLAN_BYTES_PER_CHUNK * chunk_count < self._memory_limit_bytes
 
     async def _admit_query(self, query: StoredQuery) -> None:
         async with query.lock:
@@ -181,7 +180,7 @@ class QueryRunner:
         )
         job = ClusterJob(spec, state.coverage, query.usage)
         committer = self.committers[query.id] = Committer(query, job, self._machine, self._commit_queue)
-        if plan := self._table.find_cached_plan(definition.datasets, spec.options):
+        if plan := self._table.plans.find_plan(_build_plan_key(query)):
             committer.set_plan(plan)
         else:
             self._tasks.spawn(self._load_plan(committer))
@@ -195,7 +194,7 @@ class QueryRunner:
         while self.committers.get(query.id) is committer:
             try:
                 async with self._plan_lock:
-                    committer.set_plan(await self._table.get_plan(query.definition.datasets, job.spec.options))
+                    committer.set_plan(await self._table.load_plan(_build_plan_key(query)))
                 return
             except ProtocolError as error:
                 committer.request_end(EndQuery(job, Status.FAILED, str(error)))
@@ -211,6 +210,10 @@ class QueryRunner:
         self.retain_result(committer.query)
         self._wakeup.set()
         self._on_change()
+
+
+def _build_plan_key(query: StoredQuery) -> PlanKey:
+    return PlanKey.from_query(query.definition.datasets, query.state.info.options)
 
 
 def _estimate_result_bytes(query: StoredQuery) -> int:

@@ -7,14 +7,14 @@ import hashlib
 import itertools
 import re
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from weakref import WeakValueDictionary
-
-from cachetools import LRUCache
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, UnavailableError
 from livehist.master.queries.archive import QueryArchive
+from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.records import (
     ARCHIVE_PREFIX,
     DEFINITION_PREFIX,
@@ -29,13 +29,11 @@ from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit
 from livehist.model.codec import Buffer, encode
-from livehist.model.files import DatasetInfo
-from livehist.model.queries import QueryInfo, QueryOptions, Status
+from livehist.model.plans import PlanKey
+from livehist.model.queries import QueryInfo, Status
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import run_gil_bound, run_in_thread_if_large
+from livehist.tasks import run_in_thread_if_large
 
-PLAN_CACHE_CHUNKS = 500_000
-MAX_INLINE_PLAN_CHUNKS = 500
 MAX_SUBMISSION_BYTES = 1024**2
 SEGMENT_BYTES = 2 * 1024**2  # Of records, before compression.
 MAX_RETAINED_QUERIES = 1_000_000  # The leader holds the names of their blobs in memory.
@@ -44,22 +42,21 @@ MAX_CONCURRENT_ARTIFACT_WRITES = 32  # Each needs a connection to every other ma
 
 
 class QueryTable:
-    def __init__(self, storage: QueryStorage, catalog: Catalog, user_quota_bytes: int) -> None:
+    def __init__(self, storage: QueryStorage, catalog: Catalog, plans: PlanCache, user_quota_bytes: int) -> None:
         self.queries: dict[str, StoredQuery] = {}  # Those that are not archived.
         self.archive = QueryArchive(storage)
+        self.plans = plans
         self._archive_lock = asyncio.Lock()
         self._storage = storage
         self._store = storage.store
         self._blobs = storage.blobs
         self._user_quota_bytes = user_quota_bytes
         self._catalog = catalog
+        self._queries_by_user: defaultdict[str, dict[str, StoredQuery]] = defaultdict(dict)
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
         self._pinned_artifacts: dict[str, dict[str, str]] = {}  # By the ID of a query that is being submitted.
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._artifact_write_permits = asyncio.Semaphore(MAX_CONCURRENT_ARTIFACT_WRITES)
-        self._plans: LRUCache[tuple[object, ...], ChunkPlan] = LRUCache(
-            PLAN_CACHE_CHUNKS, getsizeof=lambda plan: min(PLAN_CACHE_CHUNKS, 100 + len(plan.all_chunks))
-        )
 
     async def load(self) -> None:
         entries = await self._store.get_prefix("queries/")
@@ -91,7 +88,7 @@ class QueryTable:
 
     def find_quota_violation(self, user: str, added_query_count: int = 0) -> str | None:
         """Return the reason why `user` may store no more outputs, or not `added_query_count` more queries."""
-        byte_counts = [query.stored_byte_count for query in self.queries.values() if query.state.info.user == user]
+        byte_counts = [query.stored_byte_count for query in self._queries_by_user[user].values()]
         usage = StorageUsage(len(byte_counts) + added_query_count, sum(byte_counts))
         usage = functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
         if usage.byte_count >= self._user_quota_bytes:
@@ -123,17 +120,8 @@ class QueryTable:
             raise NotFoundError(f"no recent query has artifact {digest}")
         return await self._blobs.get(blob)
 
-    def find_cached_plan(self, datasets: list[DatasetInfo], options: QueryOptions) -> ChunkPlan | None:
-        return self._plans.get(_build_plan_key(datasets, options))
-
-    async def get_plan(self, datasets: list[DatasetInfo], options: QueryOptions) -> ChunkPlan:
-        if (plan := self.find_cached_plan(datasets, options)) is None:
-            files = {item.name: (await self._catalog.get_manifest(item.manifest_blob)).files for item in datasets}
-            build_plan = functools.partial(ChunkPlan, files, options.chunk_size, options.max_events, options.fraction)
-            chunk_count = sum(item.file_count + item.event_count // options.chunk_size for item in datasets)
-            plan = build_plan() if chunk_count <= MAX_INLINE_PLAN_CHUNKS else await run_gil_bound(build_plan)
-            self._plans[_build_plan_key(datasets, options)] = plan
-        return plan
+    async def load_plan(self, key: PlanKey) -> ChunkPlan:
+        return await self.plans.load_plan(key, self._catalog.get_manifest)
 
     async def create_query(
         self, request: Submit, artifacts: dict[str, bytes], user: str, status: Status, commit: Commit
@@ -232,7 +220,7 @@ class QueryTable:
                 queries, byte_count = [], 0
 
     def _remove_query(self, query: StoredQuery) -> None:
-        del self.queries[query.id]
+        del self.queries[query.id], self._queries_by_user[query.user][query.id]
         query.invalidate()
         for digest in query.definition.blobs_by_digest:
             del self._queries_by_digest[digest][query.id]
@@ -240,7 +228,7 @@ class QueryTable:
                 del self._queries_by_digest[digest]
 
     def _add_query(self, query: StoredQuery) -> None:
-        self.queries[query.id] = query
+        self.queries[query.id] = self._queries_by_user[query.user][query.id] = query
         for digest in query.definition.blobs_by_digest:
             self._queries_by_digest.setdefault(digest, {})[query.id] = query
 
@@ -251,7 +239,7 @@ class QueryTable:
     async def _build_query(self, request: Submit, user: str, status: Status, pinned: dict[str, str]) -> StoredQuery:
         now = time.time()
         datasets = [self._catalog.get_dataset(name) for name in sorted(request.metadata_by_dataset)]
-        plan = await self.get_plan(datasets, request.options)
+        plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, pinned, request.profile)
         info = QueryInfo(
@@ -278,11 +266,6 @@ class QueryTable:
 
 def _has_ended_before(query: StoredQuery, cutoff: float) -> bool:
     return query.status.is_final and query.state.info.committed_at < cutoff
-
-
-def _build_plan_key(datasets: list[DatasetInfo], options: QueryOptions) -> tuple[object, ...]:
-    manifests = ((dataset.name, dataset.manifest_blob) for dataset in datasets)
-    return options.chunk_size, options.max_events, options.fraction, *manifests
 
 
 def _check_submission(request: Submit) -> None:

@@ -12,6 +12,7 @@ from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
 from livehist.storage.etcd.admission import Admission, Announcement, Phase, decide_admission
 from livehist.storage.etcd.announcements import receive_announcements, send_announcements
+from livehist.storage.etcd.leadership import colocate_leaders
 from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, read_log_position
 from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd.state_file import MemberStateFile
@@ -96,6 +97,9 @@ class EtcdMember:
                 for gateway in self._peer_gateways:
                     tasks.create_task(send_announcements(gateway, self._build_announcement))
                 tasks.create_task(self._supervise_process())
+                tasks.create_task(
+                    colocate_leaders(self._member.name, self._store, self._local_gateway, self._peer_gateways)
+                )
         finally:
             await self._store.close()
             for gateway in (self._local_gateway, *self._peer_gateways):

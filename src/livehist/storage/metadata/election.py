@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import math
 
@@ -22,9 +21,12 @@ _POLL_INTERVAL_SECONDS = 0.2
 _RENEWAL_INTERVAL_SECONDS = 0.25
 # After an outage of the store, the leader gets this long to renew before a follower takes over.
 _RECOVERY_GRACE_SECONDS = 0.75
+_MAX_CLOCK_RATE_RATIO = 1.5
 _PREFIX = "election/"
 _LEADER_KEY = _PREFIX + "leader"
 _RENEWAL_KEY = _PREFIX + "renewal"
+# Followed by "TERM:TIME", on the leader's clock. With one key, a delayed renewal could hide the time of a later one.
+_TIMESTAMP_PREFIX = _PREFIX + "timestamps/"
 
 
 class _LeaderRecord(Struct, frozen=True):
@@ -42,6 +44,12 @@ def _decode_record(value: bytes | None) -> _LeaderRecord:
     return record
 
 
+async def read_leader_name(metadata: MetadataStore) -> str | None:
+    """Return the master of the latest term, unless it has resigned."""
+    record = _decode_record(await metadata.get(_LEADER_KEY))
+    return record.address and record.name
+
+
 class Election:
     """One master's candidacy. `leader_address` is current while `acquire` or `hold` runs."""
 
@@ -52,6 +60,9 @@ class Election:
         self._address = address
         self._is_sole_master = is_sole_master
         self._observed_entries: dict[str, bytes | None] = {}
+        self._renewed_at = math.inf  # the latest time at which the observed renewal can have been sent
+        self._renewal_timestamp = -math.inf  # that time on the leader's clock
+        self._timestamp_keys: set[str] = set()  # deleted by the next renewal
         self._takeover_time = -math.inf  # when the observed leader's lease expires
         self._lease_expiry_time = -math.inf  # when this master's lease expires
         self._backoff_end_time = -math.inf
@@ -75,6 +86,9 @@ class Election:
                 if has_failed:
                     self._takeover_time = max(self._takeover_time, loop.time() + _RECOVERY_GRACE_SECONDS)
                 has_failed = False
+                # No further poll is needed if the lease expires this soon: a renewal makes the proposal fail.
+                if 0 < (remaining_seconds := self._takeover_time - loop.time()) < 2 * _POLL_INTERVAL_SECONDS:
+                    await asyncio.sleep(remaining_seconds + 0.001)
                 if record != self._proposed_record and self._can_take_over(record):
                     record = await self._propose_term(record)
                 if record == self._proposed_record:
@@ -123,12 +137,24 @@ class Election:
     async def _observe_leader(self) -> _LeaderRecord:
         snapshot = await self._metadata.get_prefix(_PREFIX)
         entries = {key: snapshot.get(key) for key in (_LEADER_KEY, _RENEWAL_KEY)}
-        if entries != self._observed_entries:
-            self._observed_entries = entries
-            self._takeover_time = asyncio.get_running_loop().time() + LEASE_SECONDS
         record = _decode_record(entries[_LEADER_KEY])
+        if entries != self._observed_entries:
+            self._timestamp_keys = {key for key in snapshot if key.startswith(_TIMESTAMP_PREFIX)}
+            if entries[_LEADER_KEY] != self._observed_entries.get(_LEADER_KEY):
+                self._renewed_at = math.inf
+            self._observed_entries = entries
+            self._update_takeover_time(record.term)
         self.leader_address = None if record.name == self._name else record.address
         return record
+
+    def _update_takeover_time(self, term: int) -> None:
+        """If etcd's leader fails with the master, the last renewal is seen late. Its timestamp shows its age."""
+        prefix = f"{_TIMESTAMP_PREFIX}{term}:"
+        timestamps = [float(key.removeprefix(prefix)) for key in self._timestamp_keys if key.startswith(prefix)]
+        previous, self._renewal_timestamp = self._renewal_timestamp, max(timestamps, default=-math.inf)
+        gap = max(0.0, self._renewal_timestamp - previous) if timestamps else math.inf
+        self._renewed_at = min(asyncio.get_running_loop().time(), self._renewed_at + _MAX_CLOCK_RATE_RATIO * gap)
+        self._takeover_time = self._renewed_at + LEASE_SECONDS
 
     def _can_take_over(self, record: _LeaderRecord) -> bool:
         now = asyncio.get_running_loop().time()
@@ -164,17 +190,21 @@ class Election:
         loop = asyncio.get_running_loop()
         first_deadline = loop.time() + LEASE_SECONDS  # The lease of the takeover may have expired already.
         async with asyncio.TaskGroup() as renewals:
-            for renewal_index in itertools.count():
-                renewals.create_task(self._renew_lease(fenced, renewal_index))
+            while True:
+                renewals.create_task(self._renew_lease(fenced))
                 await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
                 if loop.time() >= max(first_deadline, self._lease_expiry_time):
                     fenced.end_term(f"the lease was not renewed for {LEASE_SECONDS:g} s")
 
-    async def _renew_lease(self, fenced: FencedStore, renewal_index: int) -> None:
-        expiry_time = asyncio.get_running_loop().time() + LEASE_SECONDS
+    async def _renew_lease(self, fenced: FencedStore) -> None:
+        sent_at = asyncio.get_running_loop().time()
         conditions = {_LEADER_KEY: encode(self._build_record(fenced.term))}
+        value, previous_keys = f"{fenced.term}:{sent_at}", sorted(self._timestamp_keys)
+        self._timestamp_keys.add(_TIMESTAMP_PREFIX + value)
+        writes = {**dict.fromkeys(previous_keys), _TIMESTAMP_PREFIX + value: b"", _RENEWAL_KEY: value.encode()}
         with contextlib.suppress(UnavailableError):
-            if await self._metadata.transact(conditions, {_RENEWAL_KEY: f"{fenced.term}:{renewal_index}".encode()}):
-                self._lease_expiry_time = max(self._lease_expiry_time, expiry_time)
+            if await self._metadata.transact(conditions, writes):
+                self._timestamp_keys.difference_update(previous_keys)
+                self._lease_expiry_time = max(self._lease_expiry_time, sent_at + LEASE_SECONDS)
             else:
                 fenced.end_term("another term has begun")
