@@ -61,7 +61,6 @@ def measure_case(name, create_output, repeat_count):
     for label, encode in {
         "": partial.encode,
         "dense": lambda: partial.encode(dense=True),
-        "compressed": lambda: partial.encode(compress=True),
         "rounded": rounded.encode,
     }.items():
         data = bytearray().join(encode())

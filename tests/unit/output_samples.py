@@ -24,8 +24,7 @@ def merge_randomly(values, generator):
     partials = [create_partial(value, rank) for rank, value in enumerate(values)]
     while len(partials) > 1:
         source = partials.pop(generator.randrange(len(partials)))
-        options = {"compress": generator.random() < 0.3, "dense": generator.random() < 0.3}
-        generator.choice(partials).merge(transmit_partial(source, **options))
+        generator.choice(partials).merge(transmit_partial(source, dense=generator.random() < 0.3))
     return transmit_partial(partials[0]).outputs
 
 

@@ -13,15 +13,14 @@ from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
 from livehist.model.codec import encode
-from livehist.outputs import object_code
+from livehist.outputs import array_segment, encoding, object_code
 from livehist.outputs.partial import Partial, merge_partials
 from tests.unit.output_samples import create_mixed_output, create_partial, transmit_partial
 
 
-def build_message(root, body=b"", *, compressed_body_size=None, version=1):
+def build_message(root, body=b"", *, version=1):
     header = encode([BitMap([0]).serialize(), root])
-    sizes = len(header), compressed_body_size or len(body)
-    prefix = struct.pack("<4sHHQQ", b"LHPT", version, compressed_body_size is not None, *sizes)
+    prefix = struct.pack("<4sHHQQ", b"LHPT", version, 0, len(header), len(body))
     return prefix + header + bytes(-len(header) % 8) + body
 
 
@@ -48,9 +47,8 @@ def test_other_format_versions_are_named():
         Partial.decode(build_message(None, version=3))
 
 
-@pytest.mark.parametrize("compress", [False, True])
-def test_empty_partial_round_trips(compress):
-    partial = transmit_partial(Partial(), compress=compress)
+def test_empty_partial_round_trips():
+    partial = transmit_partial(Partial())
     assert (len(partial.coverage), partial.outputs.to_user()) == (0, {})
 
 
@@ -103,11 +101,11 @@ def test_encoded_buffers_survive_a_later_merge():
 
 
 def test_dense_decoding_shares_only_writable_aligned_buffers():
-    data = b"".join(create_partial(np.ones(100_000)).encode(dense=True))
+    data = b"".join(create_partial(np.ones(10_000)).encode(dense=True))
     for buffer, is_shared in ((bytearray(data), True), (data, False), (memoryview(bytearray(b"x" + data))[1:], False)):
         partial = Partial.decode(buffer)
         assert np.shares_memory(partial.outputs.root.total.terms[0], np.frombuffer(buffer, np.uint8)) == is_shared
-        partial.merge(create_partial(np.ones(100_000), 1))
+        partial.merge(create_partial(np.ones(10_000), 1))
         assert (partial.outputs.to_user() == 2).all()
 
 
@@ -117,9 +115,7 @@ def test_bombs_are_refused_within_bounded_memory():
     for _ in range(100):
         nested = ["DictNode", "dict", "", 0, {encode("k"): [encode("k"), 0, nested]}]
     messages = [
-        build_message(build_array_node(1, 1), zstandard.compress(zeros), compressed_body_size=8),
-        build_message(build_array_node(1, 1), zstandard.compress(zeros), compressed_body_size=len(zeros)),
-        build_message(build_array_node(2**28, 0)),
+        build_message(build_array_node(2**30, 0)),
         build_message(nested),
         build_packed_message(100, zeros),
         build_packed_message(2**31, zeros),
@@ -135,8 +131,13 @@ def test_bombs_are_refused_within_bounded_memory():
         tracemalloc.stop()
 
 
-@pytest.mark.parametrize("options", [{}, {"compress": True}, {"dense": True}], ids=str)
-def test_fuzzed_input_is_refused_or_safe_to_use(options):
+@pytest.mark.parametrize("options", [{}, {"dense": True}], ids=str)
+@pytest.mark.parametrize("min_segmented_length", [100, 2**15])
+def test_fuzzed_input_is_refused_or_safe_to_use(options, min_segmented_length, monkeypatch):
+    """An executor can compute the checksum of a malformed partial, so every checksum is valid here."""
+    for module in (encoding, array_segment):
+        monkeypatch.setattr(module, "compute_checksum", lambda content: 0)
+    monkeypatch.setattr(encoding, "MIN_SEGMENTED_LENGTH", min_segmented_length)
     generator = random.Random(0)
     original = merge_partials(create_partial(create_mixed_output(rank), rank) for rank in range(3))
     buffers = original.encode(**options)

@@ -135,7 +135,7 @@ def test_growing_continuous_axes_are_refused_at_the_first_chunk(growing_axis):
 
 def test_oversized_category_product_is_named_before_it_is_allocated():
     outputs = Outputs()
-    with pytest.raises(OutputError, match=r"\['systematics'\].*limit is 1,073,741,824"):
+    with pytest.raises(OutputError, match=r"\['systematics'\].*limit is 4,294,967,296"):
         for rank in range(200):
             histogram = hist.Hist.new.IntCat([], growth=True).IntCat([], growth=True).Reg(10_000, 0, 1).Double()
             outputs.add_user({"count": 1, "systematics": histogram.fill(rank, rank, 0.5)}, rank)

@@ -153,7 +153,7 @@ def create_cycle(container):
         np.longdouble(1),
         np.array(["a"]),
         np.ma.masked_array([1.0], [True]),
-        np.broadcast_to(np.int8(0), 2**28),
+        np.broadcast_to(np.int8(0), 2**30),
         ak.Array([[1], []]),
         ak.Array([1, None]),
         ak.Array([{"pt": 1}]),

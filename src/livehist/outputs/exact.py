@@ -3,7 +3,7 @@
 import functools
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -92,6 +92,19 @@ class ExactArray:
         """Return arrays that are all zero only where the value is zero."""
         return self.terms if self.carries is None else [*self.terms, self.carries.astype(np.float64)]
 
+    def to_dense(self) -> "ExactArray":
+        """Return the same value with `buffers` and `carries`, which a `SegmentedArray` lacks."""
+        return self
+
+    def map_components(self, length: int, function: Callable[[NDArray[Any]], NDArray[Any]]) -> "ExactArray":
+        """Apply `function`, which selects or rearranges `length` elements, to each term and to the carries."""
+        dense = self.to_dense()
+        carries = None if dense.carries is None else function(dense.carries)
+        return ExactArray(length, list(map(function, dense.terms)), carries)
+
+    def get_slice(self, start: int, stop: int) -> "ExactArray":
+        return self.map_components(stop - start, lambda values: values[start:stop])
+
     def estimate_encoded_size(self) -> int:
         term_count = len(self.buffers)
         if self.carries is not None or (term_count > 2 and self.length < MIN_PACKED_LENGTH):
@@ -118,11 +131,15 @@ class ExactArray:
 
     def add_rows(self, targets: Offsets, other: "ExactArray", rows: Rows) -> None:
         """Add the `rows` of `other` to the contiguous rows at the offsets `targets`, which may repeat."""
-        for first, second in iter_pairs(other.buffers):
-            self._add_pair(targets, first, second, rows)
-        if other.carries is not None:
+        other.add_rows_to(self, targets, rows)
+
+    def add_rows_to(self, total: "ExactArray", targets: Offsets, rows: Rows) -> None:
+        """The source's part of `add_rows`, for a dense `total`."""
+        for first, second in iter_pairs(self.buffers):
+            total._add_pair(targets, first, second, rows)
+        if self.carries is not None:
             columns = rows.columns if len(rows.columns) else np.arange(rows.length)
-            self._add_carries(targets, other.carries[rows.offsets[:, None] + columns])
+            total._add_carries(targets, self.carries[rows.offsets[:, None] + columns])
 
     def _add_pair(self, targets: Offsets, first: Floats, second: Floats, rows: Rows) -> None:
         """Add two terms to the first two of this array, their residuals to the next two, and so on."""

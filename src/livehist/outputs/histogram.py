@@ -17,6 +17,7 @@ from livehist.outputs.kernels import Offsets, Rows
 from livehist.outputs.limits import MAX_AXIS_COUNT, MAX_OUTPUT_BYTES
 from livehist.outputs.nodes import NODE_HEADER_BYTES, Count, Node, check_equal, check_format
 from livehist.outputs.plain import decode_plain
+from livehist.outputs.segmented import SegmentedArray
 
 RowKey = tuple[Category, ...]
 AxisSelection = Literal["keep", "sum"] | int
@@ -101,6 +102,8 @@ class HistogramNode(Node):
             for category, order in added.items():
                 if known.setdefault(category, order) > order:
                     known[category] = order
+        if isinstance(other.total, SegmentedArray):
+            self.total = SegmentedArray.wrap_array(self.total)
         self.total.add_rows(self.reserve_rows(other.row_by_key), other.total, other.get_rows())
 
     def reserve_rows(self, keys: Iterable[RowKey]) -> Offsets:

@@ -264,6 +264,13 @@ def pack_pairs(high: Any, low: Any, low_item_size: int, count: int, tags: Any, d
     return int(end[0])
 
 
+def measure_packed_size(tags: Any, count: int) -> int:
+    size = RAW_PAIR_BYTES
+    for index in range(count):
+        size += _get_layout(np.int64(tags[index]))[1]
+    return size
+
+
 @register_jitable
 def _unpack_tile(high: Any, low: Any, low_item_size: int, start: int, length: int, tags: Any, words: Any) -> int:
     """Return the number of low values that float32 cannot hold."""

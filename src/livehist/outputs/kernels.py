@@ -31,6 +31,7 @@ PARAMETER_TYPES = {
     "mark_filled_rows": "dnqnnqnB",
     "pack_pairs": "ddnnBBqq",
     "unpack_pairs": "ddnnBBqn",
+    "measure_packed_size": "Bn",
     "run_calls": "qn",
 }
 MAX_BATCHED_PARAMETERS = 8
@@ -187,15 +188,18 @@ def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]], low_dtype: type = n
     return terms
 
 
-def join_buffers(buffers: Sequence[Buffer], destination: Bytes) -> int:
-    """Concatenate `buffers`, and return their size. One may be a slice of `destination`, after its new offset."""
-    *offsets, size = itertools.accumulate(map(len, buffers), initial=0)
+def measure_packed_sizes(tags_by_pair: Sequence[Bytes]) -> list[int]:
+    """Return the size of the data, padding included, that each array of tags describes."""
+    return _run_batch(load_kernels()["measure_packed_size"].without_gil, [(tags, len(tags)) for tags in tags_by_pair])
+
+
+def join_buffers(buffers: Sequence[Buffer], destination: Bytes) -> None:
+    *offsets, _ = itertools.accumulate(map(len, buffers), initial=0)
     calls = [
         (destination[offset:], np.frombuffer(buffer, np.uint8), len(buffer))
         for offset, buffer in zip(offsets, buffers, strict=True)
     ]
     _run_batch(ctypes.memmove, calls)
-    return size
 
 
 def compute_max_packed_size(length: int) -> int:

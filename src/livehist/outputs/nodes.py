@@ -12,6 +12,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from livehist.errors import OutputError, ProtocolError
+from livehist.model.codec import Buffer
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
 from livehist.outputs.number_types import FlagsByField, merge_flags
@@ -180,7 +181,7 @@ class Segment:
 
     __slots__ = ("data", "rank")
 
-    def __init__(self, rank: int, data: bytes) -> None:
+    def __init__(self, rank: int, data: Buffer) -> None:
         self.rank = rank
         self.data = data
 

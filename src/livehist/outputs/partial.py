@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from livehist.errors import LivehistError
 from livehist.model.codec import Buffer
-from livehist.outputs.encoding import decode_partial, encode_partial
+from livehist.outputs.encoding import PartialFields, Splits, decode_partial, encode_partial
 from livehist.outputs.kernels import load_kernels
 from livehist.outputs.tree import Outputs
 
@@ -26,6 +26,7 @@ def are_disjoint(left: "BitMap | Partial", right: "BitMap | Partial") -> bool:
 class Partial:
     coverage: BitMap = field(default_factory=BitMap)
     outputs: Outputs = field(default_factory=Outputs)
+    splits: Splits = field(default_factory=dict)  # The ascending entries at which memory forced a chunk to be split.
 
     def merge(self, other: "Partial") -> None:
         """Add `other`. After an `OverlapError` or an `OutputError`, this partial is unchanged."""
@@ -34,9 +35,10 @@ class Partial:
             raise OverlapError(f"both partials cover {len(overlap)} chunks, of which the first is {overlap.min()}")
         self.outputs.merge(other.outputs)
         self.coverage = self.coverage | other.coverage
+        self.splits = self.splits | other.splits
 
     def copy(self) -> "Partial":
-        return Partial(self.coverage.copy(), self.outputs.copy())
+        return Partial(self.coverage.copy(), self.outputs.copy(), self.splits.copy())
 
     @property
     def byte_count(self) -> int:
@@ -45,21 +47,19 @@ class Partial:
             64 + min(2 * len(self.coverage), self.coverage.max() // 8 if self.coverage else 0) + self.outputs.byte_count
         )
 
-    def encode(self, compress: bool = False, *, dense: bool = False) -> list[Buffer]:
+    def encode(self, *, dense: bool = False) -> list[Buffer]:
         """Return buffers whose concatenation `decode` accepts. They stay valid after a merge, unless `dense` is set.
 
-        `compress` adds zstd. It shrinks columns, lists and unweighted counts, but not packed weighted sums, so it is
-        off by default; set it for slow links. `dense` makes the buffers views of the arrays, so that neither side
-        packs or copies. It doubles the size, so set it only within a node, and never for storage.
-        See journal/output-encoding.md.
+        `dense` makes the buffers views of long arrays, so that neither side packs or unpacks. It doubles the size, so
+        set it only within a node. See journal/output-encoding.md.
         """
-        return encode_partial(self.coverage, self.outputs.root, compress, dense)
+        return encode_partial(PartialFields(self.coverage, self.outputs.root, self.splits), dense)
 
     @classmethod
     def decode(cls, buffer: Buffer) -> "Partial":
-        """Validate and decode `buffer`, or raise `ProtocolError`. Takes ownership of a writable buffer."""
-        coverage, root = decode_partial(buffer)
-        return cls(coverage, Outputs(root))
+        """Validate and decode `buffer`, or raise `ProtocolError`. The caller must not change it afterwards."""
+        coverage, root, splits = decode_partial(buffer)
+        return cls(coverage, Outputs(root), splits)
 
 
 def merge_partials(partials: Iterable[Partial]) -> Partial:

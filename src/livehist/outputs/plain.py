@@ -7,6 +7,7 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 
 from livehist.errors import OutputError, ProtocolError
+from livehist.model.codec import Buffer
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 
 _NATIVE_TYPES = frozenset({type(None), bool, float, str, bytes})
@@ -69,7 +70,7 @@ def encode_plain(value: Any) -> bytes:
         raise OutputError(f"a string is not valid Unicode: {error}") from error
 
 
-def decode_plain(data: bytes) -> Any:
+def decode_plain(data: Buffer) -> Any:
     try:
         return _from_tagged(msgspec.msgpack.decode(data))
     except (msgspec.DecodeError, ValueError, TypeError, LookupError, SyntaxError, RecursionError) as error:

@@ -24,7 +24,7 @@ Selections = tuple[OutputSelection, ...] | None
 
 def _encode_view(total: Partial, selections: Selections) -> list[Buffer]:
     outputs = total.outputs if selections is None else total.outputs.select(selections)
-    return Partial(total.coverage, outputs.round()).encode()
+    return Partial(total.coverage, outputs.round(), total.splits).encode()
 
 
 def _count_entry_bytes(entry: tuple[int, list[Buffer]]) -> int:

@@ -15,10 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-import xxhash
 
 from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
 from livehist.model.codec import Buffer, check_format_version, count_bytes
+from livehist.system.checksum import compute_checksum
 from livehist.system.durable_files import create_directory, delete_temporary_files, write_file
 
 logger = logging.getLogger(__name__)
@@ -33,14 +33,6 @@ _SCAN_INTERVAL_SECONDS_PER_NAME = 0.002
 SCRUB_BYTES_PER_SECOND = 10e6
 SCRUB_BLOBS_PER_SECOND = 20
 SCRUB_PAUSE_SECONDS = 3600.0
-
-
-def compute_checksum(content: Sequence[Buffer], seed: int = 0) -> int:
-    """Return the XXH3-64 hash of the concatenation of `content`. Releases the GIL."""
-    hasher = xxhash.xxh3_64(seed=seed)
-    for buffer in content:
-        hasher.update(buffer)
-    return hasher.intdigest()
 
 
 class DirectoryBlobStore:

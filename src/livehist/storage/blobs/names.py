@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from livehist.model.codec import Buffer, count_bytes
-from livehist.storage.blobs.directory import compute_checksum
+from livehist.system.checksum import compute_checksum
 
 # A blob up to this size is hashed inline and transferred to or from every master at once: 2 ms of a 1 Gbit/s link.
 SMALL_BLOB_BYTES = 256 << 10

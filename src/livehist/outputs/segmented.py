@@ -1,0 +1,257 @@
+"""Large exact arrays as immutable segments, so that no operation needs a whole array in memory.
+
+See journal/segmented-partials.md.
+"""
+
+import itertools
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import numpy as np
+
+from livehist.model.codec import Buffer, count_bytes
+from livehist.outputs.array_segment import (
+    SEGMENT_LENGTH,
+    ArraySegment,
+    Tiles,
+    build_full_mask,
+    merge_segments,
+    sum_segments,
+)
+from livehist.outputs.exact import ExactArray
+from livehist.outputs.kernels import Floats, Offsets, Rows
+from livehist.system.spool import count_retained_bytes, has_memory
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+MIN_SEGMENTED_LENGTH = 2**15
+WINDOW_LENGTH = 16 * SEGMENT_LENGTH  # Rows that change their position are added through a dense array of this length.
+_MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
+_MAX_DEFERRED_COUNT = 32
+_MAX_THREAD_COUNT = min(4, os.cpu_count() or 1)
+_MIN_SEGMENTS_PER_THREAD = 4
+
+Addends = tuple[ArraySegment, ...]
+
+
+def map_in_threads(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
+    """Apply `function`, which handles one segment mostly without the GIL, to each of `items`."""
+    thread_count = min(_MAX_THREAD_COUNT, len(items) // _MIN_SEGMENTS_PER_THREAD)
+    if thread_count < 2:
+        return list(map(function, items))
+    # A shared pool would make small results wait behind large ones, and would not survive a fork.
+    with ThreadPoolExecutor(thread_count, "segments") as pool:
+        return list(pool.map(function, items))
+
+
+class SegmentedArray(ExactArray):
+    """The elements from `index * SEGMENT_LENGTH` on are the sum of `addends_by_index[index]`, or zero without it.
+
+    Addends are summed at once while memory allows. Otherwise that is deferred, since spilled segments are best summed
+    in one pass. It has no `buffers` or `carries`; `to_dense` returns an array that has.
+    """
+
+    __slots__ = ("addends_by_index",)
+
+    def __init__(self, length: int, addends_by_index: dict[int, Addends]) -> None:
+        self.length = length
+        self.addends_by_index = addends_by_index
+
+    @classmethod
+    def wrap_array(cls, array: ExactArray) -> "SegmentedArray":
+        """Return `array` as segments that may share its memory."""
+        if isinstance(array, SegmentedArray):
+            return array
+        tiles_by_index = ((index, _gather_tiles(array, index)) for index in _list_indexes(array.length))
+        return cls(array.length, {index: (tiles.wrap(),) for index, tiles in tiles_by_index if tiles})
+
+    @classmethod
+    def pack_array(cls, array: ExactArray) -> "SegmentedArray":
+        """Return `array` with one packed addend per segment. A segmented `array` changes to that form itself."""
+        if isinstance(array, SegmentedArray):
+            array._pack_addends()
+            return array
+
+        def pack_segment(index: int) -> ArraySegment | None:
+            return (tiles := _gather_tiles(array, index)) and tiles.pack(8 * array.length)
+
+        segments = map_in_threads(pack_segment, _list_indexes(array.length))
+        return cls(array.length, {index: (segment,) for index, segment in enumerate(segments) if segment})
+
+    def to_dense(self) -> ExactArray:
+        (result := ExactArray(self.length)).add(self)
+        return result
+
+    @property
+    def terms(self) -> list[Floats]:
+        return self.to_dense().terms
+
+    def list_components(self) -> list[Floats]:
+        return self.to_dense().list_components()
+
+    def estimate_encoded_size(self) -> int:
+        sizes = (min(9 * SEGMENT_LENGTH, _estimate_size(addends)) for addends in self.addends_by_index.values())
+        return min(9 * self.length, sum(sizes))
+
+    def copy(self) -> "SegmentedArray":
+        return SegmentedArray(self.length, self.addends_by_index.copy())
+
+    def grow(self, length: int) -> None:
+        self.length = length
+
+    def add_rows(self, targets: Offsets, other: ExactArray, rows: Rows) -> None:
+        if isinstance(other, SegmentedArray) and _is_identity(targets, rows, other.length):
+            self._append_array(other, 0)
+        else:
+            self._append_moved_rows(targets, other, rows)
+        addends = self.addends_by_index.values()
+        if has_memory(self.estimate_encoded_size()):
+            self.replace_addends(lambda segments: len(segments) > 1, merge_segments)
+        elif (
+            sum(map(_estimate_size, addends)) > _MAX_DEFERRED_SIZE_RATIO * 9 * self.length
+            or max(map(len, addends)) > _MAX_DEFERRED_COUNT
+        ):
+            self._pack_addends()
+
+    def add_rows_to(self, total: ExactArray, targets: Offsets, rows: Rows) -> None:
+        if (np.diff(rows.columns) < 0).any():
+            total.add_rows(targets, self.to_dense(), rows)
+            return
+        locator = _RowLocator(rows)
+        for index in self.addends_by_index.keys() & locator.list_segment_indexes():
+            start = index * SEGMENT_LENGTH
+            if blocks := list(locator.iter_blocks(start, start + SEGMENT_LENGTH)):
+                values = self._read_segment(index)
+                for row_indexes, columns in blocks:
+                    block_rows = _slice_rows(rows, row_indexes, columns, start)
+                    total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
+
+    def round(self) -> "SegmentedArray":
+        def round_addends(segments: Addends) -> ArraySegment:
+            mask, values = sum_segments(segments)
+            return Tiles(mask, values.round()).pack(8 * self.length)
+
+        (result := self.copy()).replace_addends(bool, round_addends)
+        return result
+
+    def to_floats(self) -> Floats:
+        return self.to_canonical_terms(1)[0]
+
+    def to_canonical_terms(self, term_count: int) -> list[Floats]:
+        terms = [np.zeros(self.length) for _ in range(term_count)]
+
+        def write_segment(index: int) -> None:
+            for term, part in zip(terms, self._read_segment(index).to_canonical_terms(term_count), strict=True):
+                term[index * SEGMENT_LENGTH :][:SEGMENT_LENGTH] = part
+
+        map_in_threads(write_segment, list(self.addends_by_index))
+        return terms
+
+    def list_segments(self) -> list[tuple[int, ArraySegment]]:
+        return [(index, segment) for index in sorted(self.addends_by_index) for segment in self.addends_by_index[index]]
+
+    def append_addends(self, index: int, segments: Addends) -> None:
+        self.addends_by_index[index] = self.addends_by_index.get(index, ()) + segments
+
+    def _read_segment(self, index: int) -> ExactArray:
+        length = min(SEGMENT_LENGTH, self.length - index * SEGMENT_LENGTH)
+        return sum_segments(self.addends_by_index[index], build_full_mask(length)).values.get_slice(0, length)
+
+    def _append_array(self, other: "SegmentedArray", first_index: int) -> None:
+        for index, segments in list(other.addends_by_index.items()):
+            self.append_addends(first_index + index, segments)
+
+    def _append_moved_rows(self, targets: Offsets, other: ExactArray, rows: Rows) -> None:
+        locator = _RowLocator(Rows(targets, rows.length))
+        convert_window = self.wrap_array if has_memory(8 * self.length) else self.pack_array
+        indexes = locator.list_segment_indexes()
+        stop = min(self.length, indexes.stop * SEGMENT_LENGTH)
+        for start in range(indexes.start * SEGMENT_LENGTH, stop, WINDOW_LENGTH):
+            window = ExactArray(min(WINDOW_LENGTH, stop - start))
+            for row_indexes, columns in locator.iter_blocks(start, start + window.length):
+                window_targets = targets[row_indexes] + (columns.start - start)
+                window.add_rows(window_targets, other, _slice_rows(rows, row_indexes, columns, 0))
+            self._append_array(convert_window(window), start // SEGMENT_LENGTH)
+
+    def _pack_addends(self) -> None:
+        self.replace_addends(
+            lambda segments: len(segments) > 1 or not segments[0].is_packed,
+            lambda segments: sum_segments(segments).pack(8 * self.length),
+        )
+
+    def replace_addends(self, predicate: Callable[[Addends], bool], convert: Callable[[Addends], ArraySegment]) -> None:
+        """Each replacement frees its addends at once, and is atomic for other threads that read this array."""
+
+        def replace_segment(index: int) -> None:
+            self.addends_by_index[index] = (convert(self.addends_by_index[index]),)
+
+        map_in_threads(replace_segment, [index for index, items in self.addends_by_index.items() if predicate(items)])
+
+
+def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
+    """Copy the segments of the packed `arrays` out of received partials, if merges have replaced most of those."""
+
+    def retains_unused_memory(segments: Sequence[ArraySegment]) -> bool:
+        sections: list[Buffer] = [section for segment in segments for section in segment.content.sections]
+        return count_retained_bytes(sections) > 2 * count_bytes(sections)
+
+    if retains_unused_memory([segment for array in arrays for _, segment in array.list_segments()]):
+        byte_count = sum(array.estimate_encoded_size() for array in arrays)
+        for array in arrays:
+            array.replace_addends(retains_unused_memory, lambda segments: segments[0].store(byte_count))
+
+
+class _RowLocator:
+    """Finds the elements of `rows`, whose columns must ascend, within a range of their array."""
+
+    def __init__(self, rows: Rows) -> None:
+        self._order = np.argsort(rows.offsets, kind="stable")
+        self._offsets = rows.offsets[self._order]
+        self._rows = rows
+        self._span = int(rows.columns[-1]) + 1 if len(rows.columns) else rows.length
+
+    def list_segment_indexes(self) -> range:
+        if not len(self._offsets) or not self._span:
+            return range(0)
+        return _list_indexes(self._offsets[-1] + self._span)[self._offsets[0] // SEGMENT_LENGTH :]
+
+    def iter_blocks(self, start: int, stop: int) -> Iterator[tuple[Offsets, slice]]:
+        """Yield row indexes, with the columns at which those rows are between the offsets `start` and `stop`."""
+        candidates = slice(*np.searchsorted(self._offsets, [start - self._span + 1, stop]))
+        limits = np.subtract.outer([start, stop], self._offsets[candidates])
+        columns = self._rows.columns
+        limits = np.searchsorted(columns, limits) if len(columns) else limits.clip(0, self._span)
+        boundaries = np.flatnonzero(np.diff(limits, prepend=-1).any(axis=0))
+        for first, last in itertools.pairwise([*boundaries, limits.shape[1]]):
+            if limits[0, first] < limits[1, first]:
+                yield self._order[candidates][first:last], slice(*limits[:, first].tolist())
+
+
+def _slice_rows(rows: Rows, row_indexes: Offsets, columns: slice, origin: int) -> Rows:
+    offsets = rows.offsets[row_indexes] + ((0 if len(rows.columns) else columns.start) - origin)
+    return Rows(offsets, columns.stop - columns.start, rows.columns[columns])
+
+
+def _is_identity(targets: Offsets, rows: Rows, length: int) -> bool:
+    """Return whether `rows` cover an array of `length` elements, each of which keeps its position."""
+    if len(rows.columns) or len(targets) * rows.length != length:
+        return False
+    offsets = np.arange(len(targets)) * rows.length
+    return np.array_equal(targets, offsets) and np.array_equal(rows.offsets, offsets)
+
+
+def _list_indexes(length: int) -> range:
+    return range(-(-length // SEGMENT_LENGTH))
+
+
+def _gather_tiles(array: ExactArray, index: int) -> Tiles | None:
+    start = index * SEGMENT_LENGTH
+    return Tiles.gather_filled(array.get_slice(start, min(start + SEGMENT_LENGTH, array.length)))
+
+
+def _estimate_size(segments: Addends) -> int:
+    records = (segment.content.record for segment in segments)
+    return sum(record.length * (9 if record.term_count > 1 else 8) for record in records)

@@ -1,0 +1,101 @@
+"""Splits a partial into shards whose sum it is, so that different nodes can merge different bins.
+
+The shard of a bin depends only on its output's key path, its categories and its position, so the shards with one index
+have the same bins in all partials of a job. That keeps their sum small; exactness does not depend on it.
+"""
+
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from livehist.errors import ProtocolError
+from livehist.model.codec import encode
+from livehist.outputs.array_segment import SEGMENT_LENGTH
+from livehist.outputs.exact import ExactArray
+from livehist.outputs.histogram import HistogramNode
+from livehist.outputs.kernels import Rows
+from livehist.outputs.mapping import AnyNode, DictNode
+from livehist.outputs.nodes import ArrayNode, NoneNode
+from livehist.outputs.partial import Partial
+from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH, WINDOW_LENGTH, SegmentedArray
+from livehist.outputs.tree import Outputs
+
+
+def split_partial(partial: Partial, shard_count: int) -> list[Partial]:
+    """Each shard has the whole coverage, and shares no mutable memory with `partial` or another shard."""
+    root = partial.outputs.root
+    roots = [None] * shard_count if root is None else _split_node(root, shard_count, 0)
+    return [Partial(partial.coverage.copy(), Outputs(root), partial.splits.copy()) for root in roots]
+
+
+def join_shards(shards: Sequence[Partial]) -> Partial:
+    """Return the sum of `shards`, which are consumed. The caller must supply each shard index exactly once."""
+    total, *others = shards
+    if any(shard.coverage != total.coverage for shard in others):
+        raise ProtocolError("the shards of one partial differ in their coverage")
+    for shard in others:
+        total.outputs.merge(shard.outputs)
+    return total
+
+
+def _split_node(node: AnyNode, shard_count: int, path_hash: int) -> Sequence[AnyNode]:
+    if isinstance(node, DictNode) and node.has_selectable_items:
+        return _split_dict(node, shard_count, path_hash)
+    if isinstance(node, HistogramNode | ArrayNode) and node.total.length >= MIN_SEGMENTED_LENGTH:
+        if isinstance(node, HistogramNode) and () not in node.row_by_key:
+            split_rows = _split_short_rows if node.row_length < SEGMENT_LENGTH else _split_long_rows
+            shards = [replace(node, row_by_key={}, total=SegmentedArray(0, {})).copy() for _ in range(shard_count)]
+            split_rows(node, shards, [xxhash.xxh32_intdigest(encode(key), path_hash) for key in node.row_by_key])
+            return shards
+        return _split_segments(node, shard_count, path_hash)
+    return [node.copy() if index == path_hash % shard_count else NoneNode() for index in range(shard_count)]
+
+
+def _split_dict(node: DictNode, shard_count: int, path_hash: int) -> list[DictNode]:
+    shards = [replace(node, entries={}) for _ in range(shard_count)]
+    for key, entry in node.entries.items():
+        is_required = node.kind == "histogram_list" or isinstance(entry.node, NoneNode)
+        for shard, child in zip(
+            shards, _split_node(entry.node, shard_count, xxhash.xxh32_intdigest(key, path_hash)), strict=True
+        ):
+            if is_required or not isinstance(child, NoneNode):
+                shard.entries[key] = replace(entry, node=child)
+    return shards
+
+
+def _split_segments(node: HistogramNode | ArrayNode, shard_count: int, path_hash: int) -> list[AnyNode]:
+    totals = [SegmentedArray(node.total.length, {}) for _ in range(shard_count)]
+    source = node.total if isinstance(node.total, SegmentedArray) else SegmentedArray.pack_array(node.total)
+    for index, segments in source.addends_by_index.items():
+        totals[(path_hash + index) % shard_count].append_addends(index, segments)
+    return [replace(node, total=total).copy() for total in totals]
+
+
+def _split_short_rows(node: HistogramNode, shards: list[HistogramNode], row_hashes: list[int]) -> None:
+    """Give each row to one shard. Rows pass through a dense window, so that each segment is decoded once."""
+    keys, length = list(node.row_by_key), node.row_length
+    window_row_count = WINDOW_LENGTH // length
+    for start in range(0, len(keys), window_row_count):
+        window_rows = slice(start, start + window_row_count)
+        shard_indexes = np.array(row_hashes[window_rows]) % len(shards)
+        offsets = np.arange(len(shard_indexes)) * length
+        (window := ExactArray(len(offsets) * length)).add_rows(
+            offsets, node.total, Rows(offsets + start * length, length)
+        )
+        for index in np.unique(shard_indexes):
+            is_selected = shard_indexes == index
+            targets = shards[index].reserve_rows(itertools.compress(keys[window_rows], is_selected))
+            shards[index].total.add_rows(targets, window, Rows(offsets[is_selected], length))
+
+
+def _split_long_rows(node: HistogramNode, shards: list[HistogramNode], row_hashes: list[int]) -> None:
+    """Give each shard one range of each row."""
+    part_count = min(len(shards), 2 * node.row_length // SEGMENT_LENGTH)
+    limits = [node.row_length * index // part_count for index in range(part_count + 1)]
+    for (key, row), row_hash in zip(node.row_by_key.items(), row_hashes, strict=True):
+        for index, (start, stop) in enumerate(itertools.pairwise(limits), row_hash):
+            shard, rows = shards[index % len(shards)], Rows(np.array([row * node.row_length + start]), stop - start)
+            shard.total.add_rows(shard.reserve_rows([key]) + start, node.total, rows)
