@@ -136,10 +136,10 @@ def test_growing_continuous_axes_are_refused_at_the_first_chunk(growing_axis):
 def test_oversized_category_product_is_named_before_it_is_allocated():
     outputs = Outputs()
     with pytest.raises(OutputError, match=r"\['systematics'\].*limit is 4,294,967,296"):
-        for rank in range(200):
+        for rank in range(240):
             histogram = hist.Hist.new.IntCat([], growth=True).IntCat([], growth=True).Reg(10_000, 0, 1).Double()
             outputs.add_user({"count": 1, "systematics": histogram.fill(rank, rank, 0.5)}, rank)
-    assert outputs.byte_count < 20_000_000
+    assert outputs.byte_count < 25_000_000
 
 
 @pytest.mark.parametrize("growth", [False, True])

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.model.codec import Buffer
-from livehist.outputs.array_codec import EncodedArray, decode_arrays, encode_arrays, validate_arrays
+from livehist.outputs.array_codec import ArrayRecord, EncodedArray, decode_arrays, encode_arrays, validate_arrays
 from livehist.outputs.exact import MIN_PACKED_LENGTH, ExactArray
 from livehist.outputs.kernels import TILE_LENGTH, Rows, find_filled_rows
 from livehist.outputs.nodes import check_format
@@ -57,49 +57,51 @@ class Tiles(NamedTuple):
 
         return cls(mask, _pad_last_tile(array).map_components(len(indexes) * TILE_LENGTH, take_tiles))
 
-    def wrap(self) -> "ArraySegment":
-        """Return a dense segment that shares the memory of `values`."""
-        return ArraySegment(self.mask, encode_arrays([self.values], dense=True)[0])
+    def encode(self, dense: bool) -> "ArraySegment":
+        """A dense segment shares the memory of `values`."""
+        [content] = encode_arrays([self.values], dense)
+        return ArraySegment(self.mask, content, pad_sections(content.sections))
 
     def pack(self, array_bytes: int) -> "ArraySegment":
-        """Return a packed segment, which spills unless all `array_bytes` of its array fit in memory."""
-        return ArraySegment(self.mask, encode_arrays([self.values], dense=False)[0]).store(array_bytes)
+        return self.encode(dense=False).store(array_bytes)
 
 
 @dataclass(eq=False)
 class ArraySegment:
-    """Immutable, encoded `Tiles`."""
+    """Immutable, encoded `Tiles`. `buffers` have the sections of `content` with their padding."""
 
     mask: TileMask
     content: EncodedArray
+    buffers: list[Buffer]
     known_checksum: int | None = None
+
+    @classmethod
+    def from_buffer(cls, mask: TileMask, record: ArrayRecord, data: memoryview, checksum: int) -> "ArraySegment":
+        sections = SectionReader(data).read_sections(record.list_section_sizes())
+        return cls(mask, EncodedArray(record, sections), [data], checksum)
 
     @property
     def is_packed(self) -> bool:
         return bool(self.content.record.packed_sizes) or self.content.record.length < MIN_PACKED_LENGTH
 
-    def list_buffers(self) -> list[Buffer]:
-        return pad_sections(self.content.sections)
-
     def get_checksum(self) -> int:
         if self.known_checksum is None:
-            self.known_checksum = compute_checksum(self.list_buffers())
+            self.known_checksum = compute_checksum(self.buffers)
         return self.known_checksum
 
     def validate(self) -> None:
-        check_format(compute_checksum(self.list_buffers()) == self.known_checksum, "segment checksum")
+        check_format(compute_checksum(self.buffers) == self.known_checksum, "segment checksum")
         validate_arrays([self.content])
         self.release_pages()
 
     def store(self, array_bytes: int) -> "ArraySegment":
-        """Return a copy in a buffer of its own."""
-        reader, record = SectionReader(store_buffers(self.list_buffers(), array_bytes)), self.content.record
-        content = EncodedArray(record, reader.read_sections(record.list_section_sizes()))
-        return ArraySegment(self.mask, content, self.get_checksum())
+        """Return a copy in a buffer of its own, which spills unless all `array_bytes` of its array fit in memory."""
+        data = store_buffers(self.buffers, array_bytes)
+        return self.from_buffer(self.mask, self.content.record, data, self.get_checksum())
 
     def release_pages(self) -> None:
-        for section in self.content.sections:
-            release_pages(section)
+        for buffer in self.buffers:
+            release_pages(buffer)
 
 
 def sum_segments(segments: Sequence[ArraySegment], mask: TileMask | None = None) -> Tiles:
@@ -124,7 +126,7 @@ def merge_segments(segments: Sequence[ArraySegment]) -> ArraySegment:
     tiles = sum_segments(segments)
     for buffer in tiles.values.buffers:
         track_memory(buffer)
-    return tiles.wrap()
+    return tiles.encode(dense=True)
 
 
 def _pad_last_tile(array: ExactArray) -> ExactArray:

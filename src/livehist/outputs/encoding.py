@@ -28,7 +28,7 @@ from livehist.outputs.plain import decode_integer, encode_integer
 from livehist.outputs.sections import SectionReader, compute_padded_size, pad_sections
 from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH, SegmentedArray, map_in_threads, release_sparse_payloads
 from livehist.system.checksum import compute_checksum
-from livehist.system.spool import MIN_SPILLED_BYTES, SLICE_BYTES, allocate_buffer, release_pages, store_buffers
+from livehist.system.spool import MIN_SPILLED_BYTES, allocate_buffer, release_pages, store_buffers
 
 FORMAT_VERSION = 2
 _MAGIC = b"LHPT"
@@ -120,7 +120,7 @@ class _FieldWriter:
         parts = pad_sections(
             section for _, sections in sorted(self._sections_by_position.items()) for section in sections
         )
-        if (size := sum(map(len, parts))) <= SLICE_BYTES:
+        if (size := sum(map(len, parts))) < MIN_SPILLED_BYTES:
             return b"".join(parts)
         join_buffers(parts, np.asarray(body := allocate_buffer(size)))
         for part in parts:
@@ -128,7 +128,7 @@ class _FieldWriter:
         return body
 
     def list_segment_buffers(self) -> list[Buffer]:
-        return [buffer for segment in self._list_segments() for buffer in segment.list_buffers()]
+        return [buffer for segment in self._list_segments() for buffer in segment.buffers]
 
     def _list_segments(self) -> list[ArraySegment]:
         return [segment for array in self.long_arrays for _, segment in array.list_segments()]
@@ -194,8 +194,8 @@ class _FieldReader:
             tile_limit = count_tiles(array.length - record.index * SEGMENT_LENGTH)
             check_format(tile_limit > 0 and not mask[tile_limit:].any(), "segment position")
             check_format(0 < int(np.count_nonzero(mask)) == count_tiles(record.array.length), "tile count")
-            content = EncodedArray(record.array, reader.read_sections(record.array.list_section_sizes()))
-            segments.append(ArraySegment(mask, content, record.checksum))
+            data = reader.read_section(compute_padded_size(record.array.list_section_sizes()))
+            segments.append(ArraySegment.from_buffer(mask, record.array, data, record.checksum))
             array.append_addends(record.index, (segments[-1],))
         map_in_threads(ArraySegment.validate, segments)
 

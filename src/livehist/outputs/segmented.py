@@ -11,7 +11,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from livehist.model.codec import Buffer, count_bytes
+from livehist.model.codec import count_bytes
 from livehist.outputs.array_segment import (
     SEGMENT_LENGTH,
     ArraySegment,
@@ -66,7 +66,7 @@ class SegmentedArray(ExactArray):
         if isinstance(array, SegmentedArray):
             return array
         tiles_by_index = ((index, _gather_tiles(array, index)) for index in _list_indexes(array.length))
-        return cls(array.length, {index: (tiles.wrap(),) for index, tiles in tiles_by_index if tiles})
+        return cls(array.length, {index: (tiles.encode(dense=True),) for index, tiles in tiles_by_index if tiles})
 
     @classmethod
     def pack_array(cls, array: ExactArray) -> "SegmentedArray":
@@ -195,8 +195,8 @@ def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
     """Copy the segments of the packed `arrays` out of received partials, if merges have replaced most of those."""
 
     def retains_unused_memory(segments: Sequence[ArraySegment]) -> bool:
-        sections: list[Buffer] = [section for segment in segments for section in segment.content.sections]
-        return count_retained_bytes(sections) > 2 * count_bytes(sections)
+        buffers = [buffer for segment in segments for buffer in segment.buffers]
+        return count_retained_bytes(buffers) > 2 * count_bytes(buffers)
 
     if retains_unused_memory([segment for array in arrays for _, segment in array.list_segments()]):
         byte_count = sum(array.estimate_encoded_size() for array in arrays)

@@ -11,10 +11,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import TypeVar
 
-import numpy as np
-
 from livehist.errors import ProtocolError
 from livehist.model.codec import Buffer, decode, encode
+from livehist.system.spool import allocate_buffer, iter_slices
 
 T = TypeVar("T")
 
@@ -32,18 +31,14 @@ def _build_frame(message: object, payload: Sequence[Buffer]) -> list[Buffer]:
     return [b"".join(parts)] if payload_size < _SEND_BUFFER_BYTES else parts
 
 
-def _allocate_buffer(size: int) -> memoryview:
-    """Unlike `bytearray`, numpy skips zeroing and asks for huge pages."""
-    return np.empty(size, np.uint8).data
-
-
 def _receive_exactly(connection: socket.socket, size: int) -> memoryview:
-    """`connection` must be blocking. Normally one call receives everything, so the GIL is acquired only once."""
-    buffer, offset = _allocate_buffer(size), 0
-    while offset < size:
-        if not (byte_count := connection.recv_into(buffer[offset:], flags=socket.MSG_WAITALL)):
-            raise ConnectionResetError("the peer closed the channel")
-        offset += byte_count
+    """`connection` must be blocking, so that the GIL is acquired only once per slice."""
+    buffer = allocate_buffer(size)
+    for remaining in iter_slices([buffer]):
+        while remaining:
+            if not (byte_count := connection.recv_into(remaining, flags=socket.MSG_WAITALL)):
+                raise ConnectionResetError("the peer closed the channel")
+            remaining = remaining[byte_count:]
     return buffer
 
 
@@ -135,7 +130,7 @@ class AsyncChannel:
         if size > _MAX_EVENT_LOOP_RECEIVE_BYTES:
             # The thread has its own descriptor, since `close` frees this one's number for reuse.
             return await asyncio.to_thread(_receive_and_close, self.socket.dup(), size)
-        buffer, offset = _allocate_buffer(size), 0
+        buffer, offset = allocate_buffer(size), 0
         while offset < size:
             try:
                 byte_count = self.socket.recv_into(buffer[offset:])

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from livehist.model.codec import Buffer, count_bytes
 from livehist.system.linux import call_libc
 
-SLICE_BYTES = 1 << 20
+_SLICE_BYTES = 4 << 20
 MIN_SPILLED_BYTES = 256 << 10  # Each spilled buffer takes a file descriptor and a mapping.
 
 logger = logging.getLogger(__name__)
@@ -130,11 +130,12 @@ def release_pages(buffer: Buffer) -> None:
         call_libc("madvise", array.ctypes.data - misalignment, len(array) + misalignment, mmap.MADV_DONTNEED)
 
 
-def iter_slices(buffers: Iterable[Buffer]) -> Iterator[Buffer]:
-    """Yield `buffers` in slices of at most `SLICE_BYTES`, of which only the current one needs to be resident."""
-    for buffer in buffers:
-        if (view := memoryview(buffer)).nbytes:
-            data = view.cast("B")
-            for start in range(0, len(data), SLICE_BYTES):
-                yield (part := data[start : start + SLICE_BYTES])
+def iter_slices(buffers: Iterable[Buffer]) -> Iterator[memoryview]:
+    """Yield the bytes of `buffers`: of a spilled one in slices, of which only the current one is resident."""
+    for view in (memoryview(buffer) for buffer in buffers):
+        if isinstance(_get_owner(view), _SpoolMapping):
+            for start in range(0, view.nbytes, _SLICE_BYTES):
+                yield (part := view.cast("B")[start : start + _SLICE_BYTES])
                 release_pages(part)
+        elif view.nbytes:
+            yield view.cast("B")

@@ -1,7 +1,7 @@
 """Large payloads, moved by a thread over a blocking socket.
 
 The `ssl` module takes the GIL once per 16 kB record, which serializes concurrent transfers. So on a TLS connection the
-frame carries a random single-use key, and the payload follows as AES-256-GCM segments of up to 1 MiB, each with its
+frame carries a random single-use key, and the payload follows as AES-256-GCM segments of up to 2 MiB, each with its
 index as the nonce. The frame also fixes the number and sizes of the segments. See journal/bulk-transfer.md.
 """
 
@@ -10,23 +10,18 @@ import struct
 import time
 from collections.abc import Callable, Sequence
 
-import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from livehist.errors import ProtocolError
 from livehist.model.codec import Buffer
+from livehist.system.spool import iter_slices, release_pages
 from livehist.transport.frames import MAX_SEGMENT_BYTES, Bulk
 
 _TAG_BYTES = 16
 _NONCE_BYTES = 12
 _MIN_UNCOPIED_BYTES = 64 << 10
 _SYSTEM_CALL_TIMEOUT = struct.pack("ll", 0, 250_000)  # struct timeval
-
-
-def allocate_payload(size: int) -> memoryview:
-    """Return an aligned buffer from the heap. Any new pages are allocated by the thread that receives the bytes."""
-    return np.empty(size, np.uint8).data
 
 
 def split_segments(payload: Sequence[Buffer]) -> list[Buffer]:
@@ -58,16 +53,19 @@ class BulkSocket:
         if key is None:
             for segment in segments:
                 self._transfer_all(self._socket.send, memoryview(segment))
+                release_pages(segment)
             return
         cipher, scratch = AESGCM(key), memoryview(bytearray(max(map(len, segments)) + _TAG_BYTES))
         for index, segment in enumerate(segments):
             ciphertext = scratch[: len(segment) + _TAG_BYTES]
             cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
+            release_pages(segment)
             self._transfer_all(self._socket.send, ciphertext)
 
     def receive_segments(self, bulk: Bulk, destination: memoryview) -> None:
         if bulk.key is None:
-            self._transfer_all(self._receive_into, destination)
+            for part in iter_slices([destination]):
+                self._transfer_all(self._receive_into, part)
             return
         cipher, scratch = AESGCM(bulk.key), memoryview(bytearray(max(bulk.segment_sizes) + _TAG_BYTES))
         for index, size in enumerate(bulk.segment_sizes):
@@ -77,6 +75,7 @@ class BulkSocket:
                 cipher.decrypt_into(index.to_bytes(_NONCE_BYTES), ciphertext, None, destination[:size])
             except InvalidTag as error:
                 raise ProtocolError(f"payload segment {index} failed authentication") from error
+            release_pages(destination[:size])
             destination = destination[size:]
 
     def _receive_into(self, destination: memoryview) -> int:

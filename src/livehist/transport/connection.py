@@ -6,8 +6,9 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 
 from livehist.errors import InvalidRequestError, ProtocolError
 from livehist.model.codec import Buffer, count_bytes
+from livehist.system.spool import allocate_buffer
 from livehist.transport import frames
-from livehist.transport.bulk import allocate_payload, split_segments
+from livehist.transport.bulk import split_segments
 from livehist.transport.frames import Bulk, Envelope, Frame, Stripe
 from livehist.transport.stream import Stream
 
@@ -43,7 +44,7 @@ class Connection:
             return envelope.inline_payload
         size = sum(envelope.bulk.segment_sizes)
         check_payload_size(size, max_bytes)
-        payload = allocate_payload(size)
+        payload = allocate_buffer(size)
         await self.receive_bulk(envelope.bulk, payload, timeout)
         return payload
 

@@ -12,9 +12,9 @@ from livehist.errors import AuthenticationError, InvalidRequestError, LivehistEr
 from livehist.model import codec
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
+from livehist.system.spool import allocate_buffer
 from livehist.transport import frames
 from livehist.transport.addresses import is_loopback, join_address, split_address
-from livehist.transport.bulk import allocate_payload
 from livehist.transport.connection import Connection, check_payload_size, create_transfer_threads
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe
@@ -177,7 +177,7 @@ class Listener:
         session.transfer_id = stripe.transfer_id
         payload = self._striped_payloads.get(stripe.transfer_id)
         if payload is None:
-            payload = _StripedPayload(allocate_payload(stripe.total_size), stripe.total_size)
+            payload = _StripedPayload(allocate_buffer(stripe.total_size), stripe.total_size)
             self._striped_payloads[stripe.transfer_id] = payload
         size = sum(bulk.segment_sizes)
         destination = payload.content[stripe.offset : stripe.offset + size]

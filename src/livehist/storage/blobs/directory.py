@@ -14,12 +14,11 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
-
 from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
 from livehist.model.codec import Buffer, check_format_version, count_bytes
 from livehist.system.checksum import compute_checksum
 from livehist.system.durable_files import create_directory, delete_temporary_files, write_file
+from livehist.system.spool import allocate_buffer, iter_slices
 
 logger = logging.getLogger(__name__)
 
@@ -90,7 +89,7 @@ class DirectoryBlobStore:
 
     def _write_blob(self, path: Path, content: Sequence[Buffer]) -> None:
         checksum = compute_checksum(content, seed=FORMAT_VERSION)
-        write_file(path, [_HEADER.pack(_MAGIC, FORMAT_VERSION, count_bytes(content), checksum), *content])
+        write_file(path, iter_slices([_HEADER.pack(_MAGIC, FORMAT_VERSION, count_bytes(content), checksum), *content]))
         with self._names_lock:
             self._names[path.name] = None
 
@@ -149,9 +148,9 @@ def _read_verified_content(path: Path) -> Buffer | None:
         magic, version, byte_count, checksum = _HEADER.unpack(header)
         if magic != _MAGIC or byte_count != os.fstat(file.fileno()).st_size - _HEADER.size:
             return None
-        # bytearray(byte_count) would zero every page while it holds the GIL.
-        content = np.empty(byte_count, np.uint8).data
-        if file.readinto(content) != byte_count or compute_checksum([content], seed=version) != checksum:
+        content = allocate_buffer(byte_count)
+        read_count = sum(map(file.readinto, iter_slices([content])))
+        if read_count != byte_count or compute_checksum([content], seed=version) != checksum:
             return None
     check_format_version(f"blob {path.name}", version, FORMAT_VERSION)
     return content
