@@ -7,6 +7,11 @@ from benchmarks.timing import format_times, run_query, time_call
 from benchmarks.workloads import process_light
 
 RUN_COUNT = 15
+LAYOUTS = {
+    "one site": (SITES[:1], 1),
+    "six sites, emulated 40 ms apart": (SITES, 1),
+    "the same with three masters": (SITES, 3),
+}
 
 
 def _create_version(number):
@@ -27,8 +32,9 @@ def measure_latency(dataset, options):
     (root,), ranges = dataset.roots.values(), dataset.ranges[:1]
     expected = compute_reference(process_light, [root], ranges)
     times_by_case = {}
-    for case, sites in (("one site", SITES[:1]), ("six sites, emulated 40 ms apart", SITES)):
-        with livehist.LocalCluster(dict.fromkeys(sites) | {sites[-1]: root}, workers_per_site=2) as cluster:
+    for case, (sites, master_count) in LAYOUTS.items():
+        roots = dict.fromkeys(sites) | {sites[-1]: root}
+        with livehist.LocalCluster(roots, workers_per_site=2, master_count=master_count) as cluster:
             client = cluster.connect()
             client.register_dataset("data", ranges[0].file, tree="Events")
             times_by_case[f"{case}, first query"] = _time_versions(client, [0], expected)

@@ -27,7 +27,7 @@ from livehist.deploy.allocator import configure_allocator
 from livehist.deploy.config import load_config
 from livehist.deploy.files import raise_file_limit
 from livehist.environment.profile import get_profile
-from livehist.model.catalog_messages import DescribeFiles, Descriptions, ListFiles, Listing
+from livehist.model.catalog_messages import DescribeFiles, Descriptions, FileRequest, ListFiles, Listing
 from livehist.model.codec import decode, encode
 from livehist.model.control_messages import Directive, Report
 from livehist.model.files import FileRecord
@@ -115,7 +115,7 @@ class SyntheticFileService:
         if isinstance(request.message, DescribeFiles):
             files = [
                 FileRecord(name, tree, 2 << 30, EVENTS_PER_FILE, digest[:16], CLUSTER_BOUNDARIES, (), (digest[8:],))
-                for name, tree in decode(request.payload, list[tuple[str, str]])
+                for name, tree, _ in decode(request.payload, list[FileRequest])
                 for digest in [_hash_name(name)]
             ]
             return Reply(payload=[encode(Descriptions(files))])

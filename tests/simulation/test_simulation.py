@@ -45,6 +45,12 @@ def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):
     assert any(outcome.counts["archived query restored"] for outcome in outcomes)
 
 
+def test_seeds_pass_with_more_jobs_than_a_heartbeat_covers(monkeypatch):
+    monkeypatch.setattr("livehist.submaster.machine.JOBS_PER_HEARTBEAT", 1)
+    outcomes = [run_seed(seed) for seed in range(QUICK_SEED_COUNT) if len(Scenario(seed).queries) > 3]
+    assert outcomes and [outcome.error for outcome in outcomes if outcome.error] == []
+
+
 @pytest.mark.parametrize(
     "seed", [32510, 78376, 92236], ids=["packet of an ended job", "chunks starved by repeated grants", "yielded claim"]
 )

@@ -57,6 +57,9 @@ class ArtifactCache:
         self._artifacts: LRUCache[str, bytes] = LRUCache(max_bytes, getsizeof=lambda item: min(max_bytes, len(item)))
         self._fetches: dict[tuple[str, ...], asyncio.Task[dict[str, bytes]]] = {}
 
+    def add_artifacts(self, artifacts: dict[str, bytes]) -> None:
+        self._artifacts.update(artifacts)
+
     async def get_artifacts(self, digests: list[str]) -> dict[str, bytes]:
         artifacts = {digest: self._artifacts[digest] for digest in digests if digest in self._artifacts}
         if missing := tuple(digest for digest in digests if digest not in artifacts):
@@ -71,7 +74,7 @@ class ArtifactCache:
             request = GetArtifacts(list(digests))
             response = await self._network.call(self._uplink.parent_address, request, timeout=CALL_TIMEOUT_SECONDS)
             artifacts = await run_in_thread_if_large(len(response.payload), decode, response.payload, dict[str, bytes])
-            self._artifacts.update(artifacts)
+            self.add_artifacts(artifacts)
             return artifacts
         finally:
             del self._fetches[digests]

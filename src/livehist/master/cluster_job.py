@@ -60,12 +60,16 @@ class ClusterJob:
         self.fastest_chunk_seconds: float | None = None
         self.fastest_delivery_seconds = math.inf
         self.started_at = 0.0
+        self.saved_at = -math.inf  # When its submission became durable.
         self.is_ending = False
         self.is_processed = False
 
     @property
     def has_plan(self) -> bool:
         return self.plan is not _EMPTY_PLAN
+
+    def may_time_out(self, now: float) -> bool:
+        return now - self.saved_at >= self.spec.options.unavailable_timeout
 
     def set_plan(self, plan: ChunkPlan) -> None:
         self.plan, self.availability = plan, Availability(plan)

@@ -19,7 +19,7 @@ from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Report
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadPlans, Receipt
+from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
 from livehist.storage.blobs.replication import ReplicatedBlobStore
@@ -32,6 +32,7 @@ TICK_SECONDS = 0.05
 MAX_EXPIRY_INTERVAL_SECONDS = 60.0
 QUOTA_CHECK_INTERVAL_SECONDS = 1.0
 PRELOAD_INTERVAL_SECONDS = 1.0
+MAX_PRELOADED_ARTIFACT_BYTES = 128 * 1024  # Directives wait behind them.
 ARCHIVE_LOAD_SECONDS = 5.0
 
 
@@ -63,6 +64,7 @@ class Leader:
             settings.profile,
             settings.memory_limit_bytes,
             self._execute_commands,
+            self._send_artifacts,
         )
         self._clients = ClientService(
             settings, store.term, self._requests, self.tokens, self.catalog, self._table, self._runner, self._machine
@@ -85,7 +87,7 @@ class Leader:
 
     def receive_report(self, report: Report) -> None:
         for events in self._machine.receive_report(report, get_time()):
-            self._table.queries[self._machine.jobs[events.job_id].spec.query_id].logs.extend(events.logs)
+            self._runner.committers[self._machine.jobs[events.job_id].spec.query_id].query.logs.extend(events.logs)
         self._execute_commands()
 
     async def handle_request(self, request: Request) -> Reply:
@@ -145,7 +147,12 @@ class Leader:
                 case EndQuery(job):
                     self._runner.committers[job.spec.query_id].request_end(command)
                 case RecordEvent(query_id, text):
-                    self._table.queries[query_id].record_event(text)
+                    self._runner.committers[query_id].query.record_event(text)
+
+    def _send_artifacts(self, artifacts: dict[str, bytes]) -> None:
+        if 0 < sum(map(len, artifacts.values())) <= MAX_PRELOADED_ARTIFACT_BYTES:
+            for site in self._machine.children.values():
+                self._network.send(site.report.address, PreloadArtifacts(artifacts))
 
     def _send_plan_keys(self) -> None:
         message = PreloadPlans(self._runner.list_plan_keys())

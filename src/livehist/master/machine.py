@@ -68,7 +68,8 @@ class MasterMachine(Parent[ClusterJob]):
         self._review_times.pop(job.spec.id, None)
         self._review_times[job.spec.id] = now + REVIEW_INTERVAL_SECONDS
         if self._prepare_job(job, now):
-            self._fail_if_unstartable(job)
+            if job.may_time_out(now):
+                self._fail_if_unstartable(job)
             self._end_if_blocked(job, now)
         for site in sorted(self.children.values(), key=lambda site: site.report.busy_slot_count - site.slot_count):
             self._grant_chunks(job, site, now)
@@ -240,7 +241,7 @@ class MasterMachine(Parent[ClusterJob]):
         ledger, availability = job.ledger, job.availability
         if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
             return
-        timeout = job.spec.options.unavailable_timeout
+        timeout = job.spec.options.unavailable_timeout if job.may_time_out(now) else math.inf
         if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
 

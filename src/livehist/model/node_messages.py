@@ -33,6 +33,12 @@ class PreloadPlans(Message):
     keys: list[PlanKey]
 
 
+class PreloadArtifacts(Message):
+    """From the leader to each sub-master, ahead of a new job's grants: artifacts by digest."""
+
+    artifacts: dict[str, bytes]
+
+
 class GetArtifacts(Message):
     """From a child to its parent. The response's payload is an encoded `dict[str, bytes]` of artifacts by digest."""
 

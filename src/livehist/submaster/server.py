@@ -15,7 +15,7 @@ from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, Receipt
+from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
@@ -68,6 +68,10 @@ class SubmasterServer:
             case Directive() if accept_profile(message, self._profile, self._tasks):
                 self._machine.receive_directive(message, get_time())
                 self._cancel_stale_deliveries()
+                if message.needs_capacity:  # A new connection costs a batch three round trips.
+                    self._tasks.spawn(self._network.pin_connection(message.address))
+            case PreloadArtifacts(artifacts):
+                self._artifacts.add_artifacts(artifacts)
             case Probe() if get_time() < self._machine.uplink.lease_deadline:
                 self._network.send(message.address, ProbeReply())
         self._execute_commands()

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from collections import Counter
 from collections.abc import Callable
 
@@ -15,7 +16,7 @@ from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.stored_query import StoredQuery
-from livehist.master.queries.table import QueryTable
+from livehist.master.queries.table import QueryTable, Submission
 from livehist.model.client_messages import Submit
 from livehist.model.plans import PlanKey
 from livehist.model.queries import Job, Status
@@ -43,7 +44,10 @@ class _LoadedResults(LRUCache[str, StoredQuery]):
 
 
 class QueryRunner:
-    """`on_change` is called after the state machine has been given a job or has lost one."""
+    """`on_change` is called after the state machine has been given a job or has lost one.
+
+    `send_artifacts` gets the new artifacts of a submission before its job starts.
+    """
 
     def __init__(
         self,
@@ -53,6 +57,7 @@ class QueryRunner:
         profile: dict[str, str],
         memory_limit_bytes: int,
         on_change: Callable[[], None],
+        send_artifacts: Callable[[dict[str, bytes]], None],
     ) -> None:
         self.committers: dict[str, Committer] = {}  # By query ID.
         self._table = table
@@ -61,6 +66,7 @@ class QueryRunner:
         self._profile = profile
         self._memory_limit_bytes = memory_limit_bytes
         self._on_change = on_change
+        self._send_artifacts = send_artifacts
         self._queued: dict[str, StoredQuery] = {}
         self._starting_count = 0
         self._commit_queue = CommitQueue()
@@ -69,19 +75,25 @@ class QueryRunner:
         self._plan_lock = asyncio.Lock()
 
     async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str, commit: Commit) -> None:
+        """The job runs while the submission is being saved. Only its commits have to wait for that."""
         if sum(query.user == user for query in self.list_active()) >= MAX_ACTIVE_QUERIES_PER_USER:
             raise InvalidRequestError(f"user {user!r} already has {MAX_ACTIVE_QUERIES_PER_USER} unfinished queries")
         is_admitted = not self._queued and self._has_capacity()
         self._starting_count += is_admitted
         try:
             status = Status.RUNNING if is_admitted else Status.QUEUED
-            await self.add_query(await self._table.create_query(request, artifacts, user, status, commit))
+            async with self._table.open_submission(request, artifacts, user, status) as submission:
+                if is_admitted:
+                    await self._start_submission(submission, commit)
+                else:
+                    await self._table.save_submission(submission, commit)
+                    self._enqueue(submission.query)
         finally:
             self._starting_count -= is_admitted
             self._wakeup.set()
 
     async def add_query(self, query: StoredQuery) -> None:
-        """Take charge of a query that was just submitted or loaded."""
+        """Take charge of a query that an earlier term stored."""
         async with query.lock:
             if query.status is Status.RUNNING and query.id not in self.committers:
                 await self._start_job(query)
@@ -121,7 +133,8 @@ class QueryRunner:
                 committer.request_end(EndQuery(job, Status.INCOMPLETE, missing_chunks_by_reason=missing))
 
     def list_active(self) -> list[StoredQuery]:
-        return [*(committer.query for committer in self.committers.values()), *self.list_queued()]
+        saved = (item.query for query_id, item in self.committers.items() if query_id in self._table.queries)
+        return [*saved, *self.list_queued()]
 
     def list_queued(self) -> list[StoredQuery]:
         """Return the queued queries in admission order: users with fewer running queries first, then oldest first."""
@@ -162,13 +175,27 @@ class QueryRunner:
         self._starting_count -= 1
         self._wakeup.set()
 
-    async def _start_job(self, query: StoredQuery) -> None:
-        definition, state = query.definition, query.state
+    async def _start_submission(self, submission: Submission, commit: Commit) -> None:
+        self._send_artifacts(submission.artifacts)
+        committer = self._add_job(submission.query, saved_at=math.inf)
         try:
-            check_profile(self._profile, definition.profile, f"query {query.id}")
+            await self._table.save_submission(submission, commit)
+        except Exception:
+            self._remove_job(committer)
+            raise
+        committer.job.saved_at = get_time()
+        self._tasks.spawn(self._run_job(committer))
+
+    async def _start_job(self, query: StoredQuery) -> None:
+        try:
+            check_profile(self._profile, query.definition.profile, f"query {query.id}")
         except VersionMismatchError as error:  # The cluster was upgraded while the query ran.
             await query.commit_status(Status.FAILED, str(error))
             return
+        self._tasks.spawn(self._run_job(self._add_job(query)))
+
+    def _add_job(self, query: StoredQuery, saved_at: float = -math.inf) -> Committer:
+        definition, state = query.definition, query.state
         job_id = f"{query.id}.{state.attempt}"
         spec = Job(
             job_id,
@@ -179,13 +206,20 @@ class QueryRunner:
             definition.metadata_by_dataset,
         )
         job = ClusterJob(spec, state.coverage, query.usage)
+        job.saved_at = saved_at
         committer = self.committers[query.id] = Committer(query, job, self._machine, self._commit_queue)
         if plan := self._table.plans.find_plan(_build_plan_key(query)):
             committer.set_plan(plan)
         else:
             self._tasks.spawn(self._load_plan(committer))
-        self._tasks.spawn(self._run_job(committer))
         self._machine.start_job(job, get_time())
+        self._on_change()
+        return committer
+
+    def _remove_job(self, committer: Committer) -> None:
+        del self.committers[committer.query.id]
+        self._machine.end_job(committer.job.spec.id)
+        self._wakeup.set()
         self._on_change()
 
     async def _load_plan(self, committer: Committer) -> None:
@@ -205,11 +239,8 @@ class QueryRunner:
 
     async def _run_job(self, committer: Committer) -> None:
         await committer.run()
-        del self.committers[committer.query.id]
-        self._machine.end_job(committer.job.spec.id)
+        self._remove_job(committer)
         self.retain_result(committer.query)
-        self._wakeup.set()
-        self._on_change()
 
 
 def _build_plan_key(query: StoredQuery) -> PlanKey:

@@ -6,9 +6,11 @@ import functools
 import hashlib
 import itertools
 import re
+import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
@@ -41,6 +43,13 @@ MAX_RETAINED_QUERIES_PER_USER = 250_000
 MAX_CONCURRENT_ARTIFACT_WRITES = 32  # Each needs a connection to every other master.
 
 
+class Submission(NamedTuple):
+    """A valid query that is not saved yet, and those of its artifacts that no saved query has, by digest."""
+
+    query: StoredQuery
+    artifacts: dict[str, bytes]
+
+
 class QueryTable:
     def __init__(self, storage: QueryStorage, catalog: Catalog, plans: PlanCache, user_quota_bytes: int) -> None:
         self.queries: dict[str, StoredQuery] = {}  # Those that are not archived.
@@ -54,7 +63,7 @@ class QueryTable:
         self._catalog = catalog
         self._queries_by_user: defaultdict[str, dict[str, StoredQuery]] = defaultdict(dict)
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
-        self._pinned_artifacts: dict[str, dict[str, str]] = {}  # By the ID of a query that is being submitted.
+        self._submissions: dict[str, Submission] = {}  # By query ID.
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._artifact_write_permits = asyncio.Semaphore(MAX_CONCURRENT_ARTIFACT_WRITES)
 
@@ -104,9 +113,8 @@ class QueryTable:
         return await self.archive.list_queries(user, limit, infos)
 
     def list_blobs(self) -> set[str]:
-        pinned = (blobs_by_digest.values() for blobs_by_digest in self._pinned_artifacts.values())
-        stored = (query.list_blobs() for query in self.queries.values())
-        return set[str]().union(*pinned, *stored, self.archive.list_segment_blobs())
+        queries = [*(submission.query for submission in self._submissions.values()), *self.queries.values()]
+        return set[str]().union(*(query.list_blobs() for query in queries), self.archive.list_segment_blobs())
 
     def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
         return [
@@ -116,6 +124,9 @@ class QueryTable:
         ]
 
     async def get_artifact(self, digest: str) -> Buffer:
+        for submission in self._submissions.values():
+            if digest in submission.artifacts:
+                return submission.artifacts[digest]
         if (blob := self._find_artifact_blob(digest)) is None:
             raise NotFoundError(f"no recent query has artifact {digest}")
         return await self._blobs.get(blob)
@@ -123,13 +134,39 @@ class QueryTable:
     async def load_plan(self, key: PlanKey) -> ChunkPlan:
         return await self.plans.load_plan(key, self._catalog.get_manifest)
 
-    async def create_query(
-        self, request: Submit, artifacts: dict[str, bytes], user: str, status: Status, commit: Commit
-    ) -> StoredQuery:
-        """Store a query durably."""
+    @contextlib.asynccontextmanager
+    async def open_submission(
+        self, request: Submit, artifacts: dict[str, bytes], user: str, status: Status
+    ) -> AsyncIterator[Submission]:
+        """Validate `request`. Inside the context, its artifacts are served and its blobs are not collected."""
         _check_submission(request)
-        query_id = request.query_id
-        if query_id in self.queries or query_id in self._pinned_artifacts or self.archive.find_segment_key(query_id):
+        for digest, artifact in artifacts.items():
+            if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
+                raise InvalidRequestError(f"artifact {digest[:100]!r} does not match its digest")
+        query = await self._build_query(request, user, status)
+        self._check_limits(query.id, user)
+        submission = self._submissions[query.id] = Submission(query, {})
+        try:
+            for digest in request.code.digests:
+                if blob := self._find_artifact_blob(digest):
+                    query.definition.blobs_by_digest[digest] = blob
+                elif digest in artifacts:
+                    submission.artifacts[digest] = artifacts[digest]
+                else:
+                    raise UnavailableError(f"artifact {digest[:100]!r} was deleted during the submission")
+            yield submission
+        finally:
+            del self._submissions[query.id]
+
+    async def save_submission(self, submission: Submission, commit: Commit) -> None:
+        query = submission.query
+        await asyncio.gather(*(self._store_artifact(query, *item) for item in submission.artifacts.items()))
+        await commit(query.encode_entries())
+        self._add_query(query)
+        query.record_event("submission saved")
+
+    def _check_limits(self, query_id: str, user: str) -> None:
+        if query_id in self.queries or query_id in self._submissions or self.archive.find_segment_key(query_id):
             raise InvalidRequestError(f"a query with the ID {query_id} already exists")
         if len(self.queries) + self.archive.query_count >= MAX_RETAINED_QUERIES:
             raise InvalidRequestError(
@@ -137,18 +174,6 @@ class QueryTable:
             )
         if violation := self.find_quota_violation(user, added_query_count=1):
             raise InvalidRequestError(violation)
-        pinned = self._pinned_artifacts[query_id] = {
-            digest: blob for digest in request.code.digests if (blob := self._find_artifact_blob(digest))
-        }
-        try:
-            query = await self._build_query(request, user, status, pinned)
-            await self._store_artifacts(request, artifacts, pinned)
-            await commit(query.encode_entries())
-            self._add_query(query)
-        finally:
-            del self._pinned_artifacts[query_id]
-        query.record_event("submission saved")
-        return query
 
     async def delete_query(self, query: StoredQuery, commit: Commit) -> None:
         async with query.lock:
@@ -233,35 +258,31 @@ class QueryTable:
             self._queries_by_digest.setdefault(digest, {})[query.id] = query
 
     def _find_artifact_blob(self, digest: str) -> str | None:
-        queries = self._queries_by_digest.get(digest, {}).values()
-        return next((query.definition.blobs_by_digest[digest] for query in reversed(queries)), None)
+        saved = reversed(self._queries_by_digest.get(digest, {}).values())
+        queries = itertools.chain(saved, (submission.query for submission in self._submissions.values()))
+        return next(filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries)), None)
 
-    async def _build_query(self, request: Submit, user: str, status: Status, pinned: dict[str, str]) -> StoredQuery:
+    async def _build_query(self, request: Submit, user: str, status: Status) -> StoredQuery:
         now = time.time()
         datasets = [self._catalog.get_dataset(name) for name in sorted(request.metadata_by_dataset)]
         plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
-        definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, pinned, request.profile)
+        definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)
         info = QueryInfo(
             request.query_id, user, request.name, [], request.options, now, now, plan.total_event_count, status
         )
-        return StoredQuery(definition, QueryState(RECORD_FORMAT_VERSION, info), self._storage)
+        # Sites may hold outputs of an earlier submission of this query that was never saved, with another plan.
+        attempt = int(secrets.token_hex(6), 16)
+        return StoredQuery(definition, QueryState(RECORD_FORMAT_VERSION, info, attempt), self._storage)
 
-    async def _store_artifacts(self, request: Submit, artifacts: dict[str, bytes], pinned: dict[str, str]) -> None:
-        async def store_artifact(digest: str) -> None:
-            artifact = artifacts.get(digest, b"")
-            if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
-                raise InvalidRequestError(f"artifact {digest[:100]!r} is absent or does not match its digest")
-            # Concurrent submissions often have modules in common.
-            async with self._artifact_locks.setdefault(digest, asyncio.Lock()):
-                known = (blobs.get(digest) for blobs in self._pinned_artifacts.values())
-                if (blob := self._find_artifact_blob(digest) or next(filter(None, known), None)) is None:
-                    async with self._artifact_write_permits:
-                        blob = await self._blobs.put(request.query_id, [artifact])
-                    self._blobs.release(blob)
-                pinned[digest] = blob
-
-        await asyncio.gather(*(store_artifact(digest) for digest in request.code.digests if digest not in pinned))
+    async def _store_artifact(self, query: StoredQuery, digest: str, artifact: bytes) -> None:
+        # Concurrent submissions often have modules in common.
+        async with self._artifact_locks.setdefault(digest, asyncio.Lock()):
+            if (blob := self._find_artifact_blob(digest)) is None:
+                async with self._artifact_write_permits:
+                    blob = await self._blobs.put(query.id, [artifact])
+                self._blobs.release(blob)
+            query.definition.blobs_by_digest[digest] = blob
 
 
 def _has_ended_before(query: StoredQuery, cutoff: float) -> bool:
