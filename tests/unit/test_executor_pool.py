@@ -17,114 +17,22 @@ import msgspec
 import numpy as np
 import psutil
 import pytest
-import uproot
-import uvloop
 from pyroaring import BitMap
 
 from benchmarks.timing import wait_until
 from livehist.errors import UnavailableError
-from livehist.events.files import describe_file
 from livehist.events.reader import MAX_READAHEAD_COUNT
-from livehist.file_service.service import FileService
 from livehist.model.chunks import Chunk
-from livehist.model.files import StorageRoot
-from livehist.model.queries import Code, FailureKind, Job, QueryOptions
-from livehist.shipping.bundle import build_bundle
+from livehist.model.queries import Code, FailureKind
 from livehist.tasks import run_all
-from livehist.transport.interface import Request, Response
-from livehist.worker.executors.pool import ExecutorPool
 from livehist.worker.executors.processes import MAX_PRINTED_BYTES
-
-MEMORY_LIMIT_BYTES = 512 << 20
-MAX_IDLE_COUNT = 4
-
-
-class ServiceNetwork:
-    """Routes every call to one file service."""
-
-    def __init__(self, service):
-        self.service = service
-        self.fault = None
-        self.call_count = 0
-
-    async def call(self, address, message, payload=(), *, timeout):
-        self.call_count += 1
-        if self.fault is not None:
-            await self.fault()
-        reply = await self.service.handle_request(Request(message, b"".join(payload), None))
-        return Response(reply.message, bytearray().join(reply.payload))
-
-
-class Node:
-    """A pool with one file of 4 chunks of 10 events, readable as the roots "local" and "remote"."""
-
-    def __init__(self, directory, runner):
-        self.directory, self.runner, self.artifacts = directory, runner, {}
-        for name in ("data", "state"):
-            (directory / name).mkdir()
-        (directory / "state/key").write_text("secret")
-        root = StorageRoot("local", str(directory / "data"), str(directory / "state/index"))
-        with uproot.recreate(directory / "data/a.root") as file:
-            tree = file.mktree("Events", {"x": np.int64, "y": np.int64})
-            for values in np.arange(40).reshape(4, 10):
-                tree.extend({"x": values, "y": 2 * values})
-        self.file = describe_file(str(directory / "data/a.root"), "a.root", "Events", root.index_directory)
-        self.network = ServiceNetwork(FileService([msgspec.structs.replace(root, name="remote")], 1))
-        self.pool = ExecutorPool(
-            self.fetch_artifacts,
-            node_name="node",
-            slot_count=1,
-            storage_roots=[root],
-            network=self.network,
-            scratch_directory=directory / "state/scratch",
-            hidden_paths=[str(directory / "state")],
-            memory_limit_bytes=MEMORY_LIMIT_BYTES,
-            execution_log=directory / "state/execution.jsonl",
-            idle_executors_per_slot=MAX_IDLE_COUNT,
-        )
-
-    async def fetch_artifacts(self, digests):
-        if not self.artifacts.keys() >= set(digests):
-            raise UnavailableError("the sub-master is down")
-        return {digest: self.artifacts[digest] for digest in digests}
-
-    def build_job(self, analysis, user="alice", job_id="job", **options):
-        code, artifacts = build_bundle(analysis)
-        self.artifacts |= artifacts
-        return Job(job_id, "query", user, code, QueryOptions(**options), {"dy": {"year": 2018}})
-
-    def build_chunks(self, replica="local"):
-        file = msgspec.structs.replace(self.file, replicas=(replica,))
-        return [Chunk(index, index, "dy", file, 10 * index, 10 * index + 10) for index in range(4)]
-
-    def run_job(self, job, replica="local"):
-        return self.runner.run(self.pool.run_packet(job, self.build_chunks(replica), {"remote": "peer"}))
-
-    def run_analysis(self, analysis, replica="local", **arguments):
-        return self.run_job(self.build_job(analysis, **arguments), replica)
-
-    def compute_outputs(self, analysis, **arguments):
-        result = self.run_analysis(analysis, **arguments)
-        assert result.failures == []
-        return result.partial.outputs.to_user()
+from tests.unit.pool_fixtures import MAX_IDLE_COUNT, MEMORY_LIMIT_BYTES, start_node, wait_until_exited
 
 
 @pytest.fixture(scope="module")
 def node(tmp_path_factory):
-    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
-        node = Node(tmp_path_factory.mktemp("node"), runner)
-        runner.run(node.pool.start())
+    with start_node(tmp_path_factory.mktemp("node")) as node:
         yield node
-        runner.run(node.pool.close())
-        node.network.service.close()
-
-
-def wait_until_exited(pid):
-    deadline = time.monotonic() + 30
-    with suppress(psutil.NoSuchProcess):
-        while psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
-            assert time.monotonic() < deadline, f"process {pid} is still running"
-            time.sleep(0.01)
 
 
 def sum_columns(events):
@@ -308,7 +216,9 @@ def test_unsupported_output_and_exit_are_user_failures(node, analysis, expected)
     ],
 )
 def test_crash_is_attributed_to_the_running_chunk(node, fail, chunk_timeout, expected):
-    result = node.run_analysis(lambda events: fail() if events.x[0] == 20 else 1, chunk_timeout=chunk_timeout)
+    result = node.run_analysis(
+        lambda events: fail() if events.x[0] == 20 else 1, job_id=expected, chunk_timeout=chunk_timeout
+    )
     (failure,) = result.failures
     assert (failure.chunk_index, failure.kind, result.partial) == (2, FailureKind.CRASH, None)
     assert expected in failure.message

@@ -231,5 +231,12 @@ class Query:
         header, partial = response.get_message(ViewHeader), Partial.decode(response.payload)
         timeout = None if deadline == math.inf else max(deadline - time.monotonic(), RESPONSE_GRACE_SECONDS)
         plan = pending_plan.result(timeout)
-        view = View(header.info, plan, partial.coverage, header.missing_chunks_by_reason, partial.outputs.to_user)
+        view = View(
+            header.info,
+            plan,
+            partial.coverage,
+            header.missing_chunks_by_reason,
+            partial.outputs.to_user,
+            partial.splits,
+        )
         return DescribedView(view, header.description or [])

@@ -94,6 +94,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             readable_paths=config.readable_paths,
             account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,
+            node_memory_limit_bytes=config.memory_limit_bytes,
+            scratch_limit_bytes=config.executor_scratch_limit_bytes,
             trusted_users=None if _trusts_all_users(config) else [ADMIN_USER],
             execution_log=Path(config.execution_log) if config.execution_log else None,
         )

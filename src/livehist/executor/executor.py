@@ -27,6 +27,7 @@ from livehist.executor.prefilled_state import PrefilledStateGuard
 from livehist.executor.protocol import (
     ENVIRONMENT_FILE,
     FILES_DIRECTORY,
+    MEMORY_ERROR_EXIT_CODE,
     AssignCode,
     PacketReport,
     RunPacket,
@@ -41,6 +42,7 @@ from livehist.model.codec import Buffer, decode
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.partial import Partial
+from livehist.outputs.parts import assign_part_index
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc
 
@@ -51,13 +53,13 @@ _BATCH_SECONDS = 0.02
 
 class _PacketSum:
     def __init__(self) -> None:
-        self.clear()
-
-    def clear(self) -> None:
         self.coverage, self.accumulator = BitMap(), OutputAccumulator()
 
-    def encode(self) -> list[Buffer]:
-        return Partial(self.coverage, self.accumulator.finish_outputs()).encode(dense=True) if self.coverage else []
+    def encode(self, part_index: int) -> list[Buffer]:
+        outputs = self.accumulator.finish_outputs()
+        if part_index:
+            assign_part_index(outputs.root, part_index)
+        return Partial(self.coverage, outputs).encode(dense=True) if self.coverage else []
 
 
 def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
@@ -115,9 +117,9 @@ class Executor:
         self._prefetched_position = 0
         for position, chunk in enumerate(packet.chunks):
             started_at = time.monotonic()
+            self._status.chunk_position = position
             if position >= self._status.chunk_limit or started_at > self._status.lease_deadline:
                 break
-            self._status.chunk_position = position
             self._log_chunk_start(packet.job, chunk)
             report.usage.chunk_count += 1
             if failure := self._run_chunk(packet, position, partial, report.usage):
@@ -129,7 +131,7 @@ class Executor:
             self._collect_garbage()
         self._sources.close()
         encode_start = time.monotonic()
-        payload = partial.encode()
+        payload = partial.encode(packet.part_index)
         report.usage.merge_seconds += time.monotonic() - encode_start
         report.usage.cpu_seconds = time.process_time() - cpu_start
         with suppress(OSError, ValueError):  # The analysis may have closed the streams.
@@ -154,9 +156,7 @@ class Executor:
         try:
             self._analyze_chunk(packet.job, chunk, columns, partial, usage)
         except MemoryError:
-            partial.clear()  # A merge may have been interrupted.
-            reason = failures.describe_memory_limit(self._settings.memory_limit_bytes)
-            failure = failures.build_crash_failure(chunk, reason)
+            os._exit(MEMORY_ERROR_EXIT_CODE)  # A merge may have been interrupted.
         except BaseException as error:
             failure = failures.build_user_failure(chunk, error, str(self._files_directory))
         usage.node_bytes += columns.bytes_read

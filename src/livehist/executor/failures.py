@@ -39,8 +39,9 @@ def build_crash_failure(chunk: Chunk, reason: str) -> ChunkFailure:
     return _build_failure(chunk, FailureKind.CRASH, "the executor failed", f" {reason}")
 
 
-def describe_memory_limit(memory_limit_bytes: int) -> str:
-    return f"it exceeded the memory limit of {memory_limit_bytes >> 20} MiB"
+def build_scratch_failure(chunk: Chunk, limit_bytes: int) -> ChunkFailure:
+    details = f" its temporary files exceeded the worker's executor_scratch_limit_bytes of {limit_bytes >> 20} MiB"
+    return _build_failure(chunk, FailureKind.USER, "the analysis was stopped", details)
 
 
 def build_user_failure(chunk: Chunk, error: BaseException, files_directory: str) -> ChunkFailure:

@@ -8,6 +8,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.queries import ChunkFailure, Job, Usage
 
+MEMORY_ERROR_EXIT_CODE = 112
 READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
 
 # The contents of an executor's code directory, which belongs to one (user, code version).
@@ -30,6 +31,7 @@ class TemplateSettings(Struct, frozen=True):
     hidden_paths: list[str]
     readable_paths: list[str]
     memory_limit_bytes: int
+    scratch_limit_bytes: int
     execution_log: str | None
     account_owner: str | None  # The user whose analyses may read the home directory.
 
@@ -69,6 +71,7 @@ class AssignCode(Struct, frozen=True):
     """The first message to an executor. It confines itself to `code_directory` before it reads another.
 
     The executor creates `scratch_directory` for its working and temporary files, and the daemon deletes it.
+    The reply is one byte, with a descriptor of the executor's private /dev/shm if it has one.
     """
 
     code_directory: str
@@ -93,6 +96,7 @@ class RunPacket(Struct, frozen=True, array_like=True, tag=True):
     job: Job
     chunks: list[Chunk]
     locations: list[FileLocation | None]
+    part_index: int = 0  # If the only chunk has the entry range of one part of a split chunk.
 
 
 class PacketReport(Struct, frozen=True, array_like=True):

@@ -17,14 +17,13 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
-import psutil
-
 from livehist.executor import numba_cache, protocol, warm_up
 from livehist.executor.executor import Executor
 from livehist.executor.object_graph import LibraryObjects
 from livehist.system import access_rules, isolation
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc, set_parent_death_signal
+from livehist.system.mapping_limit import limit_mapping_size
 
 _NICE_INCREMENT = 10
 _MAX_DESCRIPTOR_COUNT = 16
@@ -38,11 +37,12 @@ def _kill_process_group(pid: int) -> None:
     os.kill(pid, signal.SIGKILL)
 
 
-def _limit_resources(memory_limit_bytes: int) -> None:
-    data_limit = psutil.Process().memory_info().data + memory_limit_bytes
-    if (inherited_limit := resource.getrlimit(resource.RLIMIT_DATA)[1]) != resource.RLIM_INFINITY:
-        data_limit = min(data_limit, inherited_limit)
-    resource.setrlimit(resource.RLIMIT_DATA, (data_limit, data_limit))
+def _limit_resources(memory_limit_bytes: int, file_limit_bytes: int) -> None:
+    """Both limits end the process by a signal. The daemon enforces the totals."""
+    limit_mapping_size(memory_limit_bytes)
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    with suppress(ValueError):  # The inherited limit is lower.
+        resource.setrlimit(resource.RLIMIT_FSIZE, (file_limit_bytes, file_limit_bytes))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 
@@ -139,6 +139,7 @@ class Template:
                 packet_channel.send(protocol.SpareReady())
             assignment = packet_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment)
+            self._send_shared_memory_directory(packet_channel)
             Executor(
                 self._settings, assignment, status, read_channels, self._library_objects, self._log_descriptor
             ).serve_packets(packet_channel)
@@ -149,7 +150,6 @@ class Template:
 
     def _confine_executor(self, assignment: protocol.AssignCode) -> None:
         settings = self._settings
-        _limit_resources(settings.memory_limit_bytes)
         numba_directory = Path(assignment.code_directory, protocol.NUMBA_DIRECTORY)
         tempfile.tempdir = os.path.join(assignment.scratch_directory, protocol.TEMPORARY_DIRECTORY)
         os.makedirs(tempfile.tempdir)
@@ -160,8 +160,15 @@ class Template:
             writable_paths=[assignment.scratch_directory, str(numba_directory)],
         )
         isolation.isolate_process(self._mechanisms, rules)
+        log_bytes = 0 if self._log_descriptor is None else os.fstat(self._log_descriptor).st_size
+        _limit_resources(settings.memory_limit_bytes, settings.scratch_limit_bytes + log_bytes)
         set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
         numba_cache.set_cache_directory(numba_directory)
+
+    def _send_shared_memory_directory(self, channel: BlockingChannel) -> None:
+        is_private = isolation.MOUNT_NAMESPACE in self._mechanisms
+        descriptors = [os.open(access_rules.SHARED_MEMORY_DIRECTORY, os.O_RDONLY)] if is_private else []
+        socket.send_fds(channel.socket, [b"\0"], descriptors)
 
     def _kill_executor(self, pid: int, wait_seconds: float) -> int | None:
         # The kernel keeps the exit status of a process that is exiting already.

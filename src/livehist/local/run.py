@@ -23,10 +23,11 @@ from livehist.errors import IncompleteResultError, OutputError, QueryFailedError
 from livehist.executor.environment import Variables, attach_environment
 from livehist.executor.protocol import FileLocation, RunPacket
 from livehist.local.files import Patterns, describe_datasets, locate_file, parse_paths
+from livehist.local.splits import assign_splits
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, Chunk, ChunkPlan
 from livehist.model.files import is_url
 from livehist.model.queries import FailureKind, Job, QueryInfo, QueryOptions, Status, Usage
-from livehist.model.view import View
+from livehist.model.view import Split, View
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
@@ -66,6 +67,9 @@ class _LocalPool:
 
     def run_packet(self, packet: RunPacket) -> PacketResult:
         return self._run_coroutine(self._pool.run_located_packet(packet))
+
+    def set_splits(self, job_id: str, splits: Mapping[int, list[int]]) -> None:
+        self._loop.call_soon_threadsafe(self._pool.set_splits, job_id, splits)
 
     def end_job(self, job_id: str) -> None:
         self._loop.call_soon_threadsafe(self._pool.end_jobs, [job_id])
@@ -155,12 +159,14 @@ def run_local(
     environment: Variables | None = None,
     chunk_timeout: float = QueryOptions().chunk_timeout,
     allow_duplicates: bool = False,
+    splits: Iterable[Split] = (),
 ) -> View:
     """Run `analysis` on every chunk in sequential order, in one executor process, and return the final view.
 
     `paths` is a path, glob, URL or file list, a list of them, or a fileset. Logical names are relative to `root`.
-    `metadata` is {data set: dict}, or one dict for all data sets. The other arguments are those of `Client.submit`
-    and `Client.register_dataset`, and the errors are theirs and those of `Query.result`.
+    `metadata` is {data set: dict}, or one dict for all data sets. `splits` takes the `View.splits` of the result to
+    reproduce. The other arguments are those of `Client.submit` and `Client.register_dataset`, and the errors are
+    theirs and those of `Query.result`.
     """
     submitted_at = time.time()
     event_limit = None if max_events is None else int(max_events)
@@ -174,6 +180,7 @@ def run_local(
     plan = ChunkPlan(files_by_dataset, options.chunk_size, options.max_events, options.fraction)
     job = Job(uuid.uuid4().hex, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
     run = _LocalRun(pool, job, plan, location)
+    pool.set_splits(job.id, assign_splits(plan, splits))
     pool.artifacts_by_run[id(run)] = artifacts
     try:
         run.process_chunks()
@@ -194,7 +201,9 @@ def run_local(
         event_count=plan.count_events(run.partial.coverage),
         usage=run.usage,
     )
-    view = View(info, plan, run.partial.coverage, run.missing_chunks_by_reason, run.partial.outputs.to_user)
+    view = View(
+        info, plan, run.partial.coverage, run.missing_chunks_by_reason, run.partial.outputs.to_user, run.partial.splits
+    )
     if view.missing:
         raise IncompleteResultError(view)
     return view

@@ -1,6 +1,6 @@
 """The snapshot of a query that users see."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -27,6 +27,15 @@ class MissingRange(NamedTuple):
     reason: str
 
 
+class Split(NamedTuple):
+    """A chunk of `file` did not fit in memory, so a new call of the analysis began at `entry`."""
+
+    dataset: str
+    file: str
+    entry: int
+    fingerprint: str  # Identifies the file under any name.
+
+
 class View:
     """An immutable snapshot: `outputs` holds each event of `coverage` exactly once, and no other event.
 
@@ -40,6 +49,7 @@ class View:
         covered_chunks: BitMap,
         missing_chunks_by_reason: Mapping[str, BitMap],
         build_outputs: Callable[[], Any],
+        splits_by_chunk: Mapping[int, Iterable[int]] | None = None,
     ) -> None:
         self.info = info
         self.sequence = info.sequence
@@ -50,6 +60,7 @@ class View:
         self._covered_chunks = covered_chunks
         self._missing_chunks_by_reason = missing_chunks_by_reason
         self._build_outputs = build_outputs
+        self._splits_by_chunk = splits_by_chunk or {}
 
     @cached_property
     def outputs(self) -> Any:
@@ -66,6 +77,16 @@ class View:
             MissingRange(*fields, reason)
             for reason, chunks in self._missing_chunks_by_reason.items()
             for fields in self._plan.list_ranges(chunks)
+        )
+
+    @cached_property
+    def splits(self) -> list[Split]:
+        """`run_local(splits=view.splits)` repeats these, and then gives the same bits."""
+        chunks = self._plan.build_chunks(BitMap(self._splits_by_chunk))
+        return sorted(
+            Split(chunk.dataset, chunk.file.name, entry, chunk.file.fingerprint.hex())
+            for chunk in chunks
+            for entry in self._splits_by_chunk[chunk.index]
         )
 
     @cached_property

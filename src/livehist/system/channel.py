@@ -105,6 +105,11 @@ class AsyncChannel:
         message = decode(await self.receive_bytes(message_size), message_type)
         return message, payload_size
 
+    async def receive_descriptor(self) -> int | None:
+        """Receive one byte, and return the file descriptor that it carries, if any."""
+        await self._wait_until_ready(is_writing=False)
+        return next(iter(socket.recv_fds(self.socket, 1, 1)[1]), None)
+
     def is_idle(self) -> bool:
         """Return whether the peer is connected and has sent nothing."""
         try:

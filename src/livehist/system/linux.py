@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import time
 from typing import Any
 
 _MFD_CLOEXEC = 1
@@ -34,3 +35,11 @@ def set_parent_death_signal(signal_number: int, parent_pid: int) -> None:
 def create_memory_file(name: str) -> int:
     """Return the descriptor of a new anonymous file."""
     return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
+
+
+def measure_process_time(pid: int) -> float:
+    """Like `time.process_time` for another process. /proc has a resolution of only 10 ms."""
+    clock = ctypes.c_int()
+    if error_number := libc.clock_getcpuclockid(pid, ctypes.byref(clock)):
+        raise OSError(error_number, os.strerror(error_number))
+    return time.clock_gettime(clock.value)

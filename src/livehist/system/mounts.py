@@ -19,8 +19,8 @@ _OCTAL_ESCAPE = re.compile(r"\\([0-7]{3})")
 DEVICES = [Path(path) for pattern in _DEVICE_PATTERNS for path in glob.glob(f"/dev/{pattern}")]
 
 
-def _mount(source: str, target: Path, flags: int, file_system: str = "none") -> None:
-    call_libc("mount", os.fsencode(source), bytes(target), file_system.encode(), flags, None)
+def _mount(source: str, target: Path, flags: int, file_system: str = "none", options: bytes | None = None) -> None:
+    call_libc("mount", os.fsencode(source), bytes(target), file_system.encode(), flags, options)
 
 
 def _enter_namespaces() -> None:
@@ -69,7 +69,7 @@ def apply_mount_rules(rules: Rules) -> None:
         if access is not Access.HIDDEN:
             _bind_descriptor(descriptors[path], path)
         elif path.is_dir():
-            _mount("tmpfs", path, 0, "tmpfs")
+            _mount("tmpfs", path, 0, "tmpfs", b"size=100%")  # The memory limit applies, not the default of 50%.
         elif path.exists():
             _mount(os.devnull, path, _MS_BIND)
     for name, target in _TARGET_BY_DEVICE_LINK.items():

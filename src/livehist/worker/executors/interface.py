@@ -22,21 +22,40 @@ class PacketResult:
     """`partial` covers the chunks that succeeded. A chunk neither in it nor in `failures` is simply issued again.
 
     `usage` counts every byte read as `node_bytes`; the worker knows the origin and reassigns them.
+    `is_oversized` says that the last failure is that of a chunk which does not fit in memory.
     """
 
     partial: Partial | None = None
     failures: list[ChunkFailure] = field(default_factory=list)
     usage: Usage = field(default_factory=Usage)
     printed_text: str = ""
+    is_oversized: bool = False
 
 
 class Executors(Protocol):
-    async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
-        """Run `chunks` in one executor. The caller runs at most one packet per slot at a time.
+    async def run_packet(
+        self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0
+    ) -> PacketResult:
+        """Run some or all of `chunks`. The caller has at most one unsuspended run per slot at a time.
 
         Each chunk is read from `chunk.file.replicas[0]`: a URL, a storage root of this node, or a storage root
         that `servers` maps to the address of a file service. Cancellation frees the slot promptly.
         """
+
+    async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
+        """Return once the bytes that `chunk` is expected to read are on this node. Never raises."""
+
+    def truncate_run(self, run_id: int) -> BitMap:
+        """End the run after its current chunk, or its first. Return the chunks that it will now not start."""
+
+    def suspend_run(self, run_id: int) -> None:
+        """Stop the run's executor, its `chunk_timeout` and its slot time, in any phase. An unknown ID is ignored."""
+
+    def resume_run(self, run_id: int) -> None:
+        """Undo `suspend_run` as soon as the lease is valid."""
+
+    def measure_cpu_seconds(self, run_id: int) -> float:
+        """Return the run's CPU time so far, or 0 for an unknown ID."""
 
     def shorten_packet(self) -> None:
         """End the running packet that has the most chunks left, if any, after its current chunk."""

@@ -9,9 +9,10 @@ import os
 import resource
 import shutil
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Container, Coroutine, Iterable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -26,11 +27,16 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
+from livehist.system.memory import list_pids_by_group
 from livehist.tasks import run_all
 from livehist.transport.interface import Network
+from livehist.worker.executors.bisection import Splits, run_with_bisection
 from livehist.worker.executors.code_store import CodeKey, CodeStore
 from livehist.worker.executors.interface import FetchArtifacts, PacketResult
+from livehist.worker.executors.memory_budget import MemoryBudget, Termination
+from livehist.worker.executors.node_memory import WorkerMemory
 from livehist.worker.executors.processes import ExecutorProcess, ReadHandler, TemplateProcess
+from livehist.worker.executors.runs import Run
 from livehist.worker.executors.spares import SpareExecutors
 from livehist.worker.executors.supervision import PacketSupervisor
 from livehist.worker.executors.transfer_limit import TransferLimit
@@ -42,7 +48,8 @@ T = TypeVar("T")
 MAX_IDLE_SECONDS = 600.0
 MAX_UNTRIMMED_SECONDS = 60.0
 SPARE_DELAY_SECONDS = 1.0  # A spare is replaced only after this long without packets, so that it delays none.
-_COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template do not raise its resident size.
+SCAN_INTERVAL_SECONDS = 0.5
+MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 64 << 20, 8 << 30
 _RETRY_DELAY_SECONDS = 0.5
 
 
@@ -51,12 +58,24 @@ class _JobKey(NamedTuple):
     code_key: CodeKey
 
 
+def _build_job_key(job: Job) -> _JobKey:
+    return _JobKey(job.id, (job.user, job.code))
+
+
+@dataclass
+class _MemoryHistory:
+    """What a job's earlier packets on this node have needed."""
+
+    expected_bytes: int = 0
+    splits: Splits = field(default_factory=lambda: defaultdict(list))
+
+
 class ExecutorPool:
     """Implements `Executors`. An executor serves one job, so none of its state outlives the query.
 
-    `memory_limit_bytes` bounds what one executor allocates. An executor that retains half of that is recycled, and
-    the idle ones together retain at most half of that per slot. If the kernel cannot confine executors, only
-    `trusted_users` may run analyses; None trusts everyone.
+    `memory_limit_bytes` bounds what one executor allocates, and `scratch_limit_bytes` its temporary files. An executor
+    that retains half of either is recycled. `node_memory_limit_bytes` bounds the whole worker. If the kernel cannot
+    confine executors, only `trusted_users` may run analyses; None trusts everyone.
     """
 
     def __init__(
@@ -70,6 +89,8 @@ class ExecutorPool:
         scratch_directory: str | Path,
         hidden_paths: Sequence[str],
         memory_limit_bytes: int,
+        node_memory_limit_bytes: int | None = None,
+        scratch_limit_bytes: int | None = None,
         execution_log: Path | None = None,
         idle_executors_per_slot: int = 64,
         trusted_users: Container[str] | None = None,
@@ -87,11 +108,14 @@ class ExecutorPool:
         code_root = Path(scratch_directory).resolve() / "code"
         self._code_store = CodeStore(code_root, fetch_artifacts)
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
+        self._memory = WorkerMemory(node_memory_limit_bytes, slot_count, self._evict_idle_executor)
+        self._budget = MemoryBudget(self._memory, min(memory_limit_bytes, self._memory.max_executor_bytes))
         self._settings = TemplateSettings(
             node_name,
             hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root)],
             readable_paths=[path for path in (*root_paths, *readable_paths) if path is not None and not is_url(path)],
-            memory_limit_bytes=memory_limit_bytes,
+            memory_limit_bytes=self._budget.executor_limit_bytes,
+            scratch_limit_bytes=scratch_limit_bytes or _compute_scratch_limit(code_root.parent, slot_count),
             execution_log=None if execution_log is None else os.path.abspath(execution_log),
             account_owner=account_owner,
         )
@@ -103,8 +127,8 @@ class ExecutorPool:
         self._last_used_at = -math.inf
         self._unawaited_starts: dict[asyncio.Task[ExecutorProcess], _JobKey] = {}
         self._release_waiters: dict[asyncio.Future[None], _JobKey] = {}
-        self._busy: dict[ExecutorProcess, RunPacket] = {}
-        self._running_keys: Counter[_JobKey] = Counter()
+        self._runs: list[Run] = []
+        self._history_by_job_id: defaultdict[str, _MemoryHistory] = defaultdict(_MemoryHistory)
         self._lease_deadline = math.inf
         self._tasks: set[asyncio.Task[Any]] = set()
 
@@ -125,6 +149,7 @@ class ExecutorPool:
         if self.isolation is None and self._has_secrets:
             logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
         self._start_task(self._expire_idle_executors())
+        self._start_task(self._scan_resources())
         self._start_task(self._replace_spares())
 
     async def close(self) -> None:
@@ -139,26 +164,48 @@ class ExecutorPool:
 
     def set_lease_deadline(self, deadline: float) -> None:
         self._lease_deadline = deadline
-        for executor in self._busy:
-            executor.status.lease_deadline = deadline
+        self._update_executors()
 
     def list_job_ids(self) -> list[str]:
-        return sorted({key.job_id for key in self._idle.values()})
+        return sorted({key.job_id for key in self._idle.values()}.union(self._history_by_job_id))
+
+    def set_splits(self, job_id: str, splits: Mapping[int, list[int]]) -> None:
+        """Split the job's chunks at these entries, whether or not they fit in memory."""
+        self._history_by_job_id[job_id].splits.update(splits)
 
     def end_jobs(self, job_ids: Container[str]) -> None:
+        for job_id in [job_id for job_id in self._history_by_job_id if job_id in job_ids]:
+            del self._history_by_job_id[job_id]
         for executor in [executor for executor, key in self._idle.items() if key.job_id in job_ids]:
             del self._idle[executor]
             self._discard_executor(executor)
 
     def shorten_packet(self) -> None:
-        self._shorten_longest_packet(self._busy)
+        _truncate_longest_run(self._runs)
 
     def release_chunks(self, job_id: str, chunks: BitMap) -> BitMap:
-        return self._shorten_longest_packet(
-            item for item, packet in self._busy.items() if packet.job.id == job_id and packet.chunks[0].index in chunks
+        return _truncate_longest_run(
+            run for run in self._runs if run.job.id == job_id and run.ranges[0].index in chunks
         )
 
-    async def run_packet(self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str]) -> PacketResult:
+    def truncate_run(self, run_id: int) -> BitMap:
+        return run.truncate_chunks() if (run := self._find_run(run_id)) else BitMap()
+
+    def suspend_run(self, run_id: int) -> None:
+        self._set_suspended(run_id, True)
+
+    def resume_run(self, run_id: int) -> None:
+        self._set_suspended(run_id, False)
+
+    def measure_cpu_seconds(self, run_id: int) -> float:
+        return run.measure_cpu_seconds() if (run := self._find_run(run_id)) else 0.0
+
+    async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
+        pass
+
+    async def run_packet(
+        self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0
+    ) -> PacketResult:
         packet, unreadable = RunPacket(job, [], []), []
         for chunk in sorted(chunks, key=operator.attrgetter("rank")):  # See `OutputAccumulator`.
             try:
@@ -167,65 +214,116 @@ class ExecutorPool:
             except LivehistError as error:
                 unreadable.append(failures.build_read_failure(chunk, error))
         read_handler = functools.partial(self._read_remote, {chunk.index: chunk for chunk in chunks}, servers)
-        result = await self.run_located_packet(packet, read_handler) if packet.chunks else PacketResult()
+        result = await self.run_located_packet(packet, read_handler, run_id) if packet.chunks else PacketResult()
         result.failures += unreadable
         return result
 
-    async def run_located_packet(self, packet: RunPacket, read_handler: ReadHandler | None = None) -> PacketResult:
+    async def run_located_packet(
+        self, packet: RunPacket, read_handler: ReadHandler | None = None, run_id: int = 0
+    ) -> PacketResult:
         """Like `run_packet`, for files whose locations the caller has resolved."""
-        started_at = time.monotonic()
-        key = _JobKey(packet.job.id, (packet.job.user, packet.job.code))
-        self._running_keys[key] += 1
+        history = self._history_by_job_id[packet.job.id]
+        self._runs.append(run := Run(run_id, packet, history.expected_bytes))
         try:
-            try:
-                executor = await self._acquire_executor(key)
-            except (LivehistError, OSError) as error:
-                return await _report_startup_error(packet.chunks[0], error)
-            startup_seconds = time.monotonic() - started_at
-            executor.read_handler = read_handler
-            result = await self._supervise_packet(executor, key, packet)
+            run_ranges = functools.partial(self._run_ranges, run, read_handler)
+            result = await run_with_bisection(packet.chunks, history.splits, run_ranges)
         finally:
-            self._running_keys -= Counter([key])
+            self._runs.remove(run)
             self._last_used_at = time.monotonic()
-        if executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0:
-            return await self.run_located_packet(packet, read_handler)  # It died while idle: no chunk is at fault.
-        result.usage.startup_seconds += startup_seconds
-        result.usage.slot_seconds = time.monotonic() - started_at
+        history.expected_bytes = max(run.reservation.peak_bytes, history.expected_bytes // 2)
+        run.record_times(result.usage)
         return result
 
-    async def _supervise_packet(self, executor: ExecutorProcess, key: _JobKey, packet: RunPacket) -> PacketResult:
-        memory_limit_bytes = self._settings.memory_limit_bytes
-        executor.status.lease_deadline = self._lease_deadline
-        executor.status.chunk_limit = len(packet.chunks)
-        executor.packet_count += 1
-        self._busy[executor] = packet
-        if executor.is_trimmed or executor.packet_count == 1:
+    async def _run_ranges(
+        self, run: Run, read_handler: ReadHandler | None, ranges: list[Chunk], part_index: int
+    ) -> PacketResult:
+        """Run `ranges` in one executor, and again in another after each eviction."""
+        run.ranges = ranges.copy()
+        while True:
+            try:
+                await self._wait_for_memory(run)
+            except UnavailableError as error:
+                return await _report_startup_error(ranges[0], error)
+            with self._budget.hold_reservation(run.reservation):
+                started_at = time.monotonic()
+                try:
+                    executor = await self._acquire_executor(_build_job_key(run.job))
+                except (LivehistError, OSError) as error:
+                    return await _report_startup_error(ranges[0], error)
+                startup_seconds = time.monotonic() - started_at
+                executor.read_handler = read_handler
+                supervisor = PacketSupervisor(
+                    executor, run.build_packet(part_index), self._settings, self._transfer_limit
+                )
+                result = await self._supervise_packet(run, executor, supervisor)
+            is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
+            has_died_idle = executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0
+            if not (is_evicted or has_died_idle):
+                result.usage.startup_seconds += startup_seconds
+                return result
+
+    async def _wait_for_memory(self, run: Run) -> None:
+        await run.wait_until_resumed()
+        if not self._budget.can_admit(run.reservation):
+            run.is_waiting_for_memory = True
+            try:
+                self._update_executors()
+                await self._budget.wait_for_admission(run.reservation)
+            finally:
+                run.is_waiting_for_memory = False
+                self._update_executors()
+
+    async def _supervise_packet(
+        self, run: Run, executor: ExecutorProcess, supervisor: PacketSupervisor
+    ) -> PacketResult:
+        if executor.is_trimmed or not executor.packet_count:
             executor.is_trimmed = False
             self._trim_idle_executors()
         is_reusable = False
         try:
-            result = await PacketSupervisor(executor, packet, memory_limit_bytes, self._transfer_limit).run_packet()
+            with run.attach_executor(executor):
+                run.reservation.executor = supervisor
+                self._budget.enforce_limits()
+                self._update_executors()
+                result = await supervisor.run_packet()
             has_failed = any(failure.kind is not FailureKind.READ for failure in result.failures)
-            is_reusable = not has_failed and executor.is_alive and executor.measure_growth() < memory_limit_bytes // 2
+            is_reusable = not has_failed and executor.is_alive and not self._retains_too_much(executor)
             return result
         finally:
-            del self._busy[executor]
             executor.read_handler, executor.last_used_at = None, time.monotonic()
             if is_reusable:
-                self._idle[executor] = key
-                self._evict_idle_executors()
+                self._idle[executor] = key = _build_job_key(run.job)
+                while len(self._idle) > self._max_idle_count:
+                    self._evict_idle_executor()
                 if release := _pop_last(self._release_waiters, key):
                     release.set_result(None)
             else:
                 self._discard_executor(executor)
 
-    def _shorten_longest_packet(self, executors: Iterable[ExecutorProcess]) -> BitMap:
-        """End the packet with the most unstarted chunks after its current one, and return those chunks."""
-        executor = max(executors, key=lambda item: item.status.chunk_limit - item.status.chunk_position, default=None)
-        if executor is None:
-            return BitMap()
-        limit = executor.status.chunk_limit = max(executor.status.chunk_position, 0) + 1
-        return BitMap(chunk.index for chunk in self._busy[executor].chunks[limit:])
+    def _retains_too_much(self, executor: ExecutorProcess) -> bool:
+        return (
+            2 * executor.measure_memory() >= self._settings.memory_limit_bytes
+            or 2 * executor.scratch_bytes >= self._settings.scratch_limit_bytes
+        )
+
+    def _find_run(self, run_id: int) -> Run | None:
+        return next((run for run in self._runs if run.id == run_id), None)
+
+    def _set_suspended(self, run_id: int, is_suspended: bool) -> None:
+        if run := self._find_run(run_id):
+            run.set_suspended(is_suspended)
+            self._update_executors()
+
+    def _update_executors(self) -> None:
+        """Apply the lease and the suspensions. A run that waits for memory lends its core to those that hold some."""
+        has_idle_core = any(run.is_waiting_for_memory and not run.is_suspended for run in self._runs)
+        for run in self._runs:
+            if run.executor is not None:
+                run.executor.status.lease_deadline = self._lease_deadline
+                if run.is_suspended and not has_idle_core:
+                    run.executor.set_stopped(True)
+                elif time.monotonic() < self._lease_deadline:
+                    run.executor.set_stopped(False)
 
     def _locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
         replica = chunk.file.replicas[0]
@@ -279,10 +377,15 @@ class ExecutorPool:
         if self.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
             raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
         directory = await self._code_store.get_directory(key.code_key)
-        keys_in_use = (key, *self._running_keys, *self._idle.values())
+        keys_in_use = (key, *(_build_job_key(run.job) for run in self._runs), *self._idle.values())
         await self._code_store.evict_directories({item.code_key for item in keys_in_use})
         executor = await self._spares.take_executor(await self._get_template(), directory.libraries)
-        await executor.assign_code(directory.path, user)
+        self._memory.executors.add(executor)
+        try:
+            await executor.assign_code(directory.path, user)
+        except BaseException:
+            self._discard_executor(executor)
+            raise
         self._idle[executor] = key
         return executor
 
@@ -303,20 +406,18 @@ class ExecutorPool:
         executor.close()
         self._start_task(_remove_executor(executor))
 
-    def _evict_idle_executors(self) -> None:
-        remaining_bytes = self._settings.memory_limit_bytes // 2 * self._slot_count
-        oldest_time = time.monotonic() - MAX_IDLE_SECONDS
-        for count, executor in enumerate(list(reversed(self._idle)), start=1):
-            remaining_bytes -= executor.grown_bytes + _COPIED_PAGE_BYTES
-            is_over_budget = remaining_bytes < 0 and count > self._slot_count
-            if is_over_budget or count > self._max_idle_count or executor.last_used_at < oldest_time:
-                del self._idle[executor]
-                self._discard_executor(executor)
+    def _evict_idle_executor(self) -> bool:
+        if (executor := next(iter(self._idle), None)) is not None:
+            del self._idle[executor]
+            self._discard_executor(executor)
+        return executor is not None
 
     def _trim_idle_executors(self) -> None:
         """Keep one heap per slot. A virtual machine reuses pages that were just freed far faster than it gets more."""
         oldest_time = time.monotonic() - MAX_UNTRIMMED_SECONDS
-        for count, executor in enumerate(reversed(self._idle), start=len(self._busy) + 1):
+        for count, executor in enumerate(
+            reversed(self._idle), start=sum(not run.is_suspended for run in self._runs) + 1
+        ):
             if count > self._slot_count or executor.last_used_at < oldest_time:
                 executor.trim_heap()
 
@@ -330,15 +431,26 @@ class ExecutorPool:
                 logger.warning("cannot start a spare executor: %s", error)
 
     def _is_idle(self) -> bool:
-        return not self._running_keys and time.monotonic() - self._last_used_at >= SPARE_DELAY_SECONDS
+        return not self._runs and time.monotonic() - self._last_used_at >= SPARE_DELAY_SECONDS
 
     async def _expire_idle_executors(self) -> None:
         while True:
             await asyncio.sleep(10)
-            for executor in self._idle:
-                executor.measure_growth()
+            while self._idle and next(iter(self._idle)).last_used_at < time.monotonic() - MAX_IDLE_SECONDS:
+                self._evict_idle_executor()
             self._trim_idle_executors()
-            self._evict_idle_executors()
+
+    async def _scan_resources(self) -> None:
+        """Threads and child processes can also make an idle executor grow."""
+        while True:
+            await asyncio.sleep(SCAN_INTERVAL_SECONDS)
+            if executors := list(self._memory.executors):
+                with suppress(RuntimeError):  # No thread starts while the interpreter exits.
+                    await asyncio.to_thread(_scan_executors, executors)
+                for executor in list(filter(self._retains_too_much, self._idle)):
+                    del self._idle[executor]
+                    self._discard_executor(executor)
+                self._budget.enforce_limits()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = asyncio.create_task(coroutine)
@@ -352,6 +464,25 @@ async def _remove_executor(executor: ExecutorProcess) -> None:
     if executor.scratch_directory is not None:
         with suppress(RuntimeError):  # No thread starts while the interpreter exits; `close` then deletes everything.
             await asyncio.to_thread(shutil.rmtree, executor.scratch_directory, ignore_errors=True)
+
+
+def _scan_executors(executors: Iterable[ExecutorProcess]) -> None:
+    pids_by_group = list_pids_by_group()
+    for executor in executors:
+        executor.scan_resources(pids_by_group)
+
+
+def _compute_scratch_limit(directory: Path, slot_count: int) -> int:
+    """Let the running executors together use a quarter of the free space."""
+    directory.mkdir(parents=True, exist_ok=True)
+    return min(
+        MAX_DEFAULT_SCRATCH_BYTES, max(MIN_DEFAULT_SCRATCH_BYTES, shutil.disk_usage(directory).free // (4 * slot_count))
+    )
+
+
+def _truncate_longest_run(runs: Iterable[Run]) -> BitMap:
+    counts = {run: len(run.ranges) - run.executor.status.chunk_position for run in runs if run.executor is not None}
+    return max(counts, key=counts.__getitem__).truncate_chunks() if counts else BitMap()
 
 
 def _pop_last(key_by_item: dict[T, _JobKey], key: _JobKey) -> T | None:

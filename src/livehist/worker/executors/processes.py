@@ -11,7 +11,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -25,7 +25,9 @@ from livehist.model.codec import Buffer
 from livehist.model.files import is_url
 from livehist.model.urls import strip_credentials
 from livehist.system.channel import AsyncChannel
-from livehist.system.linux import create_memory_file
+from livehist.system.disk_usage import measure_disk_usage
+from livehist.system.linux import create_memory_file, measure_process_time
+from livehist.system.memory import measure_private_bytes, measure_process_memory
 from livehist.worker.executors.reader_processes import ReaderForkServer, ReaderProcess
 
 logger = logging.getLogger(__name__)
@@ -126,12 +128,18 @@ class ExecutorProcess:
         self.output = _OutputCapture()
         self.read_handler: ReadHandler | None = None
         self.last_used_at = time.monotonic()
-        self.grown_bytes = self.packet_count = 0
+        self.packet_count = 0
+        self.is_killed = self.is_stopped = False
+        self.memory_bytes = self.scratch_bytes = 0  # As last measured.
+        self.template_bytes = 0
         self._template = template
         self._reader = ReaderProcess(template.reader_fork_server)
         self._file_by_chunk_index: dict[int, protocol.OpenFile] = {}
         self._pid: int | None = None
-        self._initial_resident_bytes = 0
+        self._is_reaped = self._is_transferring = False
+        self._child_bytes = 0
+        self._cpu_seconds = 0.0
+        self._shared_memory_descriptor: int | None = None
         self._status_descriptor = create_memory_file("livehist-status")
         os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
         self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
@@ -141,7 +149,7 @@ class ExecutorProcess:
     @property
     def is_alive(self) -> bool:
         """Only meaningful between packets."""
-        return self._pid is not None and self.channel.is_idle()
+        return not self.is_killed and self.channel.is_idle()
 
     async def start(self, libraries: frozenset[str], is_spare: bool) -> None:
         peers = [channel.peer_socket.detach() for channel in (self.channel, *self._read_channels)]
@@ -151,7 +159,7 @@ class ExecutorProcess:
         finally:
             for descriptor in descriptors:
                 os.close(descriptor)
-        self._initial_resident_bytes, self.grown_bytes = self.measure_growth(), 0
+        self.template_bytes, self.memory_bytes = self.measure_memory(), 0
         self.libraries = self._template.libraries = self._template.libraries | libraries
         if is_spare:
             await self.channel.receive(protocol.SpareReady)
@@ -160,6 +168,13 @@ class ExecutorProcess:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
         with suppress(ConnectionError):  # The first packet reports the exit.
             await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
+            self._shared_memory_descriptor = await self.channel.receive_descriptor()
+
+    def prepare_packet(self, chunk_count: int) -> None:
+        self.status.chunk_limit = chunk_count
+        self.status.chunk_position = self.status.reading_position = -1
+        self.packet_count += 1
+        self._is_transferring = False
 
     async def send_packet(self, packet: protocol.RunPacket) -> None:
         """Send `packet` without the credentials in its URLs, which only the reader process receives."""
@@ -181,24 +196,60 @@ class ExecutorProcess:
             self.is_trimmed = True
             self.channel.send_hint(protocol.TrimHeap())
 
-    def measure_growth(self) -> int:
-        """Update and return `grown_bytes`, the increase in anonymous resident memory since the fork."""
-        with suppress(FileNotFoundError, ProcessLookupError), open(f"/proc/{self._pid}/statm", "rb", 0) as file:
-            _, resident, file_backed, *_ = file.read(256).split()
-            self.grown_bytes = (int(resident) - int(file_backed)) * mmap.PAGESIZE - self._initial_resident_bytes
-        return self.grown_bytes
+    def measure_memory(self) -> int:
+        """Update and return `memory_bytes`: what the executor and its children have allocated since the fork."""
+        if self._pid is not None and (memory := measure_process_memory(self._pid)) is not None:
+            shared_bytes = memory.shared_bytes
+            if self._shared_memory_descriptor is not None:  # Its files may be mapped too, so a sum could count twice.
+                usage = os.fstatvfs(self._shared_memory_descriptor)
+                shared_bytes = max(shared_bytes, (usage.f_blocks - usage.f_bfree) * usage.f_frsize)
+            self.memory_bytes = max(0, memory.anonymous_bytes - self.template_bytes) + shared_bytes + self._child_bytes
+        return self.memory_bytes
+
+    def scan_resources(self, pids_by_group: Mapping[int, list[int]]) -> None:
+        """Measure the scratch directory and the child processes. This is slow, and may run in another thread."""
+        if self._pid is not None and self.scratch_directory is not None:
+            self.scratch_bytes = measure_disk_usage(self.scratch_directory, self._pid)
+            child_bytes = sum(map(measure_private_bytes, pids_by_group.get(self._pid, ())))
+            self._child_bytes = 0 if self.is_killed else child_bytes
+
+    def measure_cpu_seconds(self) -> float:
+        if self._pid is not None and not self._is_reaped:
+            with suppress(OSError):
+                self._cpu_seconds = measure_process_time(self._pid)
+        return self._cpu_seconds
+
+    def set_stopped(self, is_stopped: bool) -> None:
+        if is_stopped != self.is_stopped and not self._is_transferring:
+            self.is_stopped = is_stopped
+            self._send_signal(signal.SIGSTOP if is_stopped else signal.SIGCONT)
+
+    def start_transfer(self) -> None:
+        """Keep running until the next packet, since a stopped transfer would block a thread of the daemon."""
+        self.set_stopped(False)
+        self._is_transferring = True
 
     def kill(self) -> None:
-        if self._pid is not None and self._template.is_alive:
-            with suppress(ProcessLookupError):
-                os.kill(self._pid, signal.SIGKILL)
+        self.measure_cpu_seconds()
+        self.is_killed, self._child_bytes = True, 0
+        self._send_signal(signal.SIGKILL)
+        if self._shared_memory_descriptor is not None:
+            os.close(self._shared_memory_descriptor)
+            self._shared_memory_descriptor = None
+
+    def _send_signal(self, signal_number: int) -> None:
+        if self._pid is not None and not self._is_reaped and self._template.is_alive:
+            with suppress(ProcessLookupError):  # It has not created its process group yet.
+                os.kill(self._pid, signal_number)
+                os.killpg(self._pid, signal_number)
 
     async def reap(self, wait_seconds: float) -> int | None:
         """Kill the executor with its children. Return its exit code if that is known within `wait_seconds`."""
-        pid, self._pid = self._pid, None
-        if pid is not None:
+        self.kill()
+        if self._pid is not None and not self._is_reaped:
+            self._is_reaped = True
             with suppress(OSError):
-                return (await self._template.call(protocol.ReapExecutor(pid, wait_seconds))).exit_code
+                return (await self._template.call(protocol.ReapExecutor(self._pid, wait_seconds))).exit_code
         return None
 
     def close(self) -> None:

@@ -8,13 +8,14 @@ from pyroaring import BitMap
 
 from livehist.errors import ProtocolError
 from livehist.executor import failures
-from livehist.executor.protocol import PacketReport, RunPacket
+from livehist.executor.protocol import MEMORY_ERROR_EXIT_CODE, PacketReport, RunPacket, TemplateSettings
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.model.urls import strip_credentials
 from livehist.outputs.partial import Partial
 from livehist.tasks import run_in_thread_if_large
 from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.memory_budget import Termination
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
 
@@ -32,13 +33,16 @@ def _describe_exit(exit_code: int | None) -> str:
 
 
 class PacketSupervisor:
+    """Implements `ActiveExecutor`."""
+
     def __init__(
-        self, executor: ExecutorProcess, packet: RunPacket, memory_limit_bytes: int, transfer_limit: TransferLimit
+        self, executor: ExecutorProcess, packet: RunPacket, settings: TemplateSettings, transfer_limit: TransferLimit
     ) -> None:
+        self.termination: Termination | None = None
         self._transfer_limit = transfer_limit
         self._executor = executor
         self._packet = packet
-        self._memory_limit_bytes = memory_limit_bytes
+        self._settings = settings
         self._timeout = packet.job.options.chunk_timeout
         self._check_interval = min(_CHECK_INTERVAL_SECONDS, self._timeout / 4)
         self._limit_failure: ChunkFailure | None = None
@@ -49,22 +53,44 @@ class PacketSupervisor:
 
     async def run_packet(self) -> PacketResult:
         """Return the validated result. An executor that crashed, hung or broke the protocol is reaped."""
-        self._executor.status.chunk_position = self._executor.status.reading_position = -1
         try:
             result = await self._validate_result(*await self._call_executor())
         except (ConnectionError, ProtocolError) as error:
             exit_code = await asyncio.shield(self._executor.reap(_EXIT_CODE_TIMEOUT_SECONDS))
             reason = f"invalid result: {error}" if isinstance(error, ProtocolError) else _describe_exit(exit_code)
-            failure = self._limit_failure or failures.build_crash_failure(self._update_position(), reason)
-            result = PacketResult(failures=[failure], usage=Usage(chunk_count=self._position + 1))
+            result = self._build_failed_result(exit_code, reason)
         result.printed_text = self._executor.output.take_text()
+        return result
+
+    def measure_memory(self) -> int:
+        return self._executor.measure_memory()
+
+    def terminate(self, termination: Termination) -> None:
+        self.termination = termination
+        self._kill_executor()
+
+    def _kill_executor(self) -> None:
+        self._executor.kill()
+        self._executor.channel.close()  # A process in an uninterruptible read does not close its end.
+
+    def _build_failed_result(self, exit_code: int | None, reason: str) -> PacketResult:
+        chunk = self._update_position()
+        result = PacketResult(usage=Usage(chunk_count=self._position + 1))
+        if self.termination is Termination.OVERSIZED or exit_code in (-signal.SIGSYS, MEMORY_ERROR_EXIT_CODE):
+            reason = f"it exceeded the memory limit of {self._settings.memory_limit_bytes >> 20} MiB"
+            result.failures, result.is_oversized = [failures.build_crash_failure(chunk, reason)], True
+        elif exit_code == -signal.SIGXFSZ:
+            result.failures = [failures.build_scratch_failure(chunk, self._settings.scratch_limit_bytes)]
+        elif self.termination is None:
+            result.failures = [self._limit_failure or failures.build_crash_failure(chunk, reason)]
         return result
 
     async def _call_executor(self) -> tuple[PacketReport, memoryview]:
         self._schedule_check()
         try:
             await self._executor.send_packet(self._packet)
-            report, size = await self._executor.channel.receive(PacketReport, self._memory_limit_bytes)
+            report, size = await self._executor.channel.receive(PacketReport, self._settings.memory_limit_bytes)
+            self._executor.start_transfer()
             if size < MIN_LIMITED_BYTES:
                 return report, await self._executor.channel.receive_bytes(size)
             self._timer.cancel()  # The wait for other transfers does not count towards `chunk_timeout`.
@@ -86,13 +112,15 @@ class PacketSupervisor:
         return self._packet.chunks[self._position]
 
     def _check_limits(self) -> None:
+        if self._executor.is_stopped:
+            self._schedule_check()
+            return
         self._chunk_check_count += 1
         if 0 <= (position := self._executor.status.reading_position) < len(self._packet.chunks):
             self._reading_position, self._read_check_count = position, self._read_check_count + 1
         chunk = self._update_position()
-        if self._executor.measure_growth() > self._memory_limit_bytes:
-            reason = failures.describe_memory_limit(self._memory_limit_bytes)
-            self._limit_failure = failures.build_crash_failure(chunk, reason)
+        if self._executor.scratch_bytes > self._settings.scratch_limit_bytes:
+            self._limit_failure = failures.build_scratch_failure(chunk, self._settings.scratch_limit_bytes)
         elif self._chunk_check_count * self._check_interval < self._timeout:
             self._schedule_check()
             return
@@ -101,8 +129,7 @@ class PacketSupervisor:
             self._limit_failure = failures.build_read_failure(chunk, f"reading exceeded chunk_timeout={self._timeout}")
         else:
             self._limit_failure = failures.build_crash_failure(chunk, f"it exceeded chunk_timeout={self._timeout}")
-        self._executor.kill()
-        self._executor.channel.close()  # A process in an uninterruptible read does not close its end.
+        self._kill_executor()
 
     async def _validate_result(self, report: PacketReport, payload: memoryview) -> PacketResult:
         partial = await run_in_thread_if_large(len(payload), Partial.decode, payload) if payload else None

@@ -1,0 +1,105 @@
+"""Memory figures of the machine, of this process's cgroups and of single processes. Reading them needs no privilege."""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
+
+_PROCESS_MEMORY = re.compile(rb"\nRssAnon:\s*(\d+).*?\nRssShmem:\s*(\d+).*?\nVmSwap:\s*(\d+)", re.DOTALL)
+
+
+class _CgroupVersion(NamedTuple):
+    limit_file: str
+    usage_file: str
+    page_cache_fields: tuple[str, str]
+
+
+# /proc/self/cgroup names no controller for version 2.
+_VERSION_BY_CONTROLLER = {
+    "": _CgroupVersion("memory.max", "memory.current", ("active_file", "inactive_file")),
+    "memory": _CgroupVersion(
+        "memory.limit_in_bytes", "memory.usage_in_bytes", ("total_active_file", "total_inactive_file")
+    ),
+}
+
+
+class _Cgroup(NamedTuple):
+    directory: Path
+    version: _CgroupVersion
+    limit_bytes: int
+
+    def measure_available_bytes(self) -> int:
+        page_cache_bytes = _sum_fields(self.directory / "memory.stat", *self.version.page_cache_fields)
+        return self.limit_bytes - int((self.directory / self.version.usage_file).read_bytes()) + page_cache_bytes
+
+
+def _sum_fields(path: Path, *names: str) -> int:
+    words = path.read_bytes().split()
+    return sum(int(words[words.index(name.encode()) + 1]) for name in names)
+
+
+def _iter_limited_cgroups(root: Path, machine_bytes: int) -> Iterator[_Cgroup]:
+    for line in (root / "proc/self/cgroup").read_text().splitlines():
+        _, controller, name = line.split(":", 2)
+        if version := _VERSION_BY_CONTROLLER.get(controller):
+            path = PurePosixPath(name).relative_to("/")
+            for ancestor in (path, *path.parents):
+                directory = root / "sys/fs/cgroup" / controller / ancestor
+                with suppress(OSError, ValueError):  # A container hides the directory, or the limit is "max".
+                    if (limit_bytes := int((directory / version.limit_file).read_bytes())) < machine_bytes:
+                        yield _Cgroup(directory, version, limit_bytes)
+
+
+class SystemMemory:
+    """The memory that the machine and the cgroups of this process allow. `root` contains proc/ and sys/."""
+
+    def __init__(self, root: Path = Path("/")) -> None:
+        self._meminfo_path = root / "proc/meminfo"
+        machine_bytes = _sum_fields(self._meminfo_path, "MemTotal:") << 10
+        self._cgroups = list(_iter_limited_cgroups(root, machine_bytes))
+        self.total_bytes = min((cgroup.limit_bytes for cgroup in self._cgroups), default=machine_bytes)
+
+    def measure_available_bytes(self) -> int:
+        """Return what can still be allocated, counting the page cache as available."""
+        machine_bytes = _sum_fields(self._meminfo_path, "MemAvailable:") << 10
+        return min([machine_bytes, *(cgroup.measure_available_bytes() for cgroup in self._cgroups)])
+
+
+class ProcessMemory(NamedTuple):
+    """Memory that the kernel cannot drop. `anonymous_bytes` includes swap, and pages shared with a forked parent."""
+
+    anonymous_bytes: int = 0
+    shared_bytes: int = 0
+
+
+def measure_process_memory(pid: int) -> ProcessMemory | None:
+    """Return None while the process exits and the kernel is still freeing its memory, and zeros afterwards."""
+    try:
+        with open(f"/proc/{pid}/status", "rb", 0) as file:
+            status = file.read()
+    except (FileNotFoundError, ProcessLookupError):
+        return ProcessMemory()
+    if match := _PROCESS_MEMORY.search(status):
+        anonymous_bytes, shared_bytes, swap_bytes = (int(value) << 10 for value in match.groups())
+        return ProcessMemory(anonymous_bytes + swap_bytes, shared_bytes)
+    return ProcessMemory() if b"\nState:\tZ" in status else None
+
+
+def measure_private_bytes(pid: int) -> int:
+    """Return the memory that only this process has written, or 0 if it has ended or may not be inspected. Slow."""
+    with suppress(OSError, ValueError):
+        return _sum_fields(Path(f"/proc/{pid}/smaps_rollup"), "Private_Dirty:") << 10
+    return 0
+
+
+def list_pids_by_group() -> defaultdict[int, list[int]]:
+    """Return the members of each process group, without its leader."""
+    pids_by_group = defaultdict(list)
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError):
+            if (group := os.getpgid(pid)) != pid:
+                pids_by_group[group].append(pid)
+    return pids_by_group

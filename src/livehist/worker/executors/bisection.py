@@ -1,0 +1,65 @@
+"""Halves a chunk that does not fit in memory, and joins its parts under one coverage bit."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from livehist.errors import OutputError
+from livehist.executor import failures
+from livehist.model.chunks import Chunk
+from livehist.outputs.parts import MAX_PART_COUNT
+from livehist.tasks import run_in_thread_if_large
+from livehist.worker.executors.interface import PacketResult
+
+Splits = defaultdict[int, list[int]]  # The ascending entries at which each chunk is split, by chunk index.
+RunRanges = Callable[[list[Chunk], int], Awaitable[PacketResult]]  # Takes whole chunks, or one part and its index.
+
+
+async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: RunRanges) -> PacketResult:
+    """Run whole chunks, or else only the first one that needs splits. New splits are added to `splits`."""
+    if chunk := next((chunk for chunk in chunks if splits.get(chunk.index)), None):
+        return await _run_parts(chunk, splits[chunk.index], run_ranges, PacketResult())
+    result = await run_ranges(chunks, 0)
+    if result.is_oversized:
+        chunk = next(chunk for chunk in chunks if chunk.index == result.failures[-1].chunk_index)
+        if _halve_range(chunk, splits[chunk.index]):
+            result.usage.chunk_count -= 1
+            return await _run_parts(chunk, splits[chunk.index], run_ranges, result)
+    return result
+
+
+def _halve_range(part: Chunk, entries: list[int]) -> bool:
+    if part.stop - part.start < 2 or len(entries) + 1 >= MAX_PART_COUNT:
+        return False
+    bisect.insort(entries, (part.start + part.stop) // 2)
+    return True
+
+
+async def _run_parts(chunk: Chunk, entries: list[int], run_ranges: RunRanges, total: PacketResult) -> PacketResult:
+    """Add the usage and text of the parts to `total`, and give it their partial if all of them succeed."""
+    partial, part_index = None, 0
+    total.usage.chunk_count += 1
+    while part_index <= len(entries):
+        start, stop = [chunk.start, *entries, chunk.stop][part_index : part_index + 2]
+        result = await run_ranges([part := replace(chunk, start=start, stop=stop)], part_index)
+        total.usage.add(replace(result.usage, chunk_count=0))
+        total.printed_text += result.printed_text
+        total.failures = result.failures
+        if result.is_oversized and _halve_range(part, entries):
+            continue
+        if result.partial is None:
+            return total
+        if partial is None:
+            partial = result.partial
+        else:
+            try:
+                await run_in_thread_if_large(partial.byte_count, partial.outputs.merge, result.partial.outputs)
+            except OutputError as error:
+                total.failures = [failures.build_user_failure(chunk, error, "")]
+                return total
+        part_index += 1
+    assert partial is not None
+    partial.splits = {chunk.index: tuple(entries)}
+    return PacketResult(partial, [], total.usage, total.printed_text)

@@ -1,0 +1,133 @@
+"""Decides which executors start, wait or end, so that the kernel never has to. See journal/memory-budget.md."""
+
+import asyncio
+import enum
+import logging
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Protocol
+
+from livehist.errors import UnavailableError
+from livehist.tasks import get_time
+
+logger = logging.getLogger(__name__)
+
+# The next check comes before executors that fault in pages at this rate can exhaust the headroom.
+MAX_GROWTH_BYTES_PER_SECOND = 8 << 30
+MIN_CHECK_SECONDS, MAX_CHECK_SECONDS = 0.005, 0.25
+ADMISSION_TIMEOUT_SECONDS = 2.0  # Doubles with each eviction, so a packet eventually outwaits any running chunk.
+_MAX_UNEXPLAINED_EVICTION_COUNT = 2
+
+
+class Termination(enum.Enum):
+    OVERSIZED = enum.auto()  # The running chunk does not fit even alone.
+    EVICTED = enum.auto()  # The node needs the memory. No chunk is at fault.
+
+
+class NodeMemory(Protocol):
+    def measure_headroom(self) -> int:
+        """Return the bytes left in the budget once the executors that were ended have exited. May be negative."""
+
+    def has_large_partials(self) -> bool:
+        """Return whether the daemon holds more than the memory that the executor limit leaves for it."""
+
+    def evict_idle_executor(self) -> bool:
+        """End the least recently used idle executor, or return False if there is none."""
+
+
+class ActiveExecutor(Protocol):
+    def measure_memory(self) -> int: ...
+
+    def terminate(self, termination: Termination) -> None: ...
+
+
+@dataclass(eq=False)
+class Reservation:
+    """The memory of one packet, across its evictions. `executor` is None until one has been started."""
+
+    expected_bytes: int = 0
+    used_bytes: int = 0
+    peak_bytes: int = 0
+    eviction_count: int = 0
+    unexplained_eviction_count: int = 0  # Those that no other query caused.
+    executor: ActiveExecutor | None = None
+
+
+class MemoryBudget:
+    def __init__(self, node: NodeMemory, executor_limit_bytes: int) -> None:
+        self.executor_limit_bytes = executor_limit_bytes
+        self._node = node
+        self._reservations: list[Reservation] = []
+        self._timer: asyncio.TimerHandle | None = None
+
+    def can_admit(self, reservation: Reservation) -> bool:
+        """Return whether all packets can reach their expected sizes, after evicting idle executors if necessary."""
+        needed_bytes = sum(max(0, item.expected_bytes - item.used_bytes) for item in (reservation, *self._reservations))
+        # A small packet does not wait for the growth of large ones, which the next check can still evict.
+        return self._free_memory(min(needed_bytes, 2 * reservation.expected_bytes))
+
+    async def wait_for_admission(self, reservation: Reservation) -> None:
+        """Wait until `can_admit` holds or the timeout passes. Raises `UnavailableError` if no memory is left then."""
+        deadline = get_time() + ADMISSION_TIMEOUT_SECONDS * 2**reservation.eviction_count
+        while not self.can_admit(reservation) and get_time() < deadline:
+            await asyncio.sleep(10 * MIN_CHECK_SECONDS)
+        if not self._free_memory(0):
+            raise UnavailableError("the worker's memory budget is exhausted")
+
+    @contextmanager
+    def hold_reservation(self, reservation: Reservation) -> Iterator[None]:
+        """Count `reservation` toward the budget. The caller sets its `executor`, and then calls `enforce_limits`."""
+        self._reservations.append(reservation)
+        try:
+            yield
+        finally:
+            self._reservations.remove(reservation)
+            reservation.executor, reservation.used_bytes = None, 0
+
+    def enforce_limits(self) -> None:
+        """End executors until the node is within its budget, and schedule the next call while packets run."""
+        for item in self._reservations:
+            if item.executor is not None:
+                item.used_bytes = item.executor.measure_memory()
+                item.peak_bytes = max(item.peak_bytes, item.used_bytes)
+                if item.used_bytes > self.executor_limit_bytes:
+                    self._terminate_executor(item, Termination.OVERSIZED)
+        while (headroom := self._node.measure_headroom()) < 0:
+            if not (self._node.evict_idle_executor() or self._evict_active_executor()):
+                break
+        if self._timer is not None:
+            self._timer.cancel()
+        if self._reservations:
+            largest_bytes = max(item.used_bytes for item in self._reservations)
+            margin_bytes = min(headroom / len(self._reservations), self.executor_limit_bytes - largest_bytes)
+            delay = min(max(margin_bytes / MAX_GROWTH_BYTES_PER_SECOND, MIN_CHECK_SECONDS), MAX_CHECK_SECONDS)
+            self._timer = asyncio.get_running_loop().call_later(delay, self.enforce_limits)
+
+    def _free_memory(self, byte_count: int) -> bool:
+        while self._node.measure_headroom() < byte_count:
+            if not self._node.evict_idle_executor():
+                return False
+        return True
+
+    def _evict_active_executor(self) -> bool:
+        """End the largest one. Each eviction halves a packet's weight, so every packet eventually finishes."""
+        if not (candidates := [item for item in self._reservations if item.executor is not None]):
+            return False
+        victim = max(candidates, key=lambda item: item.used_bytes >> item.eviction_count)
+        # Other programs, or memory that cannot be attributed to the executor, leave less than `executor_limit_bytes`.
+        is_alone = len(candidates) == 1 and not self._node.has_large_partials()
+        if is_alone and victim.unexplained_eviction_count == _MAX_UNEXPLAINED_EVICTION_COUNT:
+            self._terminate_executor(victim, Termination.OVERSIZED)
+        else:
+            victim.eviction_count += 1
+            victim.unexplained_eviction_count += is_alone
+            victim.expected_bytes = min(2 * victim.peak_bytes, self.executor_limit_bytes)
+            self._terminate_executor(victim, Termination.EVICTED)
+        return True
+
+    def _terminate_executor(self, reservation: Reservation, termination: Termination) -> None:
+        assert reservation.executor is not None
+        logger.info("ending an executor that uses %d MiB: %s", reservation.used_bytes >> 20, termination.name.lower())
+        reservation.executor.terminate(termination)
+        reservation.executor, reservation.used_bytes = None, 0

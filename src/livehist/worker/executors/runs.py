@@ -1,0 +1,82 @@
+"""The state of one call of `run_packet`, which may use several executors in turn."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from pyroaring import BitMap
+
+from livehist.executor.protocol import RunPacket
+from livehist.model.chunks import Chunk
+from livehist.model.queries import Usage
+from livehist.worker.executors.memory_budget import Reservation
+from livehist.worker.executors.processes import ExecutorProcess
+
+
+class Run:
+    """`ranges` are the chunks, or the one part of a chunk, that the current or next executor is given."""
+
+    def __init__(self, run_id: int, packet: RunPacket, expected_bytes: int) -> None:
+        self.id = run_id
+        self.job = packet.job
+        self.ranges: list[Chunk] = packet.chunks.copy()
+        self.reservation = Reservation(expected_bytes)
+        self.is_waiting_for_memory = False
+        self.executor: ExecutorProcess | None = None
+        self._location_by_index = dict(zip((chunk.index for chunk in packet.chunks), packet.locations, strict=True))
+        self.held_chunks = BitMap(self._location_by_index)
+        self._resumed = asyncio.Event()
+        self._resumed.set()
+        self._resumed_at = time.monotonic()
+        self._slot_seconds = self._cpu_seconds = 0.0
+
+    @property
+    def is_suspended(self) -> bool:
+        return not self._resumed.is_set()
+
+    def set_suspended(self, is_suspended: bool) -> None:
+        self._slot_seconds, self._resumed_at = self._measure_slot_seconds(), time.monotonic()
+        (self._resumed.clear if is_suspended else self._resumed.set)()
+
+    async def wait_until_resumed(self) -> None:
+        await self._resumed.wait()
+
+    def build_packet(self, part_index: int) -> RunPacket:
+        locations = [self._location_by_index[chunk.index] for chunk in self.ranges]
+        return RunPacket(self.job, self.ranges.copy(), locations, part_index)
+
+    @contextmanager
+    def attach_executor(self, executor: ExecutorProcess) -> Iterator[None]:
+        executor.prepare_packet(len(self.ranges))
+        self.executor = executor
+        self._cpu_seconds -= executor.measure_cpu_seconds()
+        try:
+            yield
+        finally:
+            self._cpu_seconds, self.executor = self.measure_cpu_seconds(), None
+
+    def truncate_chunks(self) -> BitMap:
+        """End after the current chunk, and return the chunks that will not run."""
+        count = 1
+        if self.executor is not None:
+            # The executor writes its position before it reads the limit, so it starts no chunk beyond this position.
+            self.executor.status.chunk_limit = 1
+            count = max(self.executor.status.chunk_position, 0) + 1
+        del self.ranges[count:]
+        released = self.held_chunks - BitMap(chunk.index for chunk in self.ranges)
+        self.held_chunks -= released
+        return released
+
+    def record_times(self, usage: Usage) -> None:
+        """Include the CPU time of killed executors. An executor's own timers cannot exclude a suspension."""
+        usage.slot_seconds, usage.cpu_seconds = self._measure_slot_seconds(), self.measure_cpu_seconds()
+        usage.startup_seconds = min(usage.startup_seconds, usage.slot_seconds)
+        usage.read_seconds = min(usage.read_seconds, usage.slot_seconds)
+        usage.merge_seconds = min(usage.merge_seconds, usage.slot_seconds)
+
+    def _measure_slot_seconds(self) -> float:
+        return self._slot_seconds + (0.0 if self.is_suspended else time.monotonic() - self._resumed_at)
+
+    def measure_cpu_seconds(self) -> float:
+        return self._cpu_seconds + (0.0 if self.executor is None else self.executor.measure_cpu_seconds())

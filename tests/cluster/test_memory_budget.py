@@ -1,0 +1,29 @@
+"""Chunks that do not fit in a worker's memory, through a cluster and `run_local`."""
+
+import numpy as np
+import pytest
+import uproot
+
+import livehist
+from livehist.errors import InvalidRequestError
+
+
+def process_events(events):
+    np.empty(100 << 20 if len(events) < 6 or events.x[0] < 20 else 3 << 30, np.uint8)
+    return {"x": events.x.tolist(), "sum": np.sum(np.sqrt(events.x)), "random": [np.random.random()]}
+
+
+def test_split_chunks_count_once_and_run_local_repeats_them(tmp_path):
+    with uproot.recreate(path := tmp_path / "events.root") as file:
+        file.mktree("Events", {"x": np.float32}).extend({"x": np.arange(40.0)})
+    settings = {"worker": {"memory_limit_bytes": 2 << 30}}
+    with livehist.LocalCluster({"cern": tmp_path}, workers_per_site=1, node_settings=settings) as cluster:
+        client = cluster.connect()
+        client.register_dataset("sample", [path.name])
+        view = client.submit(process_events, "sample", chunk_size=20).result(timeout=120)
+    assert [split[:3] for split in view.splits] == [("sample", "events.root", entry) for entry in (25, 30, 35)]
+    assert (view.outputs["x"], len(set(view.outputs["random"]))) == (list(range(40)), 5)
+    local_view = livehist.run_local(process_events, path, chunk_size=20, splits=view.splits)
+    assert (local_view.outputs, len(local_view.splits)) == (view.outputs, 3)
+    with pytest.raises(InvalidRequestError, match="splits must be"):
+        livehist.run_local(process_events, path, splits=[25])
