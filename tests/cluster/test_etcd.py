@@ -167,6 +167,21 @@ async def test_follower_takes_over_when_the_leader_and_the_etcd_leader_hang(tmp_
 
 
 @run_in_event_loop
+async def test_etcd_leadership_follows_the_leading_master(tmp_path, monkeypatch):
+    monkeypatch.setattr("livehist.storage.etcd.leadership._CHECK_INTERVAL_SECONDS", 0.1)
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        name = "b" if await wait_until(cluster.find_leader) == "a" else "a"
+        fenced = await Election(cluster.create_store(name), name, f"{name}:1", False).acquire()
+
+        async def is_colocated():
+            return await cluster.find_leader() == name
+
+        await wait_until(is_colocated)
+        await fenced.commit({"key": b"1"})
+
+
+@run_in_event_loop
 async def test_two_members_recover_from_a_crash_of_all_three(tmp_path):
     async with EtcdCluster(tmp_path) as cluster, cluster.generate_load():
         member_ids = await cluster.bootstrap_members()

@@ -101,6 +101,21 @@ def test_commit_of_a_large_result_waits_for_the_watching_client(cluster):
     assert query.wait_for_view(after_sequence=view.sequence + 1).event_count > view.event_count
 
 
+def test_three_hundred_queries_run_at_once(cluster):
+    client = cluster.connect()
+    cluster.partition_site("fnal")
+    for _ in range(300):
+        client.submit(len, "dy")
+    assert [info.status for info in client.get_cluster_status().queries] == ["running"] * 300
+
+
+def test_job_starts_before_its_submission_is_saved_and_commits_afterwards(cluster):
+    query = cluster.connect().submit(build_analysis(0), "dy")
+    check_result(query)
+    events = [event for _, event in query.get_timeline()]
+    assert events.index("first grant") < events.index("submission saved") < events.index("first view")
+
+
 def test_queries_beyond_the_memory_limit_are_queued(tmp_path):
     generate_dataset({"cern": tmp_path}, "dy", file_count=1, event_count=EVENT_COUNT)
     with livehist.LocalCluster({"cern": tmp_path}, node_settings={"master": {"memory_limit_bytes": 1}}) as cluster:
