@@ -13,6 +13,7 @@ _MODULE_BY_NAME = {
     "run_local": "livehist.local.run",
     "jit": "livehist.compiled.decorator",
     "show": "livehist.web.widget",
+    "fill_variations": "livehist.outputs.fills.variations",
     "Column": "livehist.outputs.column",
     "Max": "livehist.outputs.extrema",
     "Min": "livehist.outputs.extrema",

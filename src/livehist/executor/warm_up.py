@@ -13,9 +13,16 @@ from livehist.events import reader
 from livehist.executor.protocol import MODULES_BY_LIBRARY
 from livehist.fast_awkward.patches import install_fast_paths
 from livehist.outputs import partial
+from livehist.outputs.fills.patches import install_fast_fills
 from livehist.outputs.tree import Outputs
 
-_PRELOADED_MODULES = ("livehist.compiled.decorator", "uproot", "vector", "vector.backends.awkward")
+_PRELOADED_MODULES = (
+    "livehist.compiled.decorator",
+    "livehist.outputs.fills.variations",
+    "uproot",
+    "vector",
+    "vector.backends.awkward",
+)
 _SPARE_HEAP_BYTES = 32 << 20
 
 
@@ -30,6 +37,7 @@ def warm_up_libraries() -> None:
     for name in _PRELOADED_MODULES:
         importlib.import_module(name)
     install_fast_paths()
+    install_fast_fills()
     reader.warm_up()
     partial.warm_up()
     _run_sample_packet()

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Annotated, Any, Literal, NamedTuple, Self
 
 import numpy as np
@@ -104,7 +104,11 @@ class HistogramNode(Node):
                     known[category] = order
         if isinstance(other.total, SegmentedArray):
             self.total = SegmentedArray.wrap_array(self.total)
-        self.total.add_rows(self.reserve_rows(other.row_by_key), other.total, other.get_rows())
+        other.add_bins(self.total, self.reserve_rows(other.row_by_key))
+
+    def add_bins(self, total: ExactArray, targets: Offsets) -> None:
+        """Add the rows of `row_by_key` to `total` at the offsets `targets`."""
+        total.add_rows(targets, self.total, self.get_rows())
 
     def reserve_rows(self, keys: Iterable[RowKey]) -> Offsets:
         """Return the offset in `total` of the row of each key, appending the rows that do not exist."""
@@ -205,13 +209,13 @@ class HistogramNode(Node):
             check_format(row == expected_row and is_known, "row key")
 
 
-class StridedHistogramNode(HistogramNode):
-    """A view of a user's histogram, in whose storage the rows are interleaved. It is only a source of merges."""
+class UserHistogramNode(HistogramNode):
+    """A view of a user's histogram whose rows are interleaved or sparse. It is only a source of merges."""
 
-    rows: Rows
+    add_user_bins: Callable[[ExactArray, Offsets], None]
 
-    def get_rows(self) -> Rows:
-        return self.rows
+    def add_bins(self, total: ExactArray, targets: Offsets) -> None:
+        self.add_user_bins(total, targets)
 
     def copy(self) -> Any:
         result = self._copy_with_rows({}, ExactArray(0))

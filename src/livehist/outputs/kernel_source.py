@@ -18,9 +18,17 @@ from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic, register_jitable
 
-from livehist.outputs.kernels import MAX_BATCHED_PARAMETERS, PARAMETER_TYPES, RAW_PAIR_BYTES, TILE_LENGTH, two_sum
+from livehist.outputs.kernels import (
+    MAX_BATCHED_PARAMETERS,
+    MAX_RESIDUAL_COUNT,
+    PARAMETER_TYPES,
+    RAW_PAIR_BYTES,
+    TILE_LENGTH,
+    two_sum,
+)
 from livehist.outputs.object_code import create_target_machine
 
+_PREFETCH_DISTANCE = 48  # In bins.
 _RAW_TAG = 15
 _FIRST_EXPONENT_BYTE = 0x3C  # A tag's three exponent bits cover magnitudes from 2**-62 to 2**65.
 _FRACTION_EXPONENT = 52 + 55  # The unit of a packed low term is 2**-55 ulp of the high term.
@@ -68,6 +76,20 @@ def _view_as_float32(_: Any, values: Any) -> Any:
         return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
 
     return types.CPointer(types.float32)(values), generate_code
+
+
+@intrinsic
+def _prefetch_item(_: Any, values: Any, index: Any) -> Any:
+    """Start to load `values[index]` into the cache. The index may be out of bounds."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        integer = ir.IntType(32)
+        pointer = builder.bitcast(builder.gep(arguments[0], [arguments[1]]), ir.IntType(8).as_pointer())
+        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, integer, integer, integer])
+        function = builder.module.declare_intrinsic("llvm.prefetch", [pointer.type], function_type)
+        builder.call(function, [pointer, integer(0), integer(3), integer(1)])  # For reading, into every level, data.
+
+    return types.void(values, types.int64), generate_code
 
 
 @intrinsic
@@ -171,6 +193,114 @@ def _add_tile(high: Any, low: Any, is_narrow: bool, target: int, tile: Any, leng
         tile[index] = addend if is_rejected else residual
         residual_count += is_rejected | (residual != 0.0)
     return residual_count
+
+
+def add_scattered(
+    high: Any,
+    low: Any,
+    low_item_size: int,
+    values: Any,
+    field_count: int,
+    outer_targets: Any,
+    outer_sources: Any,
+    outer_count: int,
+    inner_targets: Any,
+    inner_sources: Any,
+    inner_count: int,
+    position: Any,
+    targets: Any,
+    residuals: Any,
+) -> Any:
+    """Add one bin per pair of an outer and an inner offset, starting at the two indexes in `position`.
+
+    Returns the number of bins that it has left in `targets` and `residuals`. At `MAX_RESIDUAL_COUNT` it stops early.
+    """
+    loops = outer_targets, outer_sources, outer_count, inner_targets, inner_sources, inner_count
+    if low_item_size == 4:
+        return _add_bins(high, _view_as_float32(low), True, values, field_count, loops, position, targets, residuals)
+    return _add_bins(high, low, False, values, field_count, loops, position, targets, residuals)
+
+
+@register_jitable
+def _add_bins(
+    high: Any,
+    low: Any,
+    is_narrow: bool,
+    values: Any,
+    field_count: int,
+    loops: Any,
+    position: Any,
+    targets: Any,
+    residuals: Any,
+) -> int:
+    outer_targets, outer_sources, outer_count, inner_targets, inner_sources, inner_count = loops
+    count = 0
+    outer_lead, inner_lead = _PREFETCH_DISTANCE // inner_count, _PREFETCH_DISTANCE % inner_count
+    for outer in range(position[0], outer_count):
+        first_target, first_source = outer_targets[outer], outer_sources[outer]
+        near_target = outer_targets[min(outer + outer_lead, outer_count - 1)]
+        far_target = outer_targets[min(outer + outer_lead + 1, outer_count - 1)]
+        for inner in range(position[1], inner_count):
+            later = inner + inner_lead
+            later_target = (
+                near_target + inner_targets[later]
+                if later < inner_count
+                else far_target + inner_targets[later - inner_count]
+            )
+            target, source = first_target + inner_targets[inner], first_source + inner_sources[inner]
+            _prefetch_item(high, later_target)
+            _prefetch_item(low, later_target)
+            _prefetch_item(values, source + 16)
+            first, second = _add_element(high, low, is_narrow, target, values[source]), 0.0
+            if field_count == 2:
+                second = _add_element(high, low, is_narrow, target + 1, values[source + 1])
+            if (first != 0.0) | (second != 0.0):
+                targets[count], residuals[2 * count], residuals[2 * count + 1] = target, first, second
+                count += 1
+                if count == MAX_RESIDUAL_COUNT:
+                    position[0], position[1] = outer, inner + 1
+                    return count
+        position[1] = 0
+    return count
+
+
+@register_jitable
+def _add_element(high: Any, low: Any, is_narrow: bool, target: int, addend: Any) -> Any:
+    """Return 0 if the two terms can hold the sum. Otherwise leave them unchanged, and return `addend`."""
+    new_high, error = two_sum(high[target], addend)
+    new_low, residual = two_sum(np.float64(low[target]), error)
+    if (residual != 0.0) | (is_narrow & (np.float32(new_low) != new_low)):
+        return addend
+    high[target], low[target] = new_high, new_low
+    return 0.0
+
+
+def add_regular_offsets(
+    offsets: Any, values: Any, count: int, start_and_span: Any, size: int, underflow: int, overflow: int, stride: int
+) -> int:
+    """Add index times `stride` to each offset, or set it to -1. Without `overflow`, the last bin has the upper edge."""
+    start, span = start_and_span[0], start_and_span[1]
+    for entry in range(count):
+        fraction = (values[entry] - start) / span
+        index = fraction * size if fraction < 1.0 else np.float64(size - ((fraction == 1.0) & (overflow == 0)))
+        shifted_index = np.int64(np.int32(-1.0 if fraction < 0.0 else index)) + underflow
+        has_bin = (offsets[entry] >= 0) & (shifted_index >= 0) & (shifted_index < size + underflow + overflow)
+        offsets[entry] = offsets[entry] + shifted_index * stride if has_bin else -1
+    return 0
+
+
+def add_weights(sums: Any, field_count: int, positions: Any, weights: Any, count: int) -> int:
+    """Add each weight, and with two fields also its square, to the bin at its position, unless that is negative."""
+    for entry in range(count):
+        position, weight = positions[entry], weights[entry]
+        if position < 0:
+            continue
+        if field_count == 1:
+            sums[position] += weight
+        else:
+            value, variance = sums[2 * position] + weight, sums[2 * position + 1] + weight * weight
+            sums[2 * position], sums[2 * position + 1] = value, variance
+    return 0
 
 
 def mark_filled_rows(

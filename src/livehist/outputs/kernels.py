@@ -24,6 +24,7 @@ Bytes = NDArray[np.uint8]
 ABSENT_TERM: Floats = np.empty(0)
 CONTIGUOUS: Offsets = np.empty(0, np.int64)
 TILE_LENGTH = 128
+MAX_RESIDUAL_COUNT = 2048
 RAW_PAIR_BYTES = 16
 # "n" is an integer; the others are the numpy type codes of arrays. Every kernel returns an integer.
 PARAMETER_TYPES = {
@@ -33,6 +34,9 @@ PARAMETER_TYPES = {
     "unpack_pairs": "ddnnBBqn",
     "measure_packed_size": "Bn",
     "run_calls": "qn",
+    "add_regular_offsets": "qdndnnnn",
+    "add_weights": "dnqdn",
+    "add_scattered": "ddndnqqnqqnqqd",
 }
 MAX_BATCHED_PARAMETERS = 8
 _MAX_BRIEF_ADDITION_LENGTH = 8192
@@ -85,6 +89,12 @@ def _create_kernels() -> dict[str, _Kernel]:
         functions = (prototype(*signature)(address) for prototype in (ctypes.PYFUNCTYPE, ctypes.CFUNCTYPE))
         kernels[name] = _Kernel(engine, *functions)
     return kernels
+
+
+def call_kernel(name: str, *arguments: Any) -> int:
+    """Call a kernel with integers and arrays. It keeps the GIL, so daemons should not use this for long calls."""
+    converted = [_get_pointer(argument) if type(argument) is np.ndarray else argument for argument in arguments]
+    return cast(int, load_kernels()[name].with_gil(*converted))
 
 
 def _select_kernel(name: str, rows: Rows, max_brief_length: int) -> Any:

@@ -1,5 +1,6 @@
 """Conversion between the histograms of hist or boost-histogram and `HistogramNode`."""
 
+import functools
 import itertools
 import math
 from typing import Any
@@ -13,11 +14,13 @@ from msgspec.structs import replace
 from livehist.errors import OutputError
 from livehist.outputs.axes import Axis, combine_offsets, list_axis_offsets
 from livehist.outputs.exact import ExactArray
-from livehist.outputs.histogram import STORAGE_BY_NAME, HistogramNode, RowKey, StridedHistogramNode
-from livehist.outputs.kernels import CONTIGUOUS, Rows, find_filled_rows
+from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage, list_strides
+from livehist.outputs.histogram import STORAGE_BY_NAME, HistogramNode, RowKey, UserHistogramNode
+from livehist.outputs.kernels import CONTIGUOUS, Offsets, Rows, find_filled_rows
 from livehist.outputs.moments import convert_from_moments, convert_to_moments
 from livehist.outputs.nodes import check_size, iter_orders
 from livehist.outputs.plain import decode_plain, encode_plain
+from livehist.outputs.scatter import add_row_group
 
 _AXIS_CLASS_BY_KIND: dict[Any, Any] = {
     "regular": bh.axis.Regular,
@@ -138,23 +141,43 @@ def _locate_filled_rows(
     return dict(zip(keys, itertools.count())), rows._replace(offsets=rows.offsets[filled])
 
 
+def _get_sparse_storage(histogram: Any) -> SparseStorage | None:
+    """Return the storage of `histogram` if all its bins are in sparse rows, each within one row of a node."""
+    storage = CORE_SLOT.__get__(histogram)
+    if type(storage) is not SparseStorage or storage.core is not None:
+        return None
+    growing_axes = {index for index, axis in enumerate(storage.axes) if axis.traits_growth}
+    return storage if growing_axes.issubset(storage.key_axes) else None
+
+
+def _map_sparse_rows(storage: SparseStorage) -> tuple[dict[RowKey, int], list[int]]:
+    """Return the rows of a node, and the index among them of each row of `storage`."""
+    key_axes = [storage.axes[index] for index in storage.key_axes]
+    labels = {position: list(axis) for position, axis in enumerate(key_axes) if axis.traits_growth}
+    row_by_key: dict[RowKey, int] = {} if labels else {(): 0}
+    keys = (tuple(labels[position][key[position]] for position in labels) for key in storage.rows)
+    return row_by_key, [row_by_key.setdefault(key, len(row_by_key)) for key in keys]
+
+
+def _add_sparse_bins(storage: SparseStorage, row_indexes: list[int], total: ExactArray, targets: Offsets) -> None:
+    strides = list_strides([1 if axis.traits_growth else axis.extent for axis in storage.axes])
+    strides = [0 if axis.traits_growth else stride for axis, stride in zip(storage.axes, strides, strict=True)]
+    for group in storage.group_rows(strides, targets[row_indexes] // storage.field_count):
+        add_row_group(total, group, storage.field_count)
+
+
 def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
     """Return a node that may share the storage of `histogram`."""
     container = _find_name(_CLASS_BY_CONTAINER, histogram)
     if container == "ChunkedHist":
         histogram = histogram.to_hist()
-    if (storage_name := _STORAGE_NAME_BY_TYPE.get(type(histogram._hist))) is None:
+    sparse = _get_sparse_storage(histogram)
+    if (storage_name := _STORAGE_NAME_BY_TYPE.get(sparse.core_type if sparse else type(histogram._hist))) is None:
         raise OutputError(f"the storage {histogram.storage_type.__name__} is not one of {', '.join(STORAGE_BY_NAME)}")
     field_count, contents = STORAGE_BY_NAME[storage_name]
     axes = tuple(map(_convert_axis, histogram.axes))
     row_length = field_count * math.prod([axis.extent for axis in axes if not axis.growth])
-    dtype: Any = np.int64 if contents == "integers" else np.float64
-    values = np.asarray(histogram.view(flow=True)).ravel("F").view(dtype)
-    check_size(max(values.nbytes, 8 * row_length))
-    if contents == "moments":
-        total = convert_to_moments(values.reshape(-1, field_count))
-    else:
-        total = ExactArray.from_numpy(values)
+    check_size(8 * max(field_count * math.prod([axis.extent for axis in histogram.axes]), row_length))
     attributes = vars(histogram).copy()
     is_variance_known = bool(attributes.pop(_VARIANCE_FLAG, True))
     orders = [
@@ -162,10 +185,21 @@ def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
         for axis, user_axis in zip(axes, histogram.axes, strict=True)
     ]
     header = (container, encode_plain(attributes), rank, is_variance_known, storage_name, axes, orders, row_length)
+    if sparse:
+        row_by_key, row_indexes = _map_sparse_rows(sparse)
+        return UserHistogramNode(
+            *header, row_by_key, ExactArray(0), functools.partial(_add_sparse_bins, sparse, row_indexes)
+        )
+    dtype: Any = np.int64 if contents == "integers" else np.float64
+    values = np.asarray(histogram.view(flow=True)).ravel("F").view(dtype)
+    if contents == "moments":
+        total = convert_to_moments(values.reshape(-1, field_count))
+    else:
+        total = ExactArray.from_numpy(values)
     if row_length and not any(axis.growth for axis in axes):
         return HistogramNode(*header, {(): 0}, total)
     row_by_key, rows = _locate_filled_rows(axes, orders, field_count, total)
-    return StridedHistogramNode(*header, row_by_key, total, rows)
+    return UserHistogramNode(*header, row_by_key, total, lambda sums, targets: sums.add_rows(targets, total, rows))
 
 
 def convert_accumulator(accumulator: Any, rank: int) -> HistogramNode:

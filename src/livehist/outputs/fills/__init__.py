@@ -1,0 +1,1 @@
+"""Histogram fills whose cost follows the bins that they touch. See journal/fill-cost.md."""

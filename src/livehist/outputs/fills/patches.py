@@ -1,0 +1,87 @@
+"""Routes `Histogram.fill` through `Filler`, and delays the allocation of large storages.
+
+All Python code reaches a histogram's bins through its private `_hist` attribute, so boost-histogram's version is
+pinned. A property of that name materializes a `SparseStorage`, which no other code can therefore observe.
+"""
+
+import copy
+import functools
+import math
+from contextlib import ExitStack, suppress
+from typing import Any
+
+import boost_histogram as bh
+from boost_histogram._utils import cast
+from boost_histogram.histogram import _fill_cast
+
+from livehist.environment.library_patches import UnsupportedInputError, is_patching_enabled
+from livehist.outputs.fills.filler import Filler, is_array
+from livehist.outputs.fills.sparse_storage import (
+    CORE_SLOT,
+    FIELD_COUNT_BY_CORE_TYPE,
+    SparseStorage,
+    materialize_storage,
+)
+
+# Below these, boost-histogram's lower cost per call wins.
+MIN_ENTRY_COUNT = 8192
+MIN_DELAYED_BIN_COUNT = 2**16
+MIN_GROWING_BIN_COUNT = 512
+
+_initialize_stock: Any = bh.Histogram.__init__
+_fill_stock: Any = bh.Histogram.fill
+
+
+@functools.wraps(_initialize_stock)
+def _initialize_histogram(self: Any, *axes: Any, storage: Any = None, **options: Any) -> None:
+    bin_count = math.prod(axis.extent if isinstance(axis, bh.axis.Axis) else 0 for axis in axes)
+    if bin_count >= MIN_DELAYED_BIN_COUNT and len(axes) <= bh._core.hist._axes_limit:
+        for core_type in FIELD_COUNT_BY_CORE_TYPE:
+            if isinstance(bh.storage.Double() if storage is None else storage, core_type._storage_type):
+                _initialize_stock(self, storage=storage, **options)
+                self._hist = SparseStorage(core_type, [copy.copy(axis._ax) for axis in axes])
+                self.axes = self._generate_axes_()
+                return
+    _initialize_stock(self, *axes, storage=storage, **options)
+
+
+def _is_large_fill(storage: Any, coordinates: Any) -> bool:
+    if type(storage) is SparseStorage or any(is_array(item) and len(item) >= MIN_ENTRY_COUNT for item in coordinates):
+        return True
+    if 0 < storage.size() < MIN_GROWING_BIN_COUNT:
+        return False
+    axes = [storage.axis(index) for index in range(storage.rank())]
+    bin_count = math.prod(axis.extent for axis in axes if not axis.traits_growth)
+    return bin_count >= MIN_GROWING_BIN_COUNT and any(axis.traits_growth for axis in axes)
+
+
+@functools.wraps(_fill_stock)
+def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = None, threads: Any = None) -> Any:
+    storage, coordinates, weight = CORE_SLOT.__get__(self), _fill_cast(values), _fill_cast(weight)
+    if sample is None and threads is None and _is_large_fill(storage, coordinates):
+        with suppress(UnsupportedInputError):
+            filler = Filler(storage)
+            filler.add_entries(coordinates, weight)
+            filler.update_histogram(self, is_weighted=weight is not None)
+            return self
+    return _fill_stock(self, *coordinates, weight=weight, sample=sample, threads=threads)
+
+
+_REPLACEMENT_BY_NAME = {
+    "__init__": _initialize_histogram,
+    "fill": _fill_histogram,
+    "_hist": property(materialize_storage, CORE_SLOT.__set__),
+    # Constructors and fills use these three, which need no bins.
+    "ndim": property(lambda self: CORE_SLOT.__get__(self).rank()),
+    "storage_type": property(lambda self: cast(self, CORE_SLOT.__get__(self)._storage_type, bh.storage.Storage)),
+    "_axis": lambda self, i=0: cast(self, CORE_SLOT.__get__(self).axis(i), bh.axis.Axis),
+}
+
+
+def install_fast_fills() -> ExitStack:
+    """Patch boost-histogram in this process. Closing the result restores it, but not the histograms created since."""
+    restorations = ExitStack()
+    for name, replacement in _REPLACEMENT_BY_NAME.items() if is_patching_enabled("boost-histogram", "hist") else ():
+        restorations.callback(setattr, bh.Histogram, name, vars(bh.Histogram)[name])
+        setattr(bh.Histogram, name, replacement)
+    return restorations
