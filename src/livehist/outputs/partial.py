@@ -9,6 +9,8 @@ from livehist.errors import LivehistError
 from livehist.model.codec import Buffer
 from livehist.outputs.encoding import PartialFields, Splits, decode_partial, encode_partial
 from livehist.outputs.kernels import load_kernels
+from livehist.outputs.mapping import AnyNode, DictNode
+from livehist.outputs.segmented import SegmentedArray
 from livehist.outputs.tree import Outputs
 
 
@@ -47,6 +49,10 @@ class Partial:
             64 + min(2 * len(self.coverage), self.coverage.max() // 8 if self.coverage else 0) + self.outputs.byte_count
         )
 
+    def count_heap_bytes(self) -> int:
+        """Return the part of `byte_count` that is outside segments, and so cannot spill to disk."""
+        return self.byte_count - _count_segment_bytes(self.outputs.root)
+
     def encode(self, *, dense: bool = False) -> list[Buffer]:
         """Return buffers whose concatenation `decode` accepts. They stay valid after a merge, unless `dense` is set.
 
@@ -60,6 +66,13 @@ class Partial:
         """Validate and decode `buffer`, or raise `ProtocolError`. The caller must not change it afterwards."""
         coverage, root, splits = decode_partial(buffer)
         return cls(coverage, Outputs(root), splits)
+
+
+def _count_segment_bytes(node: AnyNode | None) -> int:
+    if isinstance(node, DictNode):
+        return sum(_count_segment_bytes(entry.node) for entry in node.entries.values())
+    total = getattr(node, "total", None)
+    return total.estimate_encoded_size() if isinstance(total, SegmentedArray) else 0
 
 
 def merge_partials(partials: Iterable[Partial]) -> Partial:

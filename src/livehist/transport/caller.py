@@ -14,7 +14,7 @@ from livehist.transport.bulk import split_segments
 from livehist.transport.connection import Connection, check_payload_size
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Envelope, Failure, Stripe
-from livehist.transport.interface import Response
+from livehist.transport.interface import OutgoingMessage, Response
 from livehist.transport.pool import ConnectionPool
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS, get_round_trip_seconds
 
@@ -32,10 +32,9 @@ class Caller:
         # Large payloads reuse the connections whose congestion windows and buffers have already grown.
         self._bulk_pool = ConnectionPool(credentials, BULK_IDLE_TIMEOUT_SECONDS)
 
-    async def call(self, address: str, message: Message, payload: Sequence[Buffer], timeout: float) -> Response:
+    async def call(self, address: str, message: OutgoingMessage, payload: Sequence[Buffer], timeout: float) -> Response:
         size = count_bytes(payload)
         check_payload_size(size, frames.MAX_PAYLOAD_BYTES if self._is_node else frames.MAX_USER_PAYLOAD_BYTES)
-        encoded_message = codec.encode(message)
         pool = self._bulk_pool if size > frames.MAX_INLINE_PAYLOAD_BYTES else self._pool
         connections = [await self._acquire_connection(pool, address, timeout)]
 
@@ -46,14 +45,15 @@ class Caller:
         try:
             if self._is_node and (stripe_count := _choose_stripe_count(connections[0], size)) > 1:
                 await run_all(add_connection() for _ in range(stripe_count - 1))
-                outcome = await _exchange_stripes(connections, encoded_message, payload, timeout)
+                outcome = await _exchange_stripes(connections, message, payload, timeout)
             else:
-                outcome = await _exchange(connections[0], encoded_message, payload, timeout)
+                outcome = await _exchange(connections[0], message, payload, timeout)
             if outcome is None:
                 raise ProtocolError("the request was accepted, but not answered")
         except (OSError, ProtocolError) as error:
             pool.close_idle_connections(address)
-            raise UnavailableError(f"{type(message).__name__} to {address} failed: {error}") from error
+            subject = type(message).__name__ if isinstance(message, Message) else "a transfer"
+            raise UnavailableError(f"{subject} to {address} failed: {error}") from error
         finally:
             for connection in connections:
                 if outcome is None:
@@ -90,14 +90,20 @@ def _choose_stripe_count(connection: Connection, size: int) -> int:
 
 
 async def _exchange(
-    connection: Connection, message: bytes, payload: Sequence[Buffer], timeout: float, stripe: Stripe | None = None
+    connection: Connection,
+    message: OutgoingMessage,
+    payload: Sequence[Buffer],
+    timeout: float,
+    stripe: Stripe | None = None,
 ) -> Response | Failure | None:
     """Send a request and return its outcome, or None if the outcome arrives on the connection of another stripe."""
     await connection.send_envelope(message, payload, timeout, stripe)
     match await connection.receive_frame(timeout):
         case Envelope() as envelope:
             response_payload = await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)
-            return Response(codec.decode(envelope.message, Message), response_payload)
+            return Response(
+                codec.decode(await connection.receive_message(envelope, timeout), Message), response_payload
+            )
         case Failure() as failure:
             if failure.closes_connection:
                 connection.stream.close()
@@ -109,7 +115,7 @@ async def _exchange(
 
 
 async def _exchange_stripes(
-    connections: Sequence[Connection], message: bytes, payload: Sequence[Buffer], timeout: float
+    connections: Sequence[Connection], message: OutgoingMessage, payload: Sequence[Buffer], timeout: float
 ) -> Response | Failure | None:
     segments, transfer_id, total_size = split_segments(payload), secrets.token_bytes(16), count_bytes(payload)
     exchanges = []

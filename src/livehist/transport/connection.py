@@ -1,19 +1,22 @@
 """Frames and payloads over a stream. Both ends of a connection use this class."""
 
+import asyncio
 import secrets
 from collections.abc import Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 
 from livehist.errors import InvalidRequestError, ProtocolError
-from livehist.model.codec import Buffer, count_bytes
+from livehist.model.codec import Buffer, count_bytes, encode
 from livehist.system.spool import allocate_buffer
 from livehist.transport import frames
 from livehist.transport.bulk import split_segments
-from livehist.transport.frames import Bulk, Envelope, Frame, Stripe
+from livehist.transport.frames import Bulk, Envelope, Frame, Stripe, Trailer
+from livehist.transport.interface import OutgoingMessage
 from livehist.transport.stream import Stream
 
 # Threads start on demand. The limit is high because a slow peer occupies one for its whole transfer.
 _MAX_TRANSFER_THREADS = 2048
+TRAILER_INTERVAL_SECONDS = 1.0
 
 
 def create_transfer_threads() -> ThreadPoolExecutor:
@@ -55,12 +58,32 @@ class Connection:
             self._threads, lambda bulk_socket: bulk_socket.receive_segments(bulk, destination), timeout
         )
 
+    async def receive_message(self, envelope: Envelope, timeout: float) -> bytes:
+        """Return the encoded message of `envelope`, whose payload has been received."""
+        message = envelope.message
+        while message is None:
+            if not isinstance(frame := await self.receive_frame(timeout), Trailer):
+                raise ProtocolError(f"expected Trailer, received {type(frame).__name__}")
+            message = frame.message
+        return message
+
     async def send_frame(self, frame: Frame, timeout: float) -> None:
         self.stream.write(frames.encode_frame(frame))
         await self.stream.drain(timeout)
 
     async def send_envelope(
-        self, message: bytes, payload: Sequence[Buffer], timeout: float, stripe: Stripe | None = None
+        self, message: OutgoingMessage, payload: Sequence[Buffer], timeout: float, stripe: Stripe | None = None
+    ) -> None:
+        if not isinstance(message, asyncio.Future):
+            await self._send_with_payload(encode(message), payload, timeout, stripe)
+            return
+        await self._send_with_payload(None, payload, timeout, stripe)
+        while not (await asyncio.wait([message], timeout=TRAILER_INTERVAL_SECONDS))[0]:
+            await self.send_frame(Trailer(None), timeout)
+        await self.send_frame(Trailer(encode(message.result())), timeout)
+
+    async def _send_with_payload(
+        self, message: bytes | None, payload: Sequence[Buffer], timeout: float, stripe: Stripe | None
     ) -> None:
         if stripe is None and count_bytes(payload) <= frames.MAX_INLINE_PAYLOAD_BYTES:
             await self.send_frame(Envelope(message, bytearray().join(payload)), timeout)

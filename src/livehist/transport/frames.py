@@ -55,7 +55,7 @@ class OneWay(Struct, array_like=True, tag=2):
 class Envelope(Struct, array_like=True, tag=3):
     """A request or its response. The payload is `inline_payload` unless `bulk` is set."""
 
-    message: bytes
+    message: bytes | None  # None if it follows the payload in a `Trailer`.
     inline_payload: bytearray
     bulk: Bulk | None = None
     stripe: Stripe | None = None
@@ -67,7 +67,13 @@ class Failure(Struct, array_like=True, tag=4):
     closes_connection: bool
 
 
-Frame = Hello | Accepted | OneWay | Envelope | Failure
+class Trailer(Struct, array_like=True, tag=5):
+    """The message of the last `Envelope`. Until that is available, trailers with None prevent a timeout."""
+
+    message: bytes | None
+
+
+Frame = Hello | Accepted | OneWay | Envelope | Failure | Trailer
 
 _DECODER: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
 _ERROR_TYPES = {

@@ -3,6 +3,7 @@
 An address is "host:port".
 """
 
+import asyncio
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -11,6 +12,9 @@ from livehist.model.codec import Buffer
 from livehist.model.message import Done, Message
 
 M = TypeVar("M", bound=Message)
+# With a future, the payload travels at once, but the peer receives neither until the future has its result.
+# That overlaps a transfer with the fsync or the commit that must precede its effect.
+OutgoingMessage = Message | asyncio.Future[Message]
 
 
 class Request(NamedTuple):
@@ -24,7 +28,7 @@ class Request(NamedTuple):
 class Reply(NamedTuple):
     """What a handler returns. The caller receives the concatenation of `payload`."""
 
-    message: Message = Done()
+    message: OutgoingMessage = Done()
     payload: Sequence[Buffer] = ()
 
 
@@ -57,7 +61,9 @@ class Network(Protocol):
     def send(self, address: str, message: Message) -> None:
         """Send a one-way message without blocking. It may be lost, and it never waits behind a payload."""
 
-    async def call(self, address: str, message: Message, payload: Sequence[Buffer] = (), *, timeout: float) -> Response:
+    async def call(
+        self, address: str, message: OutgoingMessage, payload: Sequence[Buffer] = (), *, timeout: float
+    ) -> Response:
         """Call the handler at `address`, and raise any `LivehistError` that it raises.
 
         Raises `UnavailableError` if the connection fails or no byte moves for `timeout` seconds.

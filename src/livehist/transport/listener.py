@@ -156,9 +156,12 @@ class Listener:
             case Envelope(stripe=None) as envelope:
                 max_bytes = frames.MAX_PAYLOAD_BYTES if is_node else frames.MAX_USER_PAYLOAD_BYTES
                 payload = await connection.receive_payload(envelope, max_bytes, TRANSFER_TIMEOUT_SECONDS)
-                await self._answer_request(connection, envelope.message, payload, user)
-            case Envelope(message, bulk=Bulk() as bulk, stripe=Stripe() as stripe) if is_node:
-                if (content := await self._receive_stripe(session, bulk, stripe)) is None:
+                message = await connection.receive_message(envelope, TRANSFER_TIMEOUT_SECONDS)
+                await self._answer_request(connection, message, payload, user)
+            case Envelope(bulk=Bulk() as bulk, stripe=Stripe() as stripe) as envelope if is_node:
+                content = await self._receive_stripe(session, bulk, stripe)
+                message = await connection.receive_message(envelope, TRANSFER_TIMEOUT_SECONDS)
+                if content is None:
                     await connection.send_frame(Accepted(), TRANSFER_TIMEOUT_SECONDS)
                 else:
                     await self._answer_request(connection, message, content, user)
@@ -194,12 +197,11 @@ class Listener:
         """Run the handler to its end, even if the caller disconnects meanwhile."""
         try:
             reply = await self._handler.handle_request(Request(codec.decode(message, Message), payload, user))
-            encoded_reply = codec.encode(reply.message)
             check_payload_size(count_bytes(reply.payload), frames.MAX_PAYLOAD_BYTES)
         except Exception as error:
             await _send_error(connection, error, closes_connection=False)
         else:
-            await connection.send_envelope(encoded_reply, reply.payload, TRANSFER_TIMEOUT_SECONDS)
+            await connection.send_envelope(reply.message, reply.payload, TRANSFER_TIMEOUT_SECONDS)
 
 
 async def _send_error(connection: Connection, error: Exception, *, closes_connection: bool) -> None:

@@ -6,7 +6,7 @@ from livehist.model.codec import Buffer
 from livehist.model.message import Message
 from livehist.transport.caller import Caller
 from livehist.transport.credentials import Credentials
-from livehist.transport.interface import Handler, Response
+from livehist.transport.interface import Handler, OutgoingMessage, Response
 from livehist.transport.listener import Listener
 from livehist.transport.sender import Sender
 
@@ -31,7 +31,9 @@ class TcpNetwork:
     def send(self, address: str, message: Message) -> None:
         self._sender.send(self._routes.get(address, address), message)
 
-    async def call(self, address: str, message: Message, payload: Sequence[Buffer] = (), *, timeout: float) -> Response:
+    async def call(
+        self, address: str, message: OutgoingMessage, payload: Sequence[Buffer] = (), *, timeout: float
+    ) -> Response:
         return await self._caller.call(self._routes.get(address, address), message, payload, timeout)
 
     async def pin_connection(self, address: str) -> None:

@@ -8,6 +8,7 @@ import itertools
 import math
 import time
 from collections import deque
+from collections.abc import Iterator
 from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
@@ -23,11 +24,13 @@ from livehist.master.queries.records import (
     QueryState,
     check_record_version,
 )
-from livehist.model.codec import decode, encode
+from livehist.model.client_messages import ViewHeader
+from livehist.model.codec import Buffer, decode, encode
+from livehist.model.message import Done, Message
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
-from livehist.storage.blobs.names import parse_blob_name
+from livehist.storage.blobs.names import SMALL_BLOB_BYTES, parse_blob_name
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit
@@ -50,6 +53,14 @@ class QueryStorage(NamedTuple):
     retention_seconds: float | None
 
 
+class PendingView(NamedTuple):
+    """A large total that is being saved. `header` becomes its `ViewHeader` after the commit, or `Done` on failure."""
+
+    total: Partial
+    status: Status
+    header: asyncio.Future[Message]
+
+
 class StoredQuery:
     """`total`, where loaded, holds the outputs of exactly `state.coverage`, and is never mutated.
 
@@ -61,6 +72,8 @@ class StoredQuery:
         self.definition = definition
         self.state = state
         self.total: Partial | None = None
+        self.heap_bytes = 0  # The part of `total` that cannot spill to disk.
+        self.pending_view: PendingView | None = None
         self.lock = asyncio.Lock()
         self.usage = copy.copy(state.info.usage)
         self.logs = deque(state.logs, maxlen=MAX_LOG_RECORDS)
@@ -109,7 +122,11 @@ class StoredQuery:
         del self.timeline[MAX_TIMELINE_EVENTS - 1 :]
         self.timeline.append((round(time.time() - self.state.info.submitted_at, 4), text))
 
+    def build_view_header(self) -> ViewHeader:
+        return ViewHeader(self.info, self.state.missing_chunks_by_reason)
+
     async def wait_for_commit(self, timeout: float) -> None:
+        """Also returns when there is a new `pending_view`."""
         self.check_valid()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
@@ -124,6 +141,7 @@ class StoredQuery:
                 total = await run_in_thread_if_large(len(content), merge_partials, [total, partial])
             if total.coverage != self.state.coverage:
                 raise ProtocolError(f"the blobs of query {self.id} do not match its committed coverage")
+            self.heap_bytes = await run_in_thread_if_large(total.byte_count, total.count_heap_bytes)
             self.total = total
         return self.total
 
@@ -173,26 +191,42 @@ class StoredQuery:
             previous.byte_count <= CHECKPOINT_SIZE_RATIO * delta.byte_count + SMALL_CHECKPOINT_BYTES
             or len(self.state.blobs) >= MAX_BLOB_COUNT
         )
-        total = delta if is_checkpoint else await run_in_thread_if_large(byte_count, previous.copy)
-        await run_in_thread_if_large(byte_count, total.merge, previous if is_checkpoint else delta)
-        blob = await self._blobs.put(self.id, await run_in_thread_if_large(byte_count, delta.encode))
+        total, content, self.heap_bytes = await run_in_thread_if_large(
+            byte_count, _add_delta, previous, delta, is_checkpoint
+        )
+        info = self.state.info
+        event_count = info.event_count + sum(event_count_by_site.values())
+        added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
+        status = Status.COMPLETE if event_count == info.total_event_count else Status.RUNNING
+        with self._announce_view(total, status):
+            blob = await self._blobs.put(self.id, content)
+            try:
+                while get_time() < self.next_commit_at:
+                    await asyncio.sleep(PUBLICATION_POLL_SECONDS)
+                blobs = [*(() if is_checkpoint else self.state.blobs), blob]
+                await self._commit_state(
+                    replace(self.state, coverage=total.coverage, blobs=blobs),
+                    total,
+                    status=status,
+                    event_count=event_count,
+                    event_count_by_site=info.event_count_by_site | added,
+                )
+            finally:
+                self._blobs.release(blob)
+
+    @contextlib.contextmanager
+    def _announce_view(self, total: Partial, status: Status) -> Iterator[None]:
+        """Let clients download a large `total` during the `with` block, which commits it."""
+        view, header = PendingView(total, status, asyncio.get_running_loop().create_future()), None
+        if total.byte_count > SMALL_BLOB_BYTES:
+            self.pending_view = view
+            self._wake_waiters()
         try:
-            while get_time() < self.next_commit_at:
-                await asyncio.sleep(PUBLICATION_POLL_SECONDS)
-            info = self.state.info
-            event_count = info.event_count + sum(event_count_by_site.values())
-            added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
-            await self._commit_state(
-                replace(
-                    self.state, coverage=total.coverage, blobs=[*(() if is_checkpoint else self.state.blobs), blob]
-                ),
-                total,
-                status=Status.COMPLETE if event_count == info.total_event_count else Status.RUNNING,
-                event_count=event_count,
-                event_count_by_site=info.event_count_by_site | added,
-            )
+            yield
+            header = self.build_view_header()
         finally:
-            self._blobs.release(blob)
+            self.pending_view = None
+            view.header.set_result(header or Done())
 
     async def _commit_state(
         self, state: QueryState, total: Partial | None, commit: Commit | None = None, **info_changes: Any
@@ -211,6 +245,9 @@ class StoredQuery:
         state = replace(state, info=info, logs=logs, timeline=list(self.timeline))
         await self._write_state(state, commit)
         self.total = total
+        self._wake_waiters()
+
+    def _wake_waiters(self) -> None:
         self._committed.set()
         self._committed = asyncio.Event()
 
@@ -228,3 +265,10 @@ class StoredQuery:
         lengths = itertools.accumulate(len(record.text) for record in reversed(self.logs))
         count = sum(length <= MAX_STORED_LOG_CHARACTERS for length in lengths)
         return list(self.logs)[len(self.logs) - count :]
+
+
+def _add_delta(previous: Partial, delta: Partial, is_checkpoint: bool) -> tuple[Partial, list[Buffer], int]:
+    """Return the new total, the content of the commit's blob, and the total's heap bytes."""
+    total = delta if is_checkpoint else previous.copy()
+    total.merge(previous if is_checkpoint else delta)
+    return total, delta.encode(), total.count_heap_bytes()

@@ -2,24 +2,29 @@
 
 import asyncio
 import math
+from contextlib import nullcontext
+from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
+from pyroaring import BitMap
 
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.client_messages import GetView, OutputSelection, ViewHeader
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.outputs.partial import Partial
-from livehist.tasks import get_time, run_in_thread_if_large
-from livehist.transport.interface import Reply
+from livehist.tasks import MAX_INLINE_BYTES, get_time, run_in_thread_if_large
+from livehist.transport.interface import OutgoingMessage, Reply
 
 MAX_WAIT_SECONDS = 30.0
+MAX_LARGE_BUILDS = 4  # Leaves threads for merges.
 CACHE_BYTES = 256 * 1024**2
-MAX_CONCURRENT_BUILDS = 4
 # After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
 MIN_PACED_BYTES = 100_000_000
 MAX_COMMIT_DELAY_SECONDS = 10.0
 
 Selections = tuple[OutputSelection, ...] | None
+_ViewKey = tuple[str, Selections]  # With the query ID.
 
 
 def _encode_view(total: Partial, selections: Selections) -> list[Buffer]:
@@ -27,38 +32,64 @@ def _encode_view(total: Partial, selections: Selections) -> list[Buffer]:
     return Partial(total.coverage, outputs.round(), total.splits).encode()
 
 
-def _count_entry_bytes(entry: tuple[int, list[Buffer]]) -> int:
-    return min(CACHE_BYTES, 4096 + sum(map(len, entry[1])))
+class _CachedView(NamedTuple):
+    coverage: BitMap  # Its identity is that of the total.
+    content: list[Buffer]
+
+
+def _count_entry_bytes(view: _CachedView) -> int:
+    return min(CACHE_BYTES, 4096 + count_bytes(view.content))
 
 
 class ViewPublisher:
     def __init__(self) -> None:
-        self._latest: LRUCache[tuple[str, float, Selections], tuple[int, list[Buffer]]] = LRUCache(
-            CACHE_BYTES, getsizeof=_count_entry_bytes
-        )
-        self._build_permits = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
+        self._latest: LRUCache[_ViewKey, _CachedView] = LRUCache(CACHE_BYTES, _count_entry_bytes)
+        self._large_build_permits = asyncio.Semaphore(MAX_LARGE_BUILDS)
+        self._build_locks: WeakValueDictionary[_ViewKey, asyncio.Lock] = WeakValueDictionary()
 
     async def get_view(self, query: StoredQuery, request: GetView) -> Reply:
         if is_watching := request.selections is None and not request.final_only:
             query.next_commit_at = -math.inf
-        deadline = get_time() + min(MAX_WAIT_SECONDS, request.wait_seconds)
-        while query.state.info.sequence <= request.after_sequence or (request.final_only and not query.status.is_final):
-            if (remaining_seconds := deadline - get_time()) <= 0.001:
-                return Reply()
-            await query.wait_for_commit(remaining_seconds)
-        if (total := query.total) is None:
-            async with query.lock:
-                total = await query.load_total()
-        # No await separates `total` from `query.state`, so both belong to one commit.
-        header = ViewHeader(query.info, query.state.missing_chunks_by_reason)
-        if request.describe_outputs:
-            header.description = total.outputs.describe()
-        key = (query.id, header.info.submitted_at, request.selections)  # A deleted query's ID can be used again.
-        async with self._build_permits:
-            sequence, content = self._latest.get(key, (-1, []))
-            if sequence != header.info.sequence:
-                content = await run_in_thread_if_large(total.byte_count, _encode_view, total, request.selections)
-                self._latest[key] = (header.info.sequence, content)
-        if is_watching and total.byte_count > MIN_PACED_BYTES and not header.info.status.is_final:
-            query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS
+        if (view := await _wait_for_view(query, request)) is None:
+            return Reply()
+        total, header = view
+        if request.describe_outputs and isinstance(header, ViewHeader):
+            header.description = await run_in_thread_if_large(query.heap_bytes, total.outputs.describe)
+        content = await self._get_content(query.id, total, request.selections)
+
+        def delay_next_commit(_: object = None) -> None:
+            if not query.status.is_final:
+                query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS
+
+        if is_watching and total.byte_count > MIN_PACED_BYTES:
+            if isinstance(header, asyncio.Future):
+                header.add_done_callback(delay_next_commit)
+            else:
+                delay_next_commit()
         return Reply(header, content)
+
+    async def _get_content(self, query_id: str, total: Partial, selections: Selections) -> list[Buffer]:
+        """Each view is built once, however many clients wait for it."""
+        key = (query_id, selections)
+        async with self._build_locks.setdefault(key, asyncio.Lock()):
+            if (view := self._latest.get(key)) is None or view.coverage is not total.coverage:
+                async with self._large_build_permits if total.byte_count > MAX_INLINE_BYTES else nullcontext():
+                    content = await run_in_thread_if_large(total.byte_count, _encode_view, total, selections)
+                view = self._latest[key] = _CachedView(total.coverage, content)
+        return view.content
+
+
+async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Partial, OutgoingMessage] | None:
+    """Return a total and its header, or None after `request.wait_seconds`."""
+    deadline = get_time() + min(MAX_WAIT_SECONDS, request.wait_seconds)
+    while query.state.info.sequence <= request.after_sequence or (request.final_only and not query.status.is_final):
+        pending = query.pending_view if request.may_exceed_wait and not request.describe_outputs else None
+        if pending and (pending.status.is_final or not request.final_only):
+            return pending.total, pending.header
+        if (remaining_seconds := deadline - get_time()) <= 0.001:
+            return None
+        await query.wait_for_commit(remaining_seconds)
+    if (total := query.total) is None:
+        async with query.lock:
+            total = await query.load_total()
+    return total, query.build_view_header()  # No await separates them, so both belong to one commit.
