@@ -75,7 +75,9 @@ class QueryClient:
     async def _watch_query(self, tasks, control_task):
         sequence, attached_at = -1, self._world.kernel.now
         while not (control_task.done() and self._info.status.is_final and sequence == self._info.sequence):
-            header = (await self._call_leader(GetView(self._query.id, sequence, POLL_SECONDS))).message
+            header = (
+                await self._call_leader(GetView(self._query.id, sequence, POLL_SECONDS, may_exceed_wait=True))
+            ).message
             if isinstance(header, ViewHeader):
                 self._checker.check_lag(self._query.id, sequence + 1, attached_at)
                 self._record_info(header.info)

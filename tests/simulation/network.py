@@ -7,6 +7,7 @@ from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, TakePartial
+from livehist.transport.connection import TRAILER_INTERVAL_SECONDS
 from livehist.transport.interface import Request, Response
 from tests.simulation.analysis import measure_payload
 from tests.simulation.kernel import resolve_future
@@ -56,6 +57,8 @@ class SimulatedNetwork:
     async def call(self, address, message, payload=(), *, timeout):
         if address not in self.world.hosts:
             raise UnavailableError(f"cannot connect to {address!r}")
+        if isinstance(message, asyncio.Future):
+            message = await asyncio.shield(message)
         call = Call(self, self.world.hosts[address], encode(message), b"".join(payload))
         return await call.get_response(timeout)
 
@@ -150,14 +153,24 @@ class Call:
             outcome, byte_count = type(error)(str(error)), 0
         else:
             payload = bytearray().join(reply.payload)
-            outcome, byte_count = Response(decode(encode(reply.message), Message), payload), measure_payload(payload)
-            self._announce_step(message, reply.message)
+            response = await self._wait_for_trailer(reply.message)
+            outcome, byte_count = Response(decode(encode(response), Message), payload), measure_payload(payload)
+            self._announce_step(message, response)
         if world.is_tracing:
             world.trace(f"{self._source} < {self._target} {type(message).__name__}: {format_value(outcome)}")
         if not asyncio.get_running_loop().is_alive or world.draw_fault("response loss"):
             self._break_connection()
         else:
             self._send_outcome(outcome, byte_count)
+
+    async def _wait_for_trailer(self, message):
+        """As in the TCP transport, the caller does not time out while the message of a reply is pending."""
+        if not isinstance(message, asyncio.Future):
+            return message
+        self._world.counts["view sent during its commit"] += 1
+        while not (await asyncio.wait([message], timeout=TRAILER_INTERVAL_SECONDS))[0]:
+            self._transfer_bytes(self._target, self._source, 0, lambda: None)
+        return message.result()
 
     def _announce_step(self, request, response):
         world, target = self._world, self._target

@@ -392,3 +392,40 @@ async def test_one_connection_to_the_pinned_address_outlasts_the_idle_timeout():
             pool.release(server.address, pinned)
             pool.pinned_address = None
             await wait_until(lambda: not pinned.stream.is_open)
+
+
+@with_and_without_tls
+@pytest.mark.parametrize(("size", "min_striping_seconds"), [(10, 1), (9 << 20, 1), (9 << 20, 0)])
+@run_on_event_loop
+async def test_payload_reaches_the_handler_only_with_its_pending_message(
+    tmp_path, monkeypatch, use_tls, size, min_striping_seconds
+):
+    monkeypatch.setattr(caller, "MIN_STRIPING_ROUND_TRIP_SECONDS", min_striping_seconds)
+    payload = random.Random(0).randbytes(size)
+    async with EchoServer(tmp_path, use_tls) as server:
+        messages = [asyncio.Future(), asyncio.Future()]
+        calls = [
+            asyncio.create_task(server.peer.call(server.address, message, [payload], timeout=TIMEOUT))
+            for message in messages
+        ]
+        await asyncio.sleep(0.3)
+        assert not server.requests
+        calls[0].cancel()
+        messages[1].set_result(Command("echo"))
+        assert (await calls[1]).payload == payload
+        assert len(server.requests) == 1
+
+
+@with_and_without_tls
+@run_on_event_loop
+async def test_pending_message_of_a_reply_does_not_time_out(tmp_path, monkeypatch, use_tls):
+    monkeypatch.setattr("livehist.transport.connection.TRAILER_INTERVAL_SECONDS", 0.05)
+
+    async def reply_late(request):
+        asyncio.get_running_loop().call_later(1.5, (message := asyncio.Future()).set_result, Command("late"))
+        return Reply(message, [request.payload])
+
+    async with EchoServer(tmp_path, use_tls) as server:
+        await server.call_as_node("echo", [bytes(1 << 20)])
+        server.handle_request = reply_late
+        assert await server.call_as_node("echo", [bytes(1 << 20)], timeout=1) == (Command("late"), bytes(1 << 20))

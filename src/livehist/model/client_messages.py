@@ -168,6 +168,7 @@ class GetView(Message):
     selections: tuple[OutputSelection, ...] | None = None
     describe_outputs: bool = False
     final_only: bool = False
+    may_exceed_wait: bool = False  # Lets a large view travel during its commit, however long that takes.
 
 
 class ViewHeader(Message):

@@ -12,7 +12,6 @@ from livehist import metrics
 from livehist.control.commands import Merge, Send
 from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.uplink import Uplink
-from livehist.model.codec import Buffer
 from livehist.model.control_messages import Backlog, Capacity, Directive, JobDirective, JobEvents, JobReport, Report
 from livehist.model.node_messages import Receipt
 from livehist.model.queries import ChunkFailure
@@ -30,7 +29,10 @@ MAX_SERVERS_PER_ROOT = 8
 
 @dataclass(slots=True)
 class LogBatch:
-    """Perform `merge`, fsync the result as `batch`, and call `finish_logging` or `fail_logging`."""
+    """Perform `merge`, fsync the result as `batch`, and call `finish_logging` or `fail_logging`.
+
+    If the batch was also sent, `finish_delivery` replaces `finish_logging`.
+    """
 
     batch: Batch
     merge: Merge
@@ -137,8 +139,7 @@ class SubmasterMachine:
             self.uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
             self._report_job(merge.job_id)
 
-    def finish_logging(self, batch: Batch, content: list[Buffer]) -> None:
-        batch.content = content
+    def finish_logging(self, batch: Batch) -> None:
         self._release_batch(batch)
 
     def fail_logging(self, batch: Batch, partial: Partial, now: float) -> None:
@@ -150,7 +151,6 @@ class SubmasterMachine:
 
     def finish_delivery(self, batch: Batch, receipt: Receipt | None, now: float) -> None:
         """`receipt` is None if the outcome is unknown."""
-        batch.content = None
         if outbox := self._release_batch(batch):
             if receipt is None:
                 outbox.retry_at = now + RETRY_SECONDS

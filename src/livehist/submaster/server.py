@@ -21,7 +21,7 @@ from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch
 from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
-from livehist.transport.interface import Network, Reply, Request
+from livehist.transport.interface import Network, OutgoingMessage, Reply, Request
 
 TICK_SECONDS = 0.05
 ARTIFACT_CACHE_BYTES = 512 * 1024**2
@@ -136,33 +136,54 @@ class SubmasterServer:
 
     async def _log_batch(self, batch: Batch, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
-            content = await run_in_thread_if_large(partial.byte_count, partial.encode)
-            try:
-                await self._batch_log.write(batch.name, content)
-            except OSError as error:
-                logger.error("cannot log batch %s: %s", batch.name, error)
-                self._machine.fail_logging(batch, partial, get_time())
-            else:
-                self._machine.finish_logging(batch, content)
+            await self._log_and_deliver_batch(batch, partial)
         self._execute_commands()
 
-    async def _deliver_batch(self, batch: Batch, address: str) -> None:
-        receipt = None
+    async def _log_and_deliver_batch(self, batch: Batch, partial: Partial) -> None:
+        """The content travels during the write, but the master receives the batch only after the fsync (P2)."""
+        content = await run_in_thread_if_large(partial.byte_count, partial.encode)
+        message: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
+        uplink, delivery = self._machine.uplink, None
+        if get_time() < uplink.lease_deadline:
+            delivery = self._tasks.spawn(self._send_batch(batch, uplink.parent_address, message, content))
         try:
-            async with asyncio.timeout(None) as deadline:
-                self._deliveries[deadline] = address
-                content = batch.content or [await self._read_batch(batch.name)]
-                message = DeliverPartial(batch.job_id, self._machine.uplink.name)
-                response = await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
-            receipt = response.get_message(Receipt)
+            await self._batch_log.write(batch.name, content)
+        except OSError as error:
+            logger.error("cannot log batch %s: %s", batch.name, error)
+            if delivery is not None:
+                delivery.cancel()
+            self._machine.fail_logging(batch, partial, get_time())
+            return
+        if delivery is None:
+            self._machine.finish_logging(batch)
+        else:
+            message.set_result(DeliverPartial(batch.job_id, uplink.name))
+            self._machine.finish_delivery(batch, await delivery, get_time())
+
+    async def _deliver_batch(self, batch: Batch, address: str) -> None:
+        try:
+            content = [await self._read_batch(batch.name)]
+            message = DeliverPartial(batch.job_id, self._machine.uplink.name)
+            receipt = await self._send_batch(batch, address, message, content)
         except NotFoundError as error:
             logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", batch.name, error)
             receipt = Receipt("", is_accepted=False)
-        except (LivehistError, TimeoutError) as error:
-            logger.info("delivery of batch %s to %s failed: %r", batch.name, address, error)
-        self._deliveries.pop(deadline, None)
         self._machine.finish_delivery(batch, receipt, get_time())
         self._execute_commands()
+
+    async def _send_batch(
+        self, batch: Batch, address: str, message: OutgoingMessage, content: list[Buffer]
+    ) -> Receipt | None:
+        try:
+            async with asyncio.timeout(None) as deadline:
+                self._deliveries[deadline] = address
+                response = await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
+            return response.get_message(Receipt)
+        except (LivehistError, TimeoutError) as error:
+            logger.info("delivery of batch %s to %s failed: %r", batch.name, address, error)
+            return None
+        finally:
+            self._deliveries.pop(deadline, None)
 
     def _cancel_stale_deliveries(self) -> None:
         """Stop waiting for a master that no longer leads, so that its batches go to the new leader at once."""
