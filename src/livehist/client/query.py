@@ -200,10 +200,11 @@ class Query:
         wait_until = time.monotonic() + wait_seconds
         if self._info.sequence > after_sequence and not fields.get("final_only"):
             wait_until = math.inf  # The view is known to be committed, although the leader may not have published it.
+        may_exceed_wait = wait_until == math.inf or deadline < math.inf
         while True:
             after_sequence = max(after_sequence, self._info.sequence - 1)
             poll_seconds = min(POLL_SECONDS, max(0.0, wait_until - time.monotonic()))
-            request = GetView(self.id, after_sequence, poll_seconds, **fields)
+            request = GetView(self.id, after_sequence, poll_seconds, may_exceed_wait=may_exceed_wait, **fields)
             response = self._connection.call(request, wait_seconds=poll_seconds, deadline=deadline)
             if isinstance(response.message, ViewHeader) and response.message.info.sequence > after_sequence:
                 self._update_info(response.message.info)

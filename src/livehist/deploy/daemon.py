@@ -20,6 +20,7 @@ from livehist.deploy.files import lock_state_directory, raise_file_limit
 from livehist.errors import LivehistError
 from livehist.metrics import CERTIFICATE_EXPIRY
 from livehist.outputs.partial import warm_up
+from livehist.system.spool import configure_spool
 from livehist.transport.certificate_expiry import monitor_certificates, read_expiry_times
 from livehist.transport.credentials import Credentials, load_node_credentials
 from livehist.transport.tcp import TcpNetwork
@@ -43,6 +44,7 @@ def run_node(config: NodeConfig) -> None:
     faulthandler.register(signal.SIGUSR1)
     raise_file_limit()
     configure_allocator()
+    configure_spool(Path(config.state_directory), config.result_memory_bytes)
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
     with lock_state_directory(Path(config.state_directory)):
         _serve_metrics(config)

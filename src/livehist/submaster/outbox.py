@@ -6,21 +6,18 @@ from dataclasses import dataclass
 from pyroaring import BitMap
 
 from livehist.control.merge_buffer import MergeBuffer
-from livehist.model.codec import Buffer
 
 
 @dataclass(slots=True, eq=False)
 class Batch:
     """A sealed partial. `name` is its unique name in the batch log.
 
-    `content` is kept only between the fsync and the first delivery; a repeated delivery reads the log.
     `receiver_incarnation` is that of the master which accepted it. `is_busy` while it is being written or sent.
     """
 
     name: str
     job_id: str
     coverage: BitMap
-    content: list[Buffer] | None = None
     receiver_incarnation: str | None = None
     is_busy: bool = False
 

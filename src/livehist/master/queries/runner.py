@@ -162,7 +162,7 @@ class QueryRunner:
 
     def _has_capacity(self) -> bool:
         committers = self.committers.values()
-        result_bytes = sum(_estimate_result_bytes(item.query) for item in committers)
+        result_bytes = sum(max(MIN_RESULT_BYTES, item.query.heap_bytes) for item in committers)
         result_bytes += self._starting_count * MIN_RESULT_BYTES
         chunk_count = sum(len(plan.all_chunks) for plan in {item.job.plan for item in committers})
         return RESULT_COPY_COUNT * result_bytes + PLAN_BYTES_PER_CHUNK * chunk_count < self._memory_limit_bytes
