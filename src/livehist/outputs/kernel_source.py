@@ -18,9 +18,10 @@ from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic, register_jitable
 
+from livehist.outputs.fills import kernel_source as fill_kernels
+from livehist.outputs.intrinsics import cast_bits, load_word, store_word, view_as_float32
 from livehist.outputs.kernels import (
     MAX_BATCHED_PARAMETERS,
-    MAX_RESIDUAL_COUNT,
     PARAMETER_TYPES,
     RAW_PAIR_BYTES,
     TILE_LENGTH,
@@ -28,68 +29,11 @@ from livehist.outputs.kernels import (
 )
 from livehist.outputs.object_code import create_target_machine
 
-_PREFETCH_DISTANCE = 48  # In bins.
 _RAW_TAG = 15
 _FIRST_EXPONENT_BYTE = 0x3C  # A tag's three exponent bits cover magnitudes from 2**-62 to 2**65.
 _FRACTION_EXPONENT = 52 + 55  # The unit of a packed low term is 2**-55 ulp of the high term.
 
 register_jitable(two_sum)
-
-
-def _get_word_pointer(context: Any, builder: Any, arguments: Any) -> Any:
-    return builder.bitcast(builder.gep(arguments[0], [arguments[1]]), context.get_value_type(types.int64).as_pointer())
-
-
-@intrinsic
-def _load_word(_: Any, data: Any, position: Any) -> Any:
-    """Read an unaligned int64 at the byte offset `position`."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.load(_get_word_pointer(context, builder, arguments), align=1)
-
-    return types.int64(data, types.int64), generate_code
-
-
-@intrinsic
-def _store_word(_: Any, data: Any, position: Any, word: Any) -> Any:
-    """Write an unaligned int64 at the byte offset `position`."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        builder.store(arguments[2], _get_word_pointer(context, builder, arguments), align=1)
-
-    return types.void(data, types.int64, types.int64), generate_code
-
-
-@intrinsic
-def _cast_bits(_: Any, value: Any) -> Any:
-    """Reinterpret a float64 as an int64, or the reverse."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
-
-    return (types.int64 if value == types.float64 else types.float64)(value), generate_code
-
-
-@intrinsic
-def _view_as_float32(_: Any, values: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
-
-    return types.CPointer(types.float32)(values), generate_code
-
-
-@intrinsic
-def _prefetch_item(_: Any, values: Any, index: Any) -> Any:
-    """Start to load `values[index]` into the cache. The index may be out of bounds."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        integer = ir.IntType(32)
-        pointer = builder.bitcast(builder.gep(arguments[0], [arguments[1]]), ir.IntType(8).as_pointer())
-        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, integer, integer, integer])
-        function = builder.module.declare_intrinsic("llvm.prefetch", [pointer.type], function_type)
-        builder.call(function, [pointer, integer(0), integer(3), integer(1)])  # For reading, into every level, data.
-
-    return types.void(values, types.int64), generate_code
 
 
 @intrinsic
@@ -148,11 +92,11 @@ def add_rows(
         if step != resumed_step:
             location = sources[row], columns, has_columns, start, length
             if addend_index and second_item_size == 4:
-                _load_tile(tile, _view_as_float32(second), *location)
+                _load_tile(tile, view_as_float32(second), *location)
             else:
                 _load_tile(tile, second if addend_index else first, *location)
         if low_item_size == 4:
-            residual_count = _add_tile(high, _view_as_float32(low), True, targets[row] + start, tile, length)
+            residual_count = _add_tile(high, view_as_float32(low), True, targets[row] + start, tile, length)
         else:
             residual_count = _add_tile(high, low, False, targets[row] + start, tile, length)
         if not residual_count:
@@ -195,114 +139,6 @@ def _add_tile(high: Any, low: Any, is_narrow: bool, target: int, tile: Any, leng
     return residual_count
 
 
-def add_scattered(
-    high: Any,
-    low: Any,
-    low_item_size: int,
-    values: Any,
-    field_count: int,
-    outer_targets: Any,
-    outer_sources: Any,
-    outer_count: int,
-    inner_targets: Any,
-    inner_sources: Any,
-    inner_count: int,
-    position: Any,
-    targets: Any,
-    residuals: Any,
-) -> Any:
-    """Add one bin per pair of an outer and an inner offset, starting at the two indexes in `position`.
-
-    Returns the number of bins that it has left in `targets` and `residuals`. At `MAX_RESIDUAL_COUNT` it stops early.
-    """
-    loops = outer_targets, outer_sources, outer_count, inner_targets, inner_sources, inner_count
-    if low_item_size == 4:
-        return _add_bins(high, _view_as_float32(low), True, values, field_count, loops, position, targets, residuals)
-    return _add_bins(high, low, False, values, field_count, loops, position, targets, residuals)
-
-
-@register_jitable
-def _add_bins(
-    high: Any,
-    low: Any,
-    is_narrow: bool,
-    values: Any,
-    field_count: int,
-    loops: Any,
-    position: Any,
-    targets: Any,
-    residuals: Any,
-) -> int:
-    outer_targets, outer_sources, outer_count, inner_targets, inner_sources, inner_count = loops
-    count = 0
-    outer_lead, inner_lead = _PREFETCH_DISTANCE // inner_count, _PREFETCH_DISTANCE % inner_count
-    for outer in range(position[0], outer_count):
-        first_target, first_source = outer_targets[outer], outer_sources[outer]
-        near_target = outer_targets[min(outer + outer_lead, outer_count - 1)]
-        far_target = outer_targets[min(outer + outer_lead + 1, outer_count - 1)]
-        for inner in range(position[1], inner_count):
-            later = inner + inner_lead
-            later_target = (
-                near_target + inner_targets[later]
-                if later < inner_count
-                else far_target + inner_targets[later - inner_count]
-            )
-            target, source = first_target + inner_targets[inner], first_source + inner_sources[inner]
-            _prefetch_item(high, later_target)
-            _prefetch_item(low, later_target)
-            _prefetch_item(values, source + 16)
-            first, second = _add_element(high, low, is_narrow, target, values[source]), 0.0
-            if field_count == 2:
-                second = _add_element(high, low, is_narrow, target + 1, values[source + 1])
-            if (first != 0.0) | (second != 0.0):
-                targets[count], residuals[2 * count], residuals[2 * count + 1] = target, first, second
-                count += 1
-                if count == MAX_RESIDUAL_COUNT:
-                    position[0], position[1] = outer, inner + 1
-                    return count
-        position[1] = 0
-    return count
-
-
-@register_jitable
-def _add_element(high: Any, low: Any, is_narrow: bool, target: int, addend: Any) -> Any:
-    """Return 0 if the two terms can hold the sum. Otherwise leave them unchanged, and return `addend`."""
-    new_high, error = two_sum(high[target], addend)
-    new_low, residual = two_sum(np.float64(low[target]), error)
-    if (residual != 0.0) | (is_narrow & (np.float32(new_low) != new_low)):
-        return addend
-    high[target], low[target] = new_high, new_low
-    return 0.0
-
-
-def add_regular_offsets(
-    offsets: Any, values: Any, count: int, start_and_span: Any, size: int, underflow: int, overflow: int, stride: int
-) -> int:
-    """Add index times `stride` to each offset, or set it to -1. Without `overflow`, the last bin has the upper edge."""
-    start, span = start_and_span[0], start_and_span[1]
-    for entry in range(count):
-        fraction = (values[entry] - start) / span
-        index = fraction * size if fraction < 1.0 else np.float64(size - ((fraction == 1.0) & (overflow == 0)))
-        shifted_index = np.int64(np.int32(-1.0 if fraction < 0.0 else index)) + underflow
-        has_bin = (offsets[entry] >= 0) & (shifted_index >= 0) & (shifted_index < size + underflow + overflow)
-        offsets[entry] = offsets[entry] + shifted_index * stride if has_bin else -1
-    return 0
-
-
-def add_weights(sums: Any, field_count: int, positions: Any, weights: Any, count: int) -> int:
-    """Add each weight, and with two fields also its square, to the bin at its position, unless that is negative."""
-    for entry in range(count):
-        position, weight = positions[entry], weights[entry]
-        if position < 0:
-            continue
-        if field_count == 1:
-            sums[position] += weight
-        else:
-            value, variance = sums[2 * position] + weight, sums[2 * position + 1] + weight * weight
-            sums[2 * position], sums[2 * position + 1] = value, variance
-    return 0
-
-
 def mark_filled_rows(
     values: Any,
     item_size: int,
@@ -316,7 +152,7 @@ def mark_filled_rows(
     for row in range(row_count):
         for index in range(row_length):
             offset = sources[row] + (columns[index] if has_columns else index)
-            if (values[offset] if item_size == 8 else _view_as_float32(values)[offset]) != 0.0:
+            if (values[offset] if item_size == 8 else view_as_float32(values)[offset]) != 0.0:
                 is_filled[row] = 1
                 break
     return 0
@@ -331,9 +167,9 @@ def _pack_pair(high: Any, low: Any) -> Any:
     A pair that does not fit this form is copied as it is, under `_RAW_TAG`.
     """
     total, error = two_sum(high, low)
-    bits = _cast_bits(total)
+    bits = cast_bits(total)
     exponent_code = (((bits >> 56) & 0x7F) - _FIRST_EXPONENT_BYTE) * (total != 0.0)
-    scale = _cast_bits(((2 * 1023 + _FRACTION_EXPONENT - (bits >> 52)) & 0x7FF) << 52)
+    scale = cast_bits(((2 * 1023 + _FRACTION_EXPONENT - (bits >> 52)) & 0x7FF) << 52)
     is_in_range = exponent_code & ~7 == 0
     scaled_error = error * scale if is_in_range else 0.0
     fraction: Any = np.int64(scaled_error)
@@ -342,7 +178,7 @@ def _pack_pair(high: Any, low: Any) -> Any:
     fits = is_in_range & (fraction == scaled_error)
     tag = (bits >> 56) & 0x80 | exponent_code << 4 | (high_length + low_length)
     high_word, low_word = bits >> (56 - 8 * high_length), fraction >> (56 - 8 * low_length)
-    return tag if fits else _RAW_TAG, high_word if fits else _cast_bits(high), low_word if fits else _cast_bits(low)
+    return tag if fits else _RAW_TAG, high_word if fits else cast_bits(high), low_word if fits else cast_bits(low)
 
 
 @register_jitable
@@ -352,9 +188,9 @@ def _unpack_pair(tag: Any, high_word: Any, low_word: Any) -> Any:
     top_byte = (tag & 0x80 | ((tag >> 4) & 7) + _FIRST_EXPONENT_BYTE) & (-length >> 63)
     bits = top_byte << 56 | (high_word << (56 - 8 * high_length)) & ((1 << 56) - 1)
     fraction = low_word << (56 - 8 * min(length - high_length, 7)) << 8 >> 8
-    low = fraction * _cast_bits((((bits >> 52) - _FRACTION_EXPONENT) & 0x7FF) << 52)
+    low = fraction * cast_bits((((bits >> 52) - _FRACTION_EXPONENT) & 0x7FF) << 52)
     is_raw = length == _RAW_TAG
-    return _cast_bits(high_word if is_raw else bits), _cast_bits(low_word) if is_raw else low
+    return cast_bits(high_word if is_raw else bits), cast_bits(low_word) if is_raw else low
 
 
 @register_jitable
@@ -380,13 +216,13 @@ def pack_pairs(high: Any, low: Any, low_item_size: int, count: int, tags: Any, d
     for start in range(0, count, TILE_LENGTH):
         length = min(TILE_LENGTH, count - start)
         if low_item_size == 4:
-            _pack_tile(high, _view_as_float32(low), True, start, length, tags, words)
+            _pack_tile(high, view_as_float32(low), True, start, length, tags, words)
         else:
             _pack_tile(high, low, low_item_size > 0, start, length, tags, words)
         for index in range(length):
             low_offset, size = _get_layout(np.int64(tags[start + index]))
-            _store_word(data, position, words[index])
-            _store_word(data, position + low_offset, words[TILE_LENGTH + index])
+            store_word(data, position, words[index])
+            store_word(data, position + low_offset, words[TILE_LENGTH + index])
             position += size
     for index in range(RAW_PAIR_BYTES):
         data[position + index] = 0
@@ -425,12 +261,12 @@ def unpack_pairs(
             if position > limit:
                 return -1
             low_offset, size = _get_layout(np.int64(tags[start + index]))
-            words[index] = _load_word(data, position)
-            words[TILE_LENGTH + index] = _load_word(data, position + low_offset)
+            words[index] = load_word(data, position)
+            words[TILE_LENGTH + index] = load_word(data, position + low_offset)
             position += size
         if low_item_size != 4:
             _unpack_tile(high, low, low_item_size, start, length, tags, words)
-        elif _unpack_tile(high, _view_as_float32(low), low_item_size, start, length, tags, words):
+        elif _unpack_tile(high, view_as_float32(low), low_item_size, start, length, tags, words):
             return -1
     return position
 
@@ -441,7 +277,7 @@ def compile_object_code() -> bytes:
         parameters = [
             types.int64 if code == "n" else types.CPointer(numba.from_dtype(np.dtype(code))) for code in codes
         ]
-        kernel = numba.cfunc(types.int64(*parameters), error_model="numpy")(globals()[name])
+        kernel = numba.cfunc(types.int64(*parameters), error_model="numpy")((vars(fill_kernels) | globals())[name])
         module.link_in(llvm.parse_assembly(kernel.inspect_llvm()))
         module.get_function(kernel.native_name).name = name
     for function in module.functions:

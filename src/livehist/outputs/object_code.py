@@ -19,7 +19,7 @@ import llvmlite.binding as llvm
 from livehist.errors import LivehistError
 
 _PACKAGE_DIRECTORY = Path(__file__).parent
-_SOURCE_NAMES = ("kernel_source.py", "kernels.py", "object_code.py")
+_SOURCE_NAMES = ("kernel_source.py", "fills/kernel_source.py", "intrinsics.py", "kernels.py", "object_code.py")
 _DIGEST_SIZE = hashlib.sha256().digest_size
 
 

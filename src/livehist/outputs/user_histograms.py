@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from livehist.errors import OutputError
 from livehist.outputs.axes import Axis, combine_offsets, list_axis_offsets
 from livehist.outputs.exact import ExactArray
+from livehist.outputs.fills.scatter import add_row_group
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage, list_strides
 from livehist.outputs.histogram import STORAGE_BY_NAME, HistogramNode, RowKey, UserHistogramNode
 from livehist.outputs.kernels import CONTIGUOUS, Offsets, Rows, find_filled_rows
 from livehist.outputs.moments import convert_from_moments, convert_to_moments
 from livehist.outputs.nodes import check_size, iter_orders
 from livehist.outputs.plain import decode_plain, encode_plain
-from livehist.outputs.scatter import add_row_group
 
 _AXIS_CLASS_BY_KIND: dict[Any, Any] = {
     "regular": bh.axis.Regular,

@@ -30,8 +30,8 @@ def add_row_group(total: ExactArray, group: RowGroup, field_count: int) -> None:
     are_rows_adjacent = len(addresses) > 1 and group.row_offsets[-1] - group.row_offsets[0] < 4 * len(addresses)
     loops = (*bins, *rows) if are_rows_adjacent else (*rows, *bins)
     targets, residuals = np.empty(MAX_RESIDUAL_COUNT, np.int64), np.empty(2 * MAX_RESIDUAL_COUNT)
-    position, count = np.zeros(2, np.int64), MAX_RESIDUAL_COUNT
-    while bin_count and count == MAX_RESIDUAL_COUNT:
+    position = np.zeros(2, np.int64)
+    while bin_count and position[0] < loops[2]:
         high, low = total.buffers[:2]
         arguments = high, low, low.itemsize, group.sums[0], field_count, *loops, position, targets, residuals
         if count := call_kernel("add_scattered", *arguments):
