@@ -70,6 +70,7 @@ class Leader:
             settings, store.term, self._requests, self.tokens, self.catalog, self._table, self._runner, self._machine
         )
         self._topology_version = 0
+        self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
 
     async def start(self) -> None:
         """Load every committed record, and only then serve: a job that this leader does not know counts as ended."""
@@ -77,6 +78,8 @@ class Leader:
         queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
         await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
         self.is_loaded = True
+        while self._early_reports:
+            self.receive_report(self._early_reports.popitem()[1])
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         self.tasks.spawn(call_periodically(self._runner.enforce_quotas, QUOTA_CHECK_INTERVAL_SECONDS))
         self.tasks.spawn(call_periodically(self._send_plan_keys, PRELOAD_INTERVAL_SECONDS))
@@ -86,6 +89,10 @@ class Leader:
         self.tasks.spawn(self._maintain_blobs())
 
     def receive_report(self, report: Report) -> None:
+        """A handshake needs no record, so it overlaps with loading."""
+        if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
+            self._early_reports[report.name] = report
+            return
         for events in self._machine.receive_report(report, get_time()):
             self._runner.committers[self._machine.jobs[events.job_id].spec.query_id].query.logs.extend(events.logs)
         self._execute_commands()

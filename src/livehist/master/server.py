@@ -84,8 +84,8 @@ class MasterServer:
             self._preloader.set_keys(message.keys)
         elif isinstance(message, Report):
             self._isolated_since = math.inf
-            if leader := self.leader:
-                leader.receive_report(message)
+            if self._leader is not None and self._election.has_lease:
+                self._leader.receive_report(message)
             elif (address := self._election.leader_address) and address != self._settings.address:
                 self._network.send(address, ReportOverheard())
 

@@ -21,6 +21,7 @@ MAX_COMMIT_KEYS = 10_000
 MAX_COMMIT_BYTES = 8 << 20
 _MAX_GROUP_KEYS = 1_000
 _MAX_GROUP_BYTES = 1 << 20
+_MAX_CONCURRENT_CONFIRMATIONS = 6
 _RETRY_INTERVAL_SECONDS = 0.05
 _RETRY_TIMEOUT_SECONDS = 8.0
 
@@ -46,7 +47,7 @@ class FencedStore:
         self._queue: deque[_Commit] = deque()  # includes the group in flight
         self._writer: asyncio.Task[None] | None = None
         self._ended = asyncio.Event()
-        self._confirmation_lock = asyncio.Lock()
+        self._confirmation_permits = asyncio.Semaphore(_MAX_CONCURRENT_CONFIRMATIONS)
         self._next_confirmation: asyncio.Task[None] | None = None  # a read of the fence that has not started
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
@@ -56,15 +57,15 @@ class FencedStore:
         return entries
 
     async def confirm_leadership(self) -> None:
-        """Raise `NotLeaderError` if a later term began before this call. Concurrent calls share one read."""
+        """Raise `NotLeaderError` if a later term began before this call. Waiting calls share one read."""
         if self._next_confirmation is None:
             self._next_confirmation = asyncio.create_task(self._verify_fence())
-        # Callers do not wait for the lock themselves: it wakes only one of them per iteration of the event loop.
+        # Callers do not wait for a permit themselves: only one of them would wake per iteration of the event loop.
         await asyncio.shield(self._next_confirmation)
         self._check_term()
 
     async def _verify_fence(self) -> None:
-        async with self._confirmation_lock:
+        async with self._confirmation_permits:
             self._next_confirmation = None
             with contextlib.suppress(NotLeaderError):  # The term has ended.
                 fence = await self._read_fence()
