@@ -7,12 +7,15 @@ return a checksum, which is checked. Percentiles cover every pull from submissio
 
 import argparse
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
 
 from benchmarks.simulated_workers import FleetSettings, start_fleet
 from benchmarks.timing import QUERY_TIMEOUT
+
+REGISTRATION_THREAD_COUNT = 8
 
 
 def measure_cpu_seconds(fleet, role):
@@ -26,12 +29,16 @@ def compute_percentiles(samples, start, stop, percentiles):
     return np.percentile([1000 * seconds for taken_at, seconds in samples if start <= taken_at <= stop], percentiles)
 
 
-def measure_pulls(fleet, datasets, query_count):
-    """Divide `datasets` among `query_count` concurrent queries, and print the figures of their pulls."""
+def measure_pulls(fleet, threads, datasets, query_count):
+    """Divide `datasets` among the concurrent queries of `query_count` users, and print the figures of their pulls."""
+
+    def run_query(index):
+        return clients[index].submit(len, datasets[index::query_count]).result(QUERY_TIMEOUT)
+
+    clients = list(threads.map(fleet.cluster.connect, (f"user{index}" for index in range(query_count))))
     cpu_seconds = {role: measure_cpu_seconds(fleet, role) for role in ("submaster", "master")}
     start = time.monotonic()
-    queries = [fleet.submit_query(datasets[index::query_count]) for index in range(query_count)]
-    views = [query.result(QUERY_TIMEOUT) for query in queries]
+    views = list(threads.map(run_query, range(query_count)))
     stop = time.monotonic()
     loads = [max(measure_cpu_seconds(fleet, role) - before) / (stop - start) for role, before in cpu_seconds.items()]
     samples = fleet.take_samples()
@@ -66,11 +73,11 @@ def main():
         arguments.workers, arguments.slots, arguments.processes, arguments.files, arguments.chunk_seconds
     )
     datasets = [f"sample{index:05}" for index in range(arguments.datasets)]
-    with start_fleet(settings, master_count=3) as fleet:
-        for dataset in datasets:
-            fleet.client.register_dataset(dataset, dataset)
+    with start_fleet(settings, master_count=3) as fleet, ThreadPoolExecutor(max(arguments.queries)) as threads:
+        with ThreadPoolExecutor(REGISTRATION_THREAD_COUNT) as registration_threads:
+            list(registration_threads.map(fleet.client.register_dataset, datasets, datasets))
         for query_count in arguments.queries * arguments.repeats:
-            measure_pulls(fleet, datasets, query_count)
+            measure_pulls(fleet, threads, datasets, query_count)
     print("answers correct")
 
 
