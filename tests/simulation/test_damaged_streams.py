@@ -51,6 +51,7 @@ def test_damaged_and_duplicated_streams_leave_totals_exact(monkeypatch):
 
     monkeypatch.setattr("livehist.outputs.encoding.MIN_SEGMENTED_LENGTH", ARRAY_LENGTH)
     monkeypatch.setattr("tests.simulation.executors.analyze_chunk", analyze_with_array)
+    monkeypatch.setattr("tests.simulation.kernel.ProtocolError", ())  # Here it is expected, and ends no run.
     monkeypatch.setattr(checker, "_check_outputs", check_with_array)
     monkeypatch.setattr(Call, "_accept_request", accept_after_damaged_copies)
     outcomes = [run_seed(seed) for seed in range(SEED_COUNT)]
