@@ -9,7 +9,7 @@ import json
 import os
 from pathlib import Path
 
-from benchmarks import cold_read, decompression_cache, latency, peer_comparison
+from benchmarks import cold_read, latency, peer_comparison
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, prepare_dataset
 from benchmarks.engines.launcher import ENGINES
 from livehist.testing.generator import WIDE_FILLER_COUNT
@@ -18,7 +18,6 @@ SHAPES = {
     "wide": {"file_count": 128, "event_count": 40_000, "filler_count": WIDE_FILLER_COUNT},  # 9.3 GB
     "narrow": {"file_count": 64, "event_count": 500_000},  # 2.7 GB
     "small": {"file_count": 1600, "event_count": 40_000},  # 5.5 GB: wide files without their unused branches
-    "lzma": {"file_count": 64, "event_count": 100_000, "compression": "lzma"},  # 0.4 GB
 }
 # The function and the shapes of each section.
 SECTIONS = {
@@ -28,7 +27,6 @@ SECTIONS = {
     "latency": (latency.measure_latency, ["wide"]),
     "read": (cold_read.measure_cold_read, ["wide", "narrow"]),
     "loop": (peer_comparison.compare_bare_loop, ["small"]),
-    "cache": (decompression_cache.measure_cache, ["lzma"]),
 }
 QUERIES = [f"q{number}" for number in range(1, 9)]
 

@@ -4,8 +4,10 @@ python -m benchmarks.remote_read [DATA_DIRECTORY]
 """
 
 import asyncio
+import contextlib
 import multiprocessing
 import os
+import secrets
 import statistics
 import sys
 import tempfile
@@ -15,6 +17,7 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, prepare_dataset
+from benchmarks.single_worker import build_job, start_pool
 from examples import adl_awkward
 from livehist.deploy.allocator import configure_allocator
 from livehist.deploy.certificates import CertificateAuthority
@@ -22,11 +25,8 @@ from livehist.events.files import describe_file
 from livehist.file_service.service import FileService
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
-from livehist.model.queries import Job, QueryOptions
-from livehist.shipping.bundle import build_bundle
 from livehist.transport.credentials import TlsFiles, load_node_credentials
 from livehist.transport.tcp import TcpNetwork
-from livehist.worker.executors.pool import ExecutorPool
 
 FILE_COUNT = 49
 REPEAT_COUNT = 5
@@ -49,29 +49,18 @@ async def run_worker(index, directory, root, files, tls_files, peer):
         peer.send(value)
         return await asyncio.to_thread(peer.recv)
 
-    async def fetch_artifacts(digests):
-        return {digest: artifacts[digest] for digest in digests}
-
-    code, artifacts = build_bundle(adl_awkward.process_q5)
     network, service = TcpNetwork(load_node_credentials(tls_files)), FileService([replace(root, name="remote")], 1)
     servers = {"remote": await exchange(await network.listen("127.0.0.1:0", service))}
-    pool = ExecutorPool(
-        fetch_artifacts,
-        node_name="node",
-        slot_count=1,
-        storage_roots=[root],
-        network=network,
-        scratch_directory=directory / str(index),
-        hidden_paths=[],
-        memory_limit_bytes=2 << 30,
-    )
-    await pool.start()
+    resources = contextlib.AsyncExitStack()
+    pool = await resources.enter_async_context(start_pool(directory / str(index), [root], network))
     times, expected = {}, None
-    for repeat in range(REPEAT_COUNT):
+    for _ in range(REPEAT_COUNT):
         for case in (("local", 1), ("remote", 1), ("local", 4), ("remote", 4)):
             await exchange(None)
-            job = Job("job", "query", f"{case} {repeat}", code, QueryOptions(), {})  # A new user has no cached index.
-            chunks = ChunkPlan({"data": [replace(file, replicas=case[:1]) for file in files]}).chunks
+            # Another revision gives the files other cache keys.
+            job, revision = build_job(adl_awkward.process_q5), secrets.token_bytes(24)
+            records = [replace(file, replicas=case[:1], revisions=(*file.revisions, revision)) for file in files]
+            chunks = ChunkPlan({"data": records}).chunks
             *milliseconds, histogram = await time_job(pool, job, chunks, case[1], servers)
             assert histogram == (expected := histogram if expected is None else expected)
             times.setdefault(case, []).append(milliseconds)
@@ -82,7 +71,7 @@ async def run_worker(index, directory, root, files, tls_files, peer):
                 f"{case[0]}, packets of {case[1]}: {statistics.median(slot):.2f} ms ({min(slot):.2f} to "
                 f"{max(slot):.2f}), of which {statistics.median(read):.2f} ms wait for baskets"
             )
-    await pool.close()
+    await resources.aclose()
     await network.close()
     service.close()
 

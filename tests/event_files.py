@@ -10,6 +10,7 @@ import uproot
 from livehist.events.files import describe_file
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
+from livehist.events.transcoding import transcode_run
 
 CLUSTER_BOUNDARIES = (0, 1000, 2000, 2500)
 ENTRY_COUNT = CLUSTER_BOUNDARIES[-1]
@@ -52,6 +53,24 @@ def write_rntuple(path, columns):
 def write_parquet(path, columns):
     ak.to_parquet(columns, path, row_group_size=CLUSTER_BOUNDARIES[1], extensionarray=False)
     return path
+
+
+class RecordingSource:
+    """A source that serves runs as a daemon does. With `transcodes`, it transcodes those of any codec."""
+
+    def __init__(self, source, transcodes=False):
+        self.read_index, self.close = source.read_index, source.close
+        self.requests = []
+        self._source, self._transcodes = source, transcodes
+
+    def read_ranges(self, ranges):
+        self.requests.append(ranges)
+        return self._source.read_ranges(ranges)
+
+    def read_cached_runs(self, request):
+        self.requests.append([byte_range for run in request.runs for byte_range in run.ranges])
+        entries = self._source.read_runs(request.runs)
+        return list(map(transcode_run, request.runs, entries)) if self._transcodes else entries
 
 
 def register_file(location, index_directory=None):

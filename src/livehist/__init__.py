@@ -9,7 +9,6 @@ _MODULE_BY_NAME = {
     "connect": "livehist.client.client",
     "Query": "livehist.client.query",
     "LocalCluster": "livehist.deploy.local_cluster",
-    "set_decompression_cache": "livehist.events.frame_cache",
     "run_local": "livehist.local.run",
     "jit": "livehist.compiled.decorator",
     "show": "livehist.web.widget",

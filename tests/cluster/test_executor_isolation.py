@@ -125,7 +125,10 @@ def test_query_survives_the_death_of_its_reader_processes(cluster, tmp_path):
     def list_readers():
         for process in psutil.Process().children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):
-                if "livehist.executor.file_reader" in process.cmdline() and process.num_threads() > 1:
+                if (
+                    "livehist.executor.file_reader" in process.cmdline()
+                    and process.parent().cmdline() == process.cmdline()
+                ):
                     return [process, process.parent()]
         return []
 

@@ -74,10 +74,13 @@ def test_glob_finds_and_compares_the_replicas_under_an_http_root(directory, serv
 def test_corruption_is_reported_without_credentials(directory, server, cluster, name):
     path, client = write_file(server.directory / name), cluster.connect("other")
     cluster.connect("owner").register_dataset(name, f"{server.url}/{name}{PARAMETERS}")
-    assert (compute_sum(client, name), client.verify_dataset(name)) == (VALUES.sum(), [])
+    assert client.verify_dataset(name) == []
     corrupt_file(path)
     with pytest.raises(IncompleteResultError, match="checksum") as raised:
         compute_sum(client, name)
+    corrupt_file(path)  # This restores the byte. The corrupt basket must not have been cached.
+    assert compute_sum(client, name) == VALUES.sum()
+    corrupt_file(path)
     [problem] = client.verify_dataset(name)
     assert "has changed" in problem
     livehist.export_view(raised.value.view, export_path := directory / f"{path.parent.name}.json")

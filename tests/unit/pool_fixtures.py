@@ -11,6 +11,7 @@ import uproot
 import uvloop
 
 from livehist.errors import UnavailableError
+from livehist.events.column_cache import ColumnCache
 from livehist.events.files import describe_file
 from livehist.file_service.service import FileService
 from livehist.model.chunks import Chunk
@@ -61,6 +62,7 @@ class Node:
             slot_count=1,
             storage_roots=[root],
             network=self.network,
+            column_cache=ColumnCache(slot_count=0),  # It keeps nothing, so injected faults affect every read.
             scratch_directory=directory / "state/scratch",
             hidden_paths=[str(directory / "state")],
             memory_limit_bytes=MEMORY_LIMIT_BYTES,

@@ -4,8 +4,8 @@ import struct
 
 import pytest
 
-from livehist.events.basket_keys import Baskets
-from livehist.events.baskets import decode_lists, decompress_basket
+from livehist.events.basket_keys import BasketKeys
+from livehist.events.baskets import Baskets, decode_lists
 
 
 def encode_vector(values, byte_count_error=0):
@@ -15,8 +15,8 @@ def encode_vector(values, byte_count_error=0):
 
 def decode_vectors(*entries):
     data = b"".join(entries)
-    baskets = Baskets([0, len(entries)], [memoryview(data)], [70], [len(data)], [len(data)])
-    return decode_lists(baskets, decompress_basket, "int32", (), 10)
+    baskets = Baskets(BasketKeys([0, len(entries)], [70], [len(data)], [len(data)]), [memoryview(data)])
+    return decode_lists(baskets, "int32", (), 10)
 
 
 def test_vectors_are_decoded_without_a_trailer():

@@ -8,15 +8,14 @@ import numpy as np
 import pytest
 import uproot
 
-import livehist
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.cache import LruCache
-from livehist.events.frame_cache import SHARD_COUNT, FrameCache
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from tests.event_files import (
     CLUSTER_BOUNDARIES,
     ENTRY_COUNT,
+    RecordingSource,
     build_columns,
     invert_byte,
     open_chunk,
@@ -33,28 +32,14 @@ WRITERS = {name: functools.partial(write_ttree, compression=codec) for name, cod
 WRITERS |= {"rntuple": write_rntuple, "parquet": write_parquet}
 
 
-class RecordingSource:
-    """A source that the reader treats as remote."""
-
-    def __init__(self, source):
-        self.read_index, self.close = source.read_index, source.close
-        self.read_index_and_blocks = source.read_index_and_blocks
-        self.requests = []
-        self._source = source
-
-    def read_ranges(self, ranges):
-        self.requests.append(ranges)
-        return self._source.read_ranges(ranges)
-
-
 @pytest.fixture
 def open_remote():
     with contextlib.ExitStack() as stack:
 
-        def open_file(path):
+        def open_file(path, transcodes=False):
             record = register_file(path)
             return RecordingSource(
-                stack.enter_context(contextlib.closing(open_source(str(path), record, None)))
+                stack.enter_context(contextlib.closing(open_source(str(path), record, None))), transcodes
             ), record
 
         yield open_file
@@ -77,6 +62,15 @@ def test_any_range_equals_that_slice_of_the_written_data(tmp_path, writer_name):
                 assert offsets is None or offsets.tolist() == [0, *np.cumsum(ak.num(expected).to_numpy())]
 
 
+@pytest.mark.parametrize("writer_name", ["lzma", "none", "rntuple"])
+def test_any_range_of_transcoded_runs_equals_the_written_data(tmp_path, open_remote, writer_name):
+    source, record = open_remote(WRITERS[writer_name](tmp_path / "sample", COLUMNS), transcodes=True)
+    reader = EventReader()
+    for start, stop in np.sort(np.random.default_rng(3).integers(0, ENTRY_COUNT + 1, (30, 2))).tolist():
+        chunk = reader.open_chunk(source, record, start, stop)
+        assert all(ak.array_equal(chunk.read_column(name), COLUMNS[name][start:stop]) for name in COLUMNS.fields)
+
+
 def test_basket_of_several_compressed_frames(tmp_path):
     values = np.arange(2_200_000)  # A frame holds at most 16 MiB.
     with uproot.recreate(path := tmp_path / "a.root", compression=uproot.ZSTD(1)) as file:
@@ -97,7 +91,7 @@ def test_basket_that_spans_chunks_is_decompressed_once_and_not_aliased(tmp_path,
     for start in range(0, 1000, 250):
         [(_, values)] = reader.open_chunk(source, record, start, start + 250).read_buffers(["Muon_pt"])
         assert values.tolist() == ak.flatten(COLUMNS.Muon_pt[start : start + 250]).tolist()
-        values.base[:] = 0
+        values[:] = 0
     assert decompressor.call_count == 2  # Muon_pt and its counter
 
 
@@ -163,48 +157,39 @@ def test_parquet_nulls_and_nested_columns(tmp_path, extensionarray):
         assert chunk.read_buffers(["x"])[0][1].tolist() == [4, 5, 6, 7, 8]
 
 
-@pytest.mark.parametrize("writer_name", ["zstd", "rntuple"])
-@pytest.mark.parametrize("use_prefetch", [False, True])
-def test_remote_chunk_takes_one_request_for_the_columns_used_before(tmp_path, open_remote, writer_name, use_prefetch):
+@pytest.mark.parametrize("writer_name", ["zstd", "rntuple", "parquet"])
+def test_remote_chunk_takes_one_request_for_the_columns_used_before(tmp_path, open_remote, writer_name):
     source, record = open_remote(WRITERS[writer_name](tmp_path / "a.root", COLUMNS))
     names = ["MET_pt", "Muon_pt", "Muon_charge"]
     reader = EventReader()
     reader.open_chunk(source, record, 0, 1000).read_buffers(names)
-    assert len(source.requests) == 1
-    if use_prefetch:
-        reader.prefetch(source, record, 1000, 2000)
-    chunk = reader.open_chunk(source, record, 1000, 2000)
-    assert all(ak.array_equal(chunk.read_column(name), COLUMNS[name][1000:2000]) for name in names)
-    assert len(source.requests) == 2
-    assert chunk.bytes_read == sum(size for _, size in source.requests[1])
-    assert ak.array_equal(chunk.read_column("event"), COLUMNS.event[1000:2000])
+    source.requests.clear()
+    chunk = reader.open_chunk(source, record, 1000, 2500)
+    assert all(ak.array_equal(chunk.read_column(name), COLUMNS[name][1000:]) for name in names)
+    (ranges,) = source.requests
+    assert chunk.bytes_read == sum(size for _, size in ranges)
+    assert ak.array_equal(chunk.read_column("event"), COLUMNS.event[1000:])
 
 
-@pytest.mark.parametrize("writer_name", ["zstd", "rntuple"])
-@pytest.mark.parametrize("use_prefetch", [False, True])
-@pytest.mark.parametrize(("max_bytes", "request_count"), [(1 << 20, 0), (5000, 1)])
-def test_blocks_of_a_new_remote_file_arrive_with_its_index(
-    tmp_path, open_remote, monkeypatch, writer_name, use_prefetch, max_bytes, request_count
-):
-    monkeypatch.setattr("livehist.events.sources.MAX_BLOCK_BYTES_WITH_INDEX", max_bytes)
-    reader, columns = EventReader(), ak.without_field(build_columns(2), "MET_pt")
-    reader.open_chunk(*open_remote(write_ttree(tmp_path / "a.root", COLUMNS)), 0, 9).read_buffers(["MET_pt", "Muon_pt"])
-    source, record = open_remote(WRITERS[writer_name](tmp_path / "b.root", columns))
-    del source.read_index
-    if use_prefetch:
-        reader.prefetch(source, record, 0, 2000)
-    assert ak.array_equal(reader.open_chunk(source, record, 0, 2000).read_column("Muon_pt"), columns.Muon_pt[:2000])
-    assert len(source.requests) == request_count
+@pytest.mark.parametrize("writer_name", ["zstd", "rntuple", "parquet"])
+@pytest.mark.parametrize("chunk_size", [100, 300])
+def test_blocks_that_span_chunks_are_read_once_and_not_aliased(tmp_path, open_remote, writer_name, chunk_size):
+    columns = ak.with_field(COLUMNS, [f"label {entry}" for entry in range(ENTRY_COUNT)], "label")
+    source, record = open_remote(WRITERS[writer_name](tmp_path / "a.root", columns))
 
+    def read_chunk(reader, start, stop):
+        chunk = reader.open_chunk(source, record, start, min(stop, ENTRY_COUNT))
+        for name in ("MET_pt", "Muon_pt", "label"):
+            assert chunk.read_column(name).tolist() == columns[name][start:stop].tolist()
+            for buffer in ak.to_buffers(chunk.read_column(name))[2].values():
+                if buffer.flags.writeable:
+                    buffer[...] = 0
+        return chunk.bytes_read
 
-def test_failed_prefetch_does_not_fail_a_read_of_another_replica(tmp_path, open_remote):
-    path = write_ttree(tmp_path / "a.root", COLUMNS)
-    (failing_source, record), (source, _) = open_remote(path), open_remote(path)
-    reader = EventReader()
-    reader.open_chunk(failing_source, record, 0, 1000).read_column("event")
-    failing_source.close()
-    reader.prefetch(failing_source, record, 1000, 2000)
-    assert reader.open_chunk(source, record, 1000, 2000).read_column("event").tolist() == list(range(1000, 2000))
+    reader, starts = EventReader(), np.repeat(range(0, ENTRY_COUNT, chunk_size), 2).tolist()
+    byte_counts = [read_chunk(reader, start, start + chunk_size) for start in starts]
+    if CLUSTER_BOUNDARIES[1] % chunk_size == 0:
+        assert np.count_nonzero(byte_counts) == len(CLUSTER_BOUNDARIES) - 1
 
 
 def test_files_with_different_branches_through_a_cache_smaller_than_one_index(tmp_path, open_remote):
@@ -224,24 +209,3 @@ def test_lru_cache_evicts_the_least_recently_used():
     cache.put("c", 3, 4)
     cache.put("oversized", 4, 11)
     assert [cache.get(key) for key in ("a", "b", "c", "oversized")] == [1, None, 3, None]
-
-
-def test_decompression_cache_replaces_corrupt_entries_and_avoids_decompression(tmp_path, monkeypatch, request):
-    path = write_ttree(tmp_path / "a.root", COLUMNS, CODECS["lzma"])
-    record = register_file(path)
-    request.addfinalizer(lambda: livehist.set_decompression_cache(None))
-    livehist.set_decompression_cache(tmp_path / "cache")
-    read_column(path, record, "Muon_pt")
-    for entry_path in tmp_path.glob("cache/*/*/*"):
-        invert_byte(entry_path, 20)
-    assert ak.array_equal(read_column(path, record, "Muon_pt"), COLUMNS.Muon_pt)
-    monkeypatch.delattr(lzma, "LZMADecompressor")
-    assert ak.array_equal(read_column(path, record, "Muon_pt"), COLUMNS.Muon_pt)
-
-
-def test_decompression_cache_is_bounded(tmp_path):
-    capacity = SHARD_COUNT * 20_000
-    cache = FrameCache(str(tmp_path), capacity)
-    for index in range(500):
-        cache.save_content(memoryview(b"%d" % index), bytes(8000))
-    assert capacity / 2 < sum(path.stat().st_size for path in tmp_path.glob("*/*/*")) <= capacity

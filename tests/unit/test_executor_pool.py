@@ -330,13 +330,6 @@ def test_cancellation_kills_the_executor_and_its_log_record_survives(node):
     assert record == expected | {"start": 0, "stop": 10}
 
 
-def test_remote_chunk_needs_one_request_once_its_columns_are_known(node):
-    node.compute_outputs(sum_columns, replica="remote", user="remote")
-    node.network.call_count = 0
-    assert node.compute_outputs(sum_columns, replica="remote", user="remote") == 3 * sum(range(40))
-    assert node.network.call_count <= 4 + 1  # And one for the index.
-
-
 def test_caught_read_error_is_a_read_failure(node, monkeypatch):
     def analysis(events):
         with suppress(Exception):

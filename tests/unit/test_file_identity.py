@@ -184,5 +184,5 @@ def test_corruption_of_a_column_that_a_library_reads_is_detected(tmp_path, index
     assert record.revisions == (bytes(8) + xxhash.xxh3_128_digest(path.read_bytes()),)
     assert read_column(path, record, "x", index_directory=index_directory).tolist() == VALUES.tolist()
     edit_in_place(path)
-    with pytest.raises(ReadError, match="checksums at registration"):
+    with pytest.raises(ReadError, match="checksum at registration"):
         read_column(path, record, "x", index_directory=index_directory)

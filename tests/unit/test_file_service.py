@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file
-from livehist.events.index import IndexBuilder
-from livehist.events.sources import decode_index_and_blocks
+from livehist.events.index import FileIndex, IndexBuilder
+from livehist.events.index_store import decode_record
+from livehist.events.planning import plan_prefetch
+from livehist.events.runs import MAX_REQUEST_BYTES
 from livehist.file_service import read_queue, remote, scanner, scanner_pool
 from livehist.file_service.patterns import make_relative
 from livehist.file_service.service import FileService
@@ -44,31 +46,30 @@ def network(tmp_path):
 @pytest.fixture
 def file(tmp_path):
     write_file(tmp_path / "disk/a.root", seed=1, file_index=0, event_count=100)
-    return describe_file(str(tmp_path / "disk/a.root"), "a.root", "Events", str(tmp_path / "index"))
+    record = describe_file(str(tmp_path / "disk/a.root"), "a.root", "Events", str(tmp_path / "index"))
+    return replace(record, replicas=("disk",))
 
 
 def read_ranges(network, file, ranges, root="disk"):
     return asyncio.run(remote.read_remote_ranges(network, "server:1", root, file, ranges))
 
 
-def test_read_beyond_one_request_is_split_and_concatenated(network, file, tmp_path, monkeypatch):
-    monkeypatch.setattr(remote, "MAX_READ_BYTES", 100)
-    monkeypatch.setattr(remote, "MAX_RANGE_COUNT", 2)
+def test_ranges_are_concatenated(network, file, tmp_path):
     content, ranges = (tmp_path / "disk/a.root").read_bytes(), [(500, 250), (0, 4), (9, 0), (7, 1), (file.size - 5, 5)]
     assert read_ranges(network, file, ranges) == b"".join(content[offset : offset + size] for offset, size in ranges)
-    assert asyncio.run(remote.read_remote_index(network, "server:1", "disk", file))
 
 
 def test_index_and_predicted_blocks_take_one_call(network, file, tmp_path):
-    def read_index(*prediction):
-        return asyncio.run(remote.read_remote_index(network, "server:1", "disk", file, *prediction))
+    def read_index(prediction):
+        return asyncio.run(remote.read_remote_index(network, "server:1", "disk", file, prediction))
 
     names = frozenset({"Muon_pt", "absent"})
-    index, payloads = decode_index_and_blocks(memoryview(read_index(ColumnPrediction(names, 10, 20))))
-    assert index == read_index()
-    assert len(payloads) == 2  # Muon_pt and its counter
-    assert b"".join(payloads.values()) == read_ranges(network, file, list(payloads))
-    assert decode_index_and_blocks(memoryview(read_index(ColumnPrediction(names, 0, 101))))[1] == {}
+    index, *entries = read_index(prediction := ColumnPrediction(names, 0, 20))
+    runs = plan_prefetch(decode_record(index, FileIndex), prediction)
+    assert len(runs) == 2  # Muon_pt and its counter
+    assert entries == [read_ranges(network, file, run.ranges) for run in runs]
+    assert entries == asyncio.run(remote.read_remote_runs(network, "server:1", "disk", file, runs))
+    assert read_index(ColumnPrediction(names, 0, 101)) == [index]
     with pytest.raises(ReadError, match="unexpected request"):
         read_index(ColumnPrediction(names, 20, 10))
 
@@ -86,12 +87,12 @@ def test_only_ranges_of_files_under_the_roots_are_served(network, file, tmp_path
             read_ranges(network, replace(file, name=name), [(0, 4)])
     with pytest.raises(ReadError, match="does not serve"):
         read_ranges(network, file, [(0, 4)], root="")
-    with pytest.raises(ReadError, match="outside"):
+    with pytest.raises(ReadError, match="exceed its size"):
         read_ranges(network, file, [(file.size, 1)])
 
 
 def test_oversized_read_and_read_by_a_user_are_refused(network, file):
-    payload = [encode([(0, file.size)] * (remote.MAX_READ_BYTES // file.size + 1))]
+    payload = [encode([(0, file.size)] * (MAX_REQUEST_BYTES // file.size + 1))]
     with pytest.raises(InvalidRequestError, match="limited to"):
         asyncio.run(network.call("server:1", ReadRanges("disk", file), payload, timeout=1))
     network.user = "analyst"

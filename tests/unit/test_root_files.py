@@ -1,6 +1,7 @@
 """Files that ROOT wrote give the values that ROOT reads. See root_files/write_files.py."""
 
 import contextlib
+import itertools
 import json
 import lzma
 import shutil
@@ -18,7 +19,7 @@ from livehist.events.index import FileIndex, IndexBuilder
 from livehist.events.index_store import IndexStore, decode_record, encode_record
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
-from tests.event_files import invert_byte, open_chunk, read_column, register_file
+from tests.event_files import RecordingSource, invert_byte, open_chunk, read_column, register_file
 
 DIRECTORY = Path(__file__).parents[1] / "root_files"
 EXPECTED = json.loads(lzma.decompress((DIRECTORY / "expected.json.xz").read_bytes()))
@@ -50,9 +51,10 @@ def build_tree_columns():
 
 
 def list_differences(path, columns):
-    record, reader, differences = register_file(path), EventReader(), {}
-    with contextlib.closing(open_source(str(path), record, None)) as source:
-        for start, stop in ENTRY_RANGES:
+    record, differences = register_file(path), {}
+    with contextlib.closing(open_source(str(path), record, None)) as file_source:
+        readers = [(EventReader(), source) for source in (file_source, RecordingSource(file_source, transcodes=True))]
+        for (reader, source), (start, stop) in itertools.product(readers, ENTRY_RANGES):
             chunk = reader.open_chunk(source, record, start, stop)
             for name, values in columns.items():
                 try:

@@ -13,6 +13,7 @@ from livehist.client.settings import get_settings_path
 from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.deploy.metadata_store import open_metadata_store
 from livehist.environment.profile import get_profile
+from livehist.events.column_cache import ColumnCache
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
@@ -81,6 +82,9 @@ def _assemble_submaster(config: SubmasterConfig, network: Network, resources: As
 async def _assemble_worker(config: WorkerConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     slot_count = config.slot_count or _count_cores()
     pools: list[ExecutorPool] = []
+    cache_directory = Path(config.state_directory) / "columns"
+    column_cache = ColumnCache(slot_count, cache_directory, config.column_cache_bytes)
+    resources.callback(column_cache.close)
 
     def create_executors(fetch_artifacts: FetchArtifacts) -> ExecutorPool:
         pool = ExecutorPool(
@@ -90,7 +94,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             storage_roots=config.storage_roots,
             network=network,
             scratch_directory=Path(config.state_directory) / "scratch",
-            hidden_paths=_list_hidden_paths(config) + list_credential_paths(),
+            hidden_paths=[*_list_hidden_paths(config), *list_credential_paths(), str(cache_directory)],
+            column_cache=column_cache,
             readable_paths=config.readable_paths,
             account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,
@@ -102,7 +107,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         pools.append(pool)
         return pool
 
-    file_service = _create_file_service(config, resources)
+    file_service = _create_file_service(config, resources, column_cache)
     await file_service.start()
     server = WorkerServer(
         name=config.name,
@@ -132,10 +137,16 @@ def _select_url_policy(config: SiteNodeConfig) -> UrlPolicy:
     return UrlPolicy.REQUIRE_ISOLATION if isinstance(config, WorkerConfig) else UrlPolicy.REFUSE
 
 
-def _create_file_service(config: SiteNodeConfig, resources: AsyncExitStack) -> FileService:
+def _create_file_service(
+    config: SiteNodeConfig, resources: AsyncExitStack, column_cache: ColumnCache | None = None
+) -> FileService:
     hidden_paths = [*_list_hidden_paths(config), config.state_directory]
     file_service = FileService(
-        config.storage_roots, config.scan_process_count or _count_cores(), hidden_paths, _select_url_policy(config)
+        config.storage_roots,
+        config.scan_process_count or _count_cores(),
+        hidden_paths,
+        _select_url_policy(config),
+        column_cache,
     )
     resources.callback(file_service.close)
     return file_service

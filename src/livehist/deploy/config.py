@@ -169,6 +169,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     # Lets every user's analysis run on a kernel that cannot confine it. Off, since it could read the node's key; turn
     # it on only if all users are trusted like the administrator. See journal/review.md.
     allow_unconfined_executors: bool = False
+    column_cache_bytes: Annotated[int, msgspec.Meta(ge=0)] = 10 << 30
     execution_log: str | None = None
     readable_paths: list[str] = msgspec.field(default_factory=list)
 

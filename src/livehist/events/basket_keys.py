@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.events.index import Blocks
+from livehist.events.runs import BlockRun
 from livehist.model.codec import Buffer
 
 KEY_START = struct.Struct(">i2xi4xh")  # fNbytes, fObjlen, fKeylen
@@ -15,11 +15,10 @@ KEY_END = struct.Struct(">iix")  # fNevBuf, fLast
 POSITION_DTYPE = np.dtype(">i4")
 
 
-class Baskets(NamedTuple):
-    """Consecutive baskets of a branch. A NanoAOD chunk has thousands, so there is no object per basket."""
+class BasketKeys(NamedTuple):
+    """The keys of consecutive baskets. A NanoAOD chunk has thousands, so there is no object per basket."""
 
     boundaries: list[int]  # Basket i holds the entries [boundaries[i], boundaries[i + 1]).
-    payloads: list[memoryview]
     key_sizes: list[int]
     uncompressed_sizes: list[int]
     data_sizes: list[int]
@@ -38,11 +37,20 @@ class SerializedEntries(NamedTuple):
             return np.full(self.entry_count, len(self.data) // self.entry_count, np.int32)
         return np.diff(self.offsets)
 
+    def copy_range(self, start: int, stop: int) -> "SerializedEntries":
+        stop = min(stop, self.entry_count)
+        if self.offsets is None:
+            first, end = (entry * (len(self.data) // self.entry_count) for entry in (start, stop))
+        else:
+            first, end = self.offsets.item(start), self.offsets.item(stop)
+        offsets = None if self.offsets is None else self.offsets[start : stop + 1] - np.int32(first)
+        return SerializedEntries(self.data[first:end].copy(), offsets, stop - start, self.position + first)
 
-def parse_baskets(blocks: Blocks, contents: Sequence[Buffer]) -> Baskets:
-    boundaries, payloads, key_sizes, uncompressed_sizes, data_sizes = baskets = Baskets(
-        blocks.boundaries, [], [], [], []
-    )
+
+def parse_baskets(run: BlockRun, contents: Sequence[Buffer]) -> tuple[BasketKeys, list[memoryview]]:
+    """Return the keys and the compressed payloads."""
+    boundaries, key_sizes, uncompressed_sizes, data_sizes = keys = BasketKeys(run.boundaries, [], [], [])
+    payloads = []
     for index, content in enumerate(contents):
         record_size, uncompressed_size, key_size = KEY_START.unpack_from(content)
         entry_count, data_end = KEY_END.unpack_from(content, key_size - KEY_END.size)
@@ -51,12 +59,12 @@ def parse_baskets(blocks: Blocks, contents: Sequence[Buffer]) -> Baskets:
             or entry_count != boundaries[index + 1] - boundaries[index]
             or not 0 <= data_end - key_size <= uncompressed_size
         ):
-            raise ValueError(f"the basket at offset {blocks.ranges[index][0]} has an invalid key")
+            raise ValueError(f"the basket at offset {run.offsets[index]} has an invalid key")
         payloads.append(memoryview(content)[key_size:])
         key_sizes.append(key_size)
         uncompressed_sizes.append(uncompressed_size)
         data_sizes.append(data_end - key_size)
-    return baskets
+    return keys, payloads
 
 
 def encode_basket(data: bytes, entry_count: int, entry_positions: NDArray[Any] | None) -> bytes:

@@ -7,24 +7,47 @@ Under `kGenerateOffsetMap`, the trailer has a zero and the size of each entry in
 
 import itertools
 import math
-from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.events.basket_keys import POSITION_DTYPE, Baskets, SerializedEntries
+from livehist.events.basket_keys import POSITION_DTYPE, BasketKeys, SerializedEntries, parse_baskets
 from livehist.events.compression import decompress_into
 from livehist.events.kernels import COPY_SIZE, accumulate_counts, extract_lists
+from livehist.events.runs import BlockRun
 from livehist.events.schema import VECTOR_HEADER_SIZE
-
-Decompress = Callable[[Baskets, int, memoryview], None]
+from livehist.events.transcoding import RunContent, TranscodedRun
 
 _NO_POSITIONS = np.empty(0, np.int64)
 
 
-def decompress_basket(baskets: Baskets, index: int, destination: memoryview) -> None:
-    decompress_into(baskets.payloads[index], baskets.uncompressed_sizes[index], destination)
+class Baskets(NamedTuple):
+    keys: BasketKeys
+    payloads: list[memoryview] | TranscodedRun
+
+    def list_payloads(self) -> list[memoryview]:
+        """Return one input of `decompress_into` per basket."""
+        return self.payloads if isinstance(self.payloads, list) else self.payloads.decompress_blocks()
+
+    def decompress_data(self) -> NDArray[np.uint8]:
+        """Return the concatenated payloads without their trailers. Each is decompressed into the result."""
+        if isinstance(self.payloads, TranscodedRun):
+            return self.payloads.decompress_data()
+        _, _, sizes, data_sizes = self.keys
+        content = np.empty(sum(data_sizes), np.uint8)
+        destination, position = content.data, 0
+        for payload, size, data_size in zip(self.payloads, sizes, data_sizes, strict=True):
+            decompress_into(payload, size, destination[position : position + data_size])
+            position += data_size
+        return content
+
+
+def open_baskets(run: BlockRun, content: RunContent) -> Baskets:
+    if isinstance(content, list):
+        return Baskets(*parse_baskets(run, content))
+    keys = BasketKeys(run.boundaries, content.key_sizes, content.uncompressed_sizes, content.data_sizes)
+    return Baskets(keys, content)
 
 
 def compute_item_size(dtype: str, item_shape: tuple[int, ...]) -> int:
@@ -47,18 +70,10 @@ def _convert_values(content: NDArray[np.uint8], dtype: str, item_shape: tuple[in
 
 
 def decode_values(
-    baskets: Baskets,
-    decompress: Decompress,
-    dtype: str,
-    item_shape: tuple[int, ...],
-    marker_positions: NDArray[np.int64] | None = None,
+    baskets: Baskets, dtype: str, item_shape: tuple[int, ...], marker_positions: NDArray[np.int64] | None = None
 ) -> NDArray[Any]:
-    """Return the baskets' data, without the bytes at `marker_positions`. Each is decompressed into the result."""
-    content = np.empty(sum(baskets.data_sizes), np.uint8)
-    destination, position = content.data, 0
-    for index, data_size in enumerate(baskets.data_sizes):
-        decompress(baskets, index, destination[position : position + data_size])
-        position += data_size
+    """Return the baskets' data, without the bytes at `marker_positions`."""
+    content = baskets.decompress_data()
     if marker_positions is not None:
         content = np.delete(content, marker_positions)
     return _convert_values(content, dtype, item_shape)
@@ -74,45 +89,46 @@ def _read_entry_ends(content: memoryview, key_size: int, data_size: int, entry_c
     return np.append(starts[1:].astype(np.int64) - key_size, data_size)
 
 
-def extract_entries(baskets: Baskets, decompress: Decompress, start: int, stop: int) -> list[SerializedEntries]:
-    """Return the bytes of the entries [start, stop), by basket."""
-    parts = []
-    for index, (first, end) in enumerate(itertools.pairwise(baskets.boundaries)):
+def extract_entries(baskets: Baskets) -> list[tuple[int, SerializedEntries]]:
+    """Return the first entry and the bytes of each basket that has entries."""
+    keys, payloads, parts = baskets.keys, baskets.list_payloads(), []
+    for index, (first, end) in enumerate(itertools.pairwise(keys.boundaries)):
         if first == end:
             continue
-        content = np.empty(baskets.uncompressed_sizes[index], np.uint8)
-        decompress(baskets, index, content.data)
-        key_size, data_size = baskets.key_sizes[index], baskets.data_sizes[index]
+        content = np.empty(keys.uncompressed_sizes[index], np.uint8)
+        decompress_into(payloads[index], len(content), content.data)
+        key_size, data_size = keys.key_sizes[index], keys.data_sizes[index]
         if has_trailer := data_size < len(content):
             offsets = np.append(0, _read_entry_ends(content.data, key_size, data_size, end - first))
         else:
             offsets = np.arange(end - first + 1) * (data_size // (end - first))
         if (offsets[1:] < offsets[:-1]).any():
             raise ValueError("the entry positions of a basket do not ascend")
-        offsets = offsets[max(start - first, 0) : stop - first + 1]
-        relative_offsets = (offsets - offsets[0]).astype(np.int32) if has_trailer else None
-        data, position = content[offsets[0] : offsets[-1]], key_size + int(offsets[0])
-        parts.append(SerializedEntries(data, relative_offsets, len(offsets) - 1, position))
+        entries = SerializedEntries(
+            content[: offsets[-1]], offsets.astype(np.int32) if has_trailer else None, end - first, key_size
+        )
+        parts.append((first, entries))
     return parts
 
 
 def decode_lists(
-    baskets: Baskets, decompress: Decompress, dtype: str, item_shape: tuple[int, ...], header_size: int
+    baskets: Baskets, dtype: str, item_shape: tuple[int, ...], header_size: int
 ) -> tuple[NDArray[np.int64], NDArray[Any]]:
     """Return (offsets, values). The list sizes are in the headers of a `std::vector`, and otherwise in the trailers."""
-    data = np.empty(sum(baskets.data_sizes) + COPY_SIZE, np.uint8)
-    first_entry, position = baskets.boundaries[0], 0
-    counts = np.empty(baskets.boundaries[-1] - first_entry, np.uint32)
-    buffer = np.empty(max(baskets.uncompressed_sizes, default=0) + COPY_SIZE, np.uint8)
-    for index, (start, stop) in enumerate(itertools.pairwise(baskets.boundaries)):
+    keys, payloads = baskets.keys, baskets.list_payloads()
+    data = np.empty(sum(keys.data_sizes) + COPY_SIZE, np.uint8)
+    first_entry, position = keys.boundaries[0], 0
+    counts = np.empty(keys.boundaries[-1] - first_entry, np.uint32)
+    buffer = np.empty(max(keys.uncompressed_sizes, default=0) + COPY_SIZE, np.uint8)
+    for index, (start, stop) in enumerate(itertools.pairwise(keys.boundaries)):
         if start == stop:
             continue
-        size, data_size, ends = baskets.uncompressed_sizes[index], baskets.data_sizes[index], _NO_POSITIONS
+        size, data_size, ends = keys.uncompressed_sizes[index], keys.data_sizes[index], _NO_POSITIONS
         if header_size == VECTOR_HEADER_SIZE:
-            decompress(baskets, index, buffer.data[:data_size])
+            decompress_into(payloads[index], size, buffer.data[:data_size])
         else:
-            decompress(baskets, index, content := buffer.data[:size])
-            ends = _read_entry_ends(content, baskets.key_sizes[index], data_size, stop - start)
+            decompress_into(payloads[index], size, content := buffer.data[:size])
+            ends = _read_entry_ends(content, keys.key_sizes[index], data_size, stop - start)
         list_sizes = counts[start - first_entry : stop - first_entry]
         total_size = extract_lists(buffer[: data_size + COPY_SIZE], ends, header_size, data[position:], list_sizes)
         if total_size < 0:

@@ -1,10 +1,9 @@
 """The columns of one chunk, each read at most once."""
 
 import contextlib
-import functools
 import threading
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from typing import Any, NoReturn, cast
+from typing import Any, NoReturn
 
 import awkward as ak
 import numpy as np
@@ -13,17 +12,16 @@ from livehist.errors import InvalidRequestError, ReadError
 from livehist.events import lazy_events
 from livehist.events.compression import DECOMPRESSION_ERRORS
 from livehist.events.decoder import ColumnBuffers, RangeDecoder
-from livehist.events.fetcher import BlockFetcher
+from livehist.events.fetcher import RunFetcher
 from livehist.events.file_cache import FileCache
-from livehist.events.formats.interface import ColumnReader, ObjectDeserializer
 from livehist.events.formats.parser import translate_errors
 from livehist.events.forms import BranchNotFoundError, parse_form
 from livehist.events.formulas import evaluate_formula
 from livehist.events.index import FileIndex
 from livehist.events.leaf_lists import decode_leaf_list
+from livehist.events.library_reader import LibraryReader
 from livehist.events.schema import WILDCARD_NAME, Branch, Layout
-from livehist.events.segments import read_verified_ranges
-from livehist.model.files import FileRecord
+from livehist.model.files import ColumnPrediction, FileRecord
 
 # What `RangeDecoder` decodes to numpy arrays.
 _NUMERIC_LAYOUTS = {Layout.BASKET_FLAT, Layout.BASKET_LIST, Layout.PAGE_FLAT, Layout.PAGE_LIST, Layout.PAGE_COUNTS}
@@ -35,27 +33,24 @@ class ChunkColumns:
     def __init__(
         self,
         file: FileRecord,
-        start: int,
-        stop: int,
+        prediction: ColumnPrediction,
         index: FileIndex,
-        fetcher: BlockFetcher,
+        fetcher: RunFetcher,
         cache: FileCache,
         used_names: set[str],
     ) -> None:
         self.file = file
-        self.start = start
-        self.stop = stop
+        self.start = prediction.start
+        self.stop = prediction.stop
         self.schema = index.get_schema()
         self.schema_key: Hashable = index.schema_key
         self.branch_names = self.schema.names
         self.read_error: ReadError | None = None
         self._fetcher = fetcher
-        self._read_verified_ranges = functools.partial(
-            read_verified_ranges, fetcher.read_ranges, file, index.segment_checksums
-        )
-        self._cache = cache
         self._used_names = used_names
-        self._decoder = RangeDecoder(index, fetcher, cache.get_shared_baskets(file), start, stop)
+        spans = cache.select_spans(file)
+        self._decoder = RangeDecoder(index, fetcher, spans, prediction)
+        self._library_reader = LibraryReader(file, index, fetcher, cache, spans)
         self._buffers: dict[str, ColumnBuffers] = {}
         self._layouts: dict[str, ak.contents.Content] = {}
         self._index_by_offsets_id: dict[int, ak.index.Index64] = {}
@@ -68,7 +63,7 @@ class ChunkColumns:
 
     @property
     def read_seconds(self) -> float:
-        """The time spent waiting for the source. Decoding is not included."""
+        """The time spent waiting for the source. Decoding is included only where the column cache does it."""
         return self._fetcher.read_seconds
 
     def get_branch(self, name: str) -> Branch:
@@ -171,15 +166,13 @@ class ChunkColumns:
             if count := branch.missing_entry_count:  # A fault of this file only, so the query continues with others.
                 raise ReadError(f"{subject} lacks {count} of the tree's {self.file.entry_count} entries")
             parts = [] if branch.values is None else self._decoder.extract_entries(branch)
-            if parts:
-                self._used_names.add(branch.name)
+            self._used_names.add(branch.name)
             if branch.layout is Layout.LEAF_LIST:
                 return decode_leaf_list(branch.leaves, parts, self.read_layout)
-            with self._cache.open_tree(self.file, self._read_verified_ranges) as tree:
-                if branch.layout is Layout.BASKET_OBJECTS:
-                    array = cast(ObjectDeserializer, tree).deserialize_entries(branch.path, parts)
-                else:
-                    array = cast(ColumnReader, tree).read_branch(branch.path, self.start, self.stop)
+            if branch.layout is Layout.BASKET_OBJECTS:
+                array = self._library_reader.deserialize_entries(branch, parts)
+            else:
+                array = self._library_reader.read_branch(branch, self.start, self.stop)
             if len(array) != self.stop - self.start:
                 raise ValueError(f"it has {len(array)} entries in the range [{self.start}, {self.stop})")
             return ak.to_packed(array, highlevel=False)

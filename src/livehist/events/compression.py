@@ -1,6 +1,7 @@
 """ROOT's compression container: a sequence of frames, each with a 9-byte header that names its codec."""
 
 import lzma
+import re
 import struct
 import threading
 from collections.abc import Callable
@@ -10,7 +11,6 @@ import lz4.block
 import xxhash
 import zstandard
 
-from livehist.events.frame_cache import get_active_cache
 from livehist.model.codec import Buffer
 
 # What decoding raises for corrupt input.
@@ -22,6 +22,7 @@ DECOMPRESSION_ERRORS = (
     lzma.LZMAError,
     zstandard.ZstdError,
 )
+LZMA_FRAME_START = re.compile(rb"XZ\0.{6}\xfd7zXZ\0", re.DOTALL)
 
 _HEADER = struct.Struct("<2sI3s")  # The codec; a method byte and the 24-bit frame size; the content size.
 _LZ4_CHECKSUM_SIZE = 8
@@ -49,24 +50,13 @@ def _copy_prefix(content: Buffer, size: int, destination: memoryview) -> None:
     destination[:] = memoryview(content)[: len(destination)]
 
 
-def _load_or_decompress(frame: memoryview, decompress: Callable[[], Buffer]) -> Buffer:
-    if (cache := get_active_cache()) is None:
-        return decompress()
-    content: Buffer | None = cache.load_content(frame)
-    if content is None:
-        content = decompress()
-        cache.save_content(frame, content)
-    return content
-
-
 def _decompress_zlib(frame: memoryview, size: int, destination: memoryview) -> None:
-    _copy_prefix(_load_or_decompress(frame, lambda: deflate.zlib_decompress(frame, size)), size, destination)
+    _copy_prefix(deflate.zlib_decompress(frame, size), size, destination)
 
 
 def _decompress_lzma(frame: memoryview, size: int, destination: memoryview) -> None:
     # The whole frame is decoded so that its checksum is verified.
-    content = _load_or_decompress(frame, lambda: lzma.LZMADecompressor().decompress(frame, size + 1))
-    _copy_prefix(content, size, destination)
+    _copy_prefix(lzma.LZMADecompressor().decompress(frame, size + 1), size, destination)
 
 
 def _decompress_lz4(frame: memoryview, size: int, destination: memoryview) -> None:

@@ -1,22 +1,28 @@
 """The indexed read path: from the baskets or pages of an entry range to numpy arrays."""
 
+import bisect
+import contextlib
+import functools
 import itertools
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from livehist.events import baskets
-from livehist.events.basket_keys import Baskets, SerializedEntries, parse_baskets
-from livehist.events.cache import LruCache
+from livehist.events.basket_keys import BasketKeys, SerializedEntries
 from livehist.events.conversions import apply_conversion
-from livehist.events.fetcher import BlockFetcher
+from livehist.events.fetcher import RunFetcher
 from livehist.events.index import FileIndex
 from livehist.events.pages import decode_pages
-from livehist.events.planning import plan_ranges
+from livehist.events.planning import find_list_offset, list_predicted_branches, plan_prediction, plan_runs
+from livehist.events.runs import BlockRun, is_shared
 from livehist.events.schema import Branch, Layout, Stream
+from livehist.events.spans import SharedSpans
+from livehist.model.files import ColumnPrediction
 
+T = TypeVar("T")
 Offsets = NDArray[np.int64]
 ColumnBuffers = tuple[Offsets | None, NDArray[Any]]
 
@@ -25,38 +31,54 @@ def _rebase_offsets(offsets: Offsets) -> Offsets:
     return offsets - offsets[0] if offsets[0] else offsets
 
 
+def _select_overlap(run: BlockRun, start: int, stop: int) -> slice:
+    return slice(max(start - run.start, 0), stop - run.start)
+
+
+def _needs_copy(runs: list[BlockRun], start: int, stop: int) -> bool:
+    return len(runs) != 1 or is_shared(runs[0].start, runs[0].stop, start, stop)
+
+
+def _concatenate_values(parts: list[NDArray[Any]], stream: Stream, item_shape: tuple[int, ...]) -> NDArray[Any]:
+    return np.concatenate(parts) if parts else np.empty((0, *item_shape), stream.dtype)
+
+
 class RangeDecoder:
-    """Decodes the entries [start, stop) of indexed branches. Branches of one collection share an offsets array.
+    """Decodes the entries of `prediction`'s range from indexed branches. A collection's branches share their offsets.
 
     Its methods raise `ValueError`, `struct.error` or a codec's error for corrupt data.
     """
 
-    def __init__(
-        self, index: FileIndex, fetcher: BlockFetcher, shared_baskets: LruCache[bytes], start: int, stop: int
-    ) -> None:
+    def __init__(self, index: FileIndex, fetcher: RunFetcher, spans: SharedSpans, prediction: ColumnPrediction) -> None:
         self._index = index
         self._schema = index.get_schema()
-        self._shared_baskets = shared_baskets
+        self._spans = spans
         self._fetcher = fetcher
-        self._start = start
-        self._stop = stop
-        self._flat_values: dict[tuple[str, int, int], NDArray[Any]] = {}
+        self._prediction = prediction
+        self._start = prediction.start
+        self._stop = prediction.stop
+        self._flat_values: dict[BlockRun, NDArray[Any]] = {}
         self._offsets_by_range: dict[tuple[str | int, int, int], Offsets] = {}
         self._offsets_by_collection: dict[str | int, Offsets] = {}
+        if fetcher.uses_prediction:
+            fetcher.predict_runs(plan_prediction(index, prediction, spans))
 
     def fetch_branches(self, branches: list[Branch]) -> None:
-        """Request the blocks of `branches` that have not been requested yet, all at once."""
-        if ranges := plan_ranges(self._index, branches, self._start, self._stop, self._fetcher.planned):
-            self._fetcher.request_ranges(ranges)
+        """Request the runs of `branches` all at once."""
+        self._fetcher.request_runs(plan_runs(self._index, branches, self._start, self._stop, self._spans))
 
     def decode_branch(self, branch: Branch) -> ColumnBuffers:
         offsets, stored = self._decode_stored_numbers(branch)
         return offsets, apply_conversion(stored, branch.conversion)
 
     def extract_entries(self, branch: Branch) -> list[SerializedEntries]:
+        """Return the bytes of the entries, by basket."""
         assert branch.values is not None
-        loaded = self._load_baskets(branch.values, self._start, self._stop)
-        return baskets.extract_entries(loaded, self._decompress_basket, self._start, self._stop)
+        parts = []
+        for run in self._index.find_runs(branch.values, self._start, self._stop):
+            entries = self._load_run(run, lambda run: baskets.extract_entries(self._take_baskets(run)))
+            parts += [part.copy_range(max(self._start - first, 0), self._stop - first) for first, part in entries]
+        return parts
 
     def _decode_stored_numbers(self, branch: Branch) -> ColumnBuffers:
         if branch.offsets is not None:
@@ -68,39 +90,36 @@ class RangeDecoder:
             return None, self._decode_flat_baskets(branch, self._start, self._stop)
         return self._decode_list_baskets(branch, branch.values)
 
-    def _load_baskets(self, stream: Stream, start: int, stop: int) -> Baskets:
-        blocks = self._index.find_blocks(stream.id, start, stop)
-        return parse_baskets(blocks, self._fetcher.take_payloads(blocks))
+    def _load_run(self, run: BlockRun, decode: Callable[[BlockRun], T], used_range: tuple[int, int] | None = None) -> T:
+        """Decode `run`, and keep it if other chunks need it. `used_range` has this chunk's page elements."""
+        if is_shared(run.start, run.stop, *(used_range or (self._start, self._stop))):
+            return self._spans.load_span(run.stream.id, run.start, run.stop, lambda: decode(run))
+        return decode(run)
 
-    def _decompress_basket(self, loaded: Baskets, index: int, destination: memoryview) -> None:
-        """Keep a basket that later chunks need too. At ROOT's default cluster size, one may span four chunks."""
-        extends_past_stop = loaded.boundaries[index + 1] > self._stop
-        if loaded.boundaries[index] >= self._start and not extends_past_stop:
-            baskets.decompress_basket(loaded, index, destination)
-            return
-        key = xxhash.xxh3_128_digest(loaded.payloads[index]), len(destination)
-        if (content := self._shared_baskets.get(key)) is not None:
-            destination[:] = content
-            return
-        baskets.decompress_basket(loaded, index, destination)
-        if extends_past_stop:
-            self._shared_baskets.put(key, bytes(destination), len(destination))
+    def _take_baskets(self, run: BlockRun) -> baskets.Baskets:
+        return baskets.open_baskets(run, self._fetcher.take_content(run))
+
+    def _decode_flat_run(self, branch: Branch, run: BlockRun) -> NDArray[Any]:
+        loaded, item_size = self._take_baskets(run), baskets.compute_item_size(run.stream.dtype, branch.item_shape)
+        keys = loaded.keys
+        if keys.data_sizes != [(end - first) * item_size for first, end in itertools.pairwise(keys.boundaries)]:
+            raise ValueError(f"a basket does not have {item_size} bytes per entry")
+        return baskets.decode_values(loaded, run.stream.dtype, branch.item_shape)
 
     def _decode_flat_baskets(self, branch: Branch, start: int, stop: int) -> NDArray[Any]:
         assert branch.values is not None
-        key = branch.name, start, stop
-        if key not in self._flat_values:
-            loaded = self._load_baskets(branch.values, start, stop)
-            item_size = baskets.compute_item_size(branch.values.dtype, branch.item_shape)
-            if loaded.data_sizes != [(end - first) * item_size for first, end in itertools.pairwise(loaded.boundaries)]:
-                raise ValueError(f"a basket does not have {item_size} bytes per entry")
-            values = baskets.decode_values(loaded, self._decompress_basket, branch.values.dtype, branch.item_shape)
-            self._flat_values[key] = values[start - loaded.boundaries[0] : stop - loaded.boundaries[0]]
-        return self._flat_values[key]
+        runs = self._index.find_runs(branch.values, start, stop)
+        for run in runs:
+            if run not in self._flat_values:
+                self._flat_values[run] = self._load_run(run, functools.partial(self._decode_flat_run, branch))
+        parts = [self._flat_values[run][_select_overlap(run, start, stop)] for run in runs]
+        if _needs_copy(runs, start, stop):
+            return _concatenate_values(parts, branch.values, branch.item_shape)
+        return parts[0]
 
-    def _read_counter_offsets(self, counter: str, item_size: int, header_size: int, loaded: Baskets) -> Offsets | None:
-        """Return the offsets of the lists in `loaded`, or None if `counter` disagrees with a basket's size."""
-        boundaries = loaded.boundaries
+    def _read_counter_offsets(self, counter: str, item_size: int, header_size: int, keys: BasketKeys) -> Offsets | None:
+        """Return the offsets of the baskets' lists, or None if `counter` disagrees with a basket's size."""
+        boundaries = keys.boundaries
         key = counter, boundaries[0], boundaries[-1]
         if key not in self._offsets_by_range:
             counts = self._decode_flat_baskets(self._schema[counter], boundaries[0], boundaries[-1])
@@ -108,58 +127,83 @@ class RangeDecoder:
         offsets = self._offsets_by_range[key]
         entry_counts = [boundary - boundaries[0] for boundary in boundaries[1:]]
         expected_ends = [offsets.item(count) * item_size + count * header_size for count in entry_counts]
-        return offsets if expected_ends == list(itertools.accumulate(loaded.data_sizes)) else None
+        return offsets if expected_ends == list(itertools.accumulate(keys.data_sizes)) else None
 
-    def _decode_list_baskets(self, branch: Branch, stream: Stream) -> ColumnBuffers:
-        loaded = self._load_baskets(stream, self._start, self._stop)
-        selected = slice(self._start - loaded.boundaries[0], self._stop - loaded.boundaries[0] + 1)
+    def _decode_list_run(self, branch: Branch, run: BlockRun) -> tuple[Offsets, NDArray[Any], bool]:
+        """Return the offsets, the values, and whether the offsets are those of the branch's counter."""
+        loaded, dtype = self._take_baskets(run), run.stream.dtype
         if branch.counter is not None:
-            item_size = baskets.compute_item_size(stream.dtype, branch.item_shape)
-            offsets = self._read_counter_offsets(branch.counter, item_size, branch.header_size, loaded)
+            item_size = baskets.compute_item_size(dtype, branch.item_shape)
+            offsets = self._read_counter_offsets(branch.counter, item_size, branch.header_size, loaded.keys)
             if offsets is not None:
                 # The list of a pointer member follows one byte that tells whether the pointer is null.
                 markers = offsets[:-1] * item_size + np.arange(len(offsets) - 1) if branch.header_size else None
-                values = baskets.decode_values(
-                    loaded, self._decompress_basket, stream.dtype, branch.item_shape, markers
-                )
-                offsets = offsets[selected]
-                return self._share_offsets(branch.counter, offsets), values[offsets[0] : offsets[-1]]
-        offsets, values = baskets.decode_lists(
-            loaded, self._decompress_basket, stream.dtype, branch.item_shape, branch.header_size
-        )
-        offsets = offsets[selected]
-        return _rebase_offsets(offsets), values[offsets[0] : offsets[-1]]
+                return offsets, baskets.decode_values(loaded, dtype, branch.item_shape, markers), True
+        return *baskets.decode_lists(loaded, dtype, branch.item_shape, branch.header_size), False
 
-    def _share_offsets(self, collection: str | int, offsets: Offsets) -> Offsets:
+    def _decode_list_baskets(self, branch: Branch, stream: Stream) -> ColumnBuffers:
+        runs = self._index.find_runs(stream, self._start, self._stop)
+        offset_parts, value_parts, collection = [], [], branch.counter or stream.id
+        for run in runs:
+            offsets, values, is_counted = self._load_run(run, functools.partial(self._decode_list_run, branch))
+            offset_parts.append(offsets := offsets[_select_overlap(run, self._start, self._stop + 1)])
+            value_parts.append(values[offsets[0] : offsets[-1]])
+            collection = collection if is_counted else stream.id
+        if not _needs_copy(runs, self._start, self._stop):
+            return self._share_offsets(collection, lambda: _rebase_offsets(offset_parts[0])), value_parts[0]
+
+        def concatenate_offsets() -> Offsets:
+            return np.concatenate([[0], *map(np.diff, offset_parts)]).cumsum()
+
+        values = _concatenate_values(value_parts, stream, branch.item_shape)
+        return self._share_offsets(collection, concatenate_offsets), values
+
+    def _share_offsets(self, collection: str | int, build_offsets: Callable[[], Offsets]) -> Offsets:
         if collection not in self._offsets_by_collection:
-            self._offsets_by_collection[collection] = _rebase_offsets(offsets)
+            self._offsets_by_collection[collection] = build_offsets()
         return self._offsets_by_collection[collection]
 
+    def _decode_page_run(self, run: BlockRun) -> NDArray[Any]:
+        return decode_pages(run, self._fetcher.take_content(run))
+
     def _decode_elements(self, stream: Stream, start: int, stop: int) -> NDArray[Any]:
-        blocks = self._index.find_blocks(stream.id, start, stop)
-        values = decode_pages(stream, blocks.boundaries, self._fetcher.take_payloads(blocks))
-        return values[start - blocks.boundaries[0] : stop - blocks.boundaries[0]]
+        runs = self._index.find_runs(stream, start, stop)
+        self._fetcher.request_runs(self._spans.omit_decoded(runs))
+        parts = [
+            self._load_run(run, self._decode_page_run, (start, stop))[_select_overlap(run, start, stop)] for run in runs
+        ]
+        return _concatenate_values(parts, stream, ()) if _needs_copy(runs, start, stop) else parts[0]
 
     def _decode_page_offsets(self, stream: Stream) -> Offsets:
         """Return offsets from the start of the file. A page stores the end of each list relative to its cluster."""
-        first = max(self._start - 1, 0)
-        offsets = np.zeros(self._stop - self._start + 1, np.int64)
+        first_offset = find_list_offset(self._index, stream, self._start)
+        first = self._start - (first_offset is None)
+        offsets = np.empty(self._stop - self._start + 1, np.int64)
+        offsets[0] = first_offset or 0
         ends = offsets[first + 1 - self._start :]
         ends[:] = self._decode_elements(stream, first, self._stop)
-        clusters = itertools.pairwise(self._index.cluster_boundaries)
-        for (cluster_start, cluster_stop), base in zip(clusters, self._index.cluster_offsets[stream.id], strict=False):
-            if cluster_stop > first and cluster_start < self._stop:
-                ends[max(cluster_start - first, 0) : cluster_stop - first] += base
+        boundaries, bases = self._index.cluster_boundaries, self._index.cluster_offsets[stream.id]
+        for cluster in range(bisect.bisect_right(boundaries, first) - 1, bisect.bisect_left(boundaries, self._stop)):
+            ends[max(boundaries[cluster] - first, 0) : boundaries[cluster + 1] - first] += bases[cluster]
         if offsets[0] < 0 or (offsets[1:] < offsets[:-1]).any():
             raise ValueError("its list offsets do not ascend")
         return offsets
 
+    def _predict_elements(self, offsets: Stream, start: int, stop: int) -> None:
+        """Within a cluster, the pages of a collection's elements [start, stop) are known only from its offsets."""
+        for branch in list_predicted_branches(self._index, self._prediction):
+            if branch.offsets == offsets and branch.values is not None:
+                with contextlib.suppress(ValueError):  # The branch is too short, which matters only if it is read.
+                    runs = self._index.find_runs(branch.values, start, stop)
+                    self._fetcher.predict_runs(self._spans.omit_decoded(runs))
+
     def _decode_page_list(self, branch: Branch, stream: Stream) -> ColumnBuffers:
         key = stream.id, self._start, self._stop
-        if key not in self._offsets_by_range:
-            self._offsets_by_range[key] = self._decode_page_offsets(stream)
-        offsets = self._offsets_by_range[key]
+        if (offsets := self._offsets_by_range.get(key)) is None:
+            offsets = self._offsets_by_range[key] = self._decode_page_offsets(stream)
+            if self._fetcher.uses_prediction:
+                self._predict_elements(stream, offsets.item(0), offsets.item(-1))
         if branch.values is None:
             return None, np.diff(offsets).astype(stream.dtype, copy=False)
         values = self._decode_elements(branch.values, offsets.item(0), offsets.item(-1))
-        return self._share_offsets(stream.id, offsets), values
+        return self._share_offsets(stream.id, lambda: _rebase_offsets(offsets)), values

@@ -13,10 +13,9 @@ from livehist.events.formats.parser import build_index, parse_tree
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record, encode_record
 from livehist.events.sources import FileSource, Source
-from livehist.model.codec import Buffer
+from livehist.events.spans import SharedSpans
 from livehist.model.files import FileRecord
 
-MAX_SHARED_BASKET_BYTES = 64 << 20
 MAX_PARSED_TREE_COUNT = 2  # uproot's objects for a tree of 1,500 branches take about 30 MB.
 
 
@@ -33,24 +32,25 @@ class FileCache:
         self._indexes: LruCache[FileIndex] = LruCache(index_cache_bytes)
         self._trees: LruCache[tuple[SourceFile, ParsedTree]] = LruCache(MAX_PARSED_TREE_COUNT)
         self._tree_lock = threading.Lock()
-        self._shared_baskets: dict[Hashable, LruCache[bytes]] = {}
+        self._spans: dict[Hashable, SharedSpans] = {}
 
-    def get_shared_baskets(self, file: FileRecord) -> LruCache[bytes]:
-        """Return the decompressed baskets that span chunks of `file`, and drop those of any other file."""
-        if (key := get_file_key(file)) not in self._shared_baskets:
-            self._shared_baskets = {key: LruCache(MAX_SHARED_BASKET_BYTES)}
-        return self._shared_baskets[key]
+    def get_spans(self, file: FileRecord) -> SharedSpans:
+        return self._spans.get(get_file_key(file)) or SharedSpans()
 
-    def get_index(self, file: FileRecord) -> FileIndex | None:
-        return self._indexes.get(get_file_key(file))
+    def select_spans(self, file: FileRecord) -> SharedSpans:
+        """Return the spans of `file`, and drop those of any other file."""
+        spans = self.get_spans(file)
+        self._spans = {get_file_key(file): spans}
+        return spans
+
+    def has_tree(self, file: FileRecord) -> bool:
+        return self._trees.get(get_file_key(file)) is not None
 
     def find_index(self, source: Source, file: FileRecord) -> FileIndex | None:
         """Return the cached or stored index, if there is a valid one."""
-        return self.get_index(file) or self.add_index(source, file, source.read_index() or b"")
-
-    def add_index(self, source: Source, file: FileRecord, encoded: Buffer) -> FileIndex | None:
-        """Decode an index that was read from `source`. Return None if it is not a valid one of `file`."""
-        index = decode_record(encoded, FileIndex)
+        if (index := self._indexes.get(get_file_key(file))) is not None:
+            return index
+        index = decode_record(encoded := source.read_index() or b"", FileIndex)
         if index is None or (index.fingerprint, index.tree) != (file.fingerprint, file.tree):
             return None
         if not isinstance(source, FileSource):  # A `FileSource` reads its index anyway, to check the file's identity.

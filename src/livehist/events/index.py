@@ -3,7 +3,6 @@
 import bisect
 import itertools
 from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,11 +12,12 @@ import zstandard
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.cache import LruCache
-from livehist.events.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Schema
+from livehist.events.runs import BlockRun, is_shared
+from livehist.events.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Schema, Stream
 from livehist.model.codec import Buffer
 
 # Raise it whenever a file gets other branches or types. A stored index of another version is rebuilt.
-INTERPRETATION_VERSION = 2
+INTERPRETATION_VERSION = 3
 FILE_ADDRESS_SPAN = 1 << 48  # Offsets from n times this on address `FileIndex.external_files[n - 1]`.
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
 
@@ -27,26 +27,16 @@ _CHECKSUM_BATCH_BYTES = 512 << 10
 _schemas: LruCache[Schema] = LruCache(MAX_SCHEMA_COUNT)
 
 
-class Blocks(NamedTuple):
-    """Consecutive baskets or pages. Block i holds the entries, or page elements, [boundaries[i], boundaries[i + 1])."""
-
-    ranges: list[ByteRange]
-    boundaries: list[int]
-    checksums: Sequence[int]  # Empty if the index has none.
-    embedded_baskets: memoryview
-
-    def verify_payloads(self, payloads: Sequence[Buffer]) -> None:
-        for (offset, _), payload, checksum in zip(self.ranges, payloads, self.checksums, strict=False):
-            if checksum and xxhash.xxh3_64_intdigest(payload) != checksum:
-                raise ValueError(f"the block at offset {offset} differs from its checksum at registration")
-
-
 def verify_page(block: memoryview) -> memoryview:
     """Return `block` without its checksum."""
     page, checksum = block[:-PAGE_CHECKSUM_SIZE], block[-PAGE_CHECKSUM_SIZE:]
     if xxhash.xxh3_64_intdigest(page) != int.from_bytes(checksum, "little"):
         raise ValueError("a page has an incorrect checksum")
     return page
+
+
+def extract_pages(stream: Stream, blocks: Iterable[Buffer]) -> list[memoryview]:
+    return [verify_page(memoryview(block)) if stream.has_checksums else memoryview(block) for block in blocks]
 
 
 class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION_VERSION):
@@ -70,6 +60,8 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     checksums: memoryview = memoryview(b"")
     external_files: tuple[str, ...] = ()
     segment_checksums: memoryview = memoryview(b"")  # See `events.segments`. Empty if every branch is indexed.
+    metadata_stream: Stream | None = None  # The blocks that a library reads to open the file, as entries 0, 1, ...
+    is_lzma: bool = False
 
     def get_schema(self) -> Schema:
         if (schema := _schemas.get(self.schema_key)) is None:
@@ -77,11 +69,26 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
             _schemas.put(self.schema_key, schema)
         return schema
 
-    def find_blocks(self, stream_id: int, start: int, stop: int) -> Blocks:
-        """Return the blocks that overlap [start, stop). Raise `ValueError` if they do not cover it."""
+    def find_cluster_span(self, start: int, stop: int) -> tuple[int, int]:
+        """Return the entry range of the clusters that overlap [start, stop)."""
+        boundaries = self.cluster_boundaries
+        end = bisect.bisect_left(boundaries, stop, hi=len(boundaries) - 1)
+        return boundaries[bisect.bisect_right(boundaries, start) - 1], boundaries[end]
+
+    def find_metadata_runs(self) -> list[BlockRun]:
+        if (stream := self.metadata_stream) is None:
+            return []
+        first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
+        return self.find_runs(stream, 0, stop_row - first_row)
+
+    def find_runs(self, stream: Stream, start: int, stop: int) -> list[BlockRun]:
+        """Return the blocks that overlap [start, stop). Raise `ValueError` if they do not cover it.
+
+        A block that is shared with neighbouring ranges is a run of its own, so it is equal for all of them.
+        """
         if start == stop:
-            return Blocks([], [start], (), self.embedded_baskets)
-        first_row, stop_row = self.first_rows.cast("q")[stream_id : stream_id + 2]
+            return []
+        first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
         table = self.block_table.cast("q")
         stops = table[2::3]
         first = bisect.bisect_right(stops, start, first_row, stop_row)
@@ -89,10 +96,28 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
         if end > stop_row:
             entry_count = stops[stop_row - 1] if first_row < stop_row else 0
             raise ValueError(f"it has {entry_count} entries, expected at least {stop}")
-        rows = table[3 * first : 3 * end].tolist()
-        boundaries = [stops[first - 1] if first > first_row else 0, *rows[2::3]]
-        ranges = list(zip(rows[::3], rows[1::3], strict=True))
-        return Blocks(ranges, boundaries, self.checksums.cast("Q")[first:end], self.embedded_baskets)
+
+        def get_start(row: int) -> int:
+            return stops[row - 1] if row > first_row else 0
+
+        split_rows = {first, end}
+        for row in (first, end - 1):
+            if is_shared(get_start(row), stops[row], start, stop):
+                split_rows |= {row, row + 1}
+        checksums = self.checksums.cast("Q")
+        return [
+            BlockRun(stream, get_start(row), bytes(table[3 * row : 3 * end_row]), bytes(checksums[row:end_row]))
+            for row, end_row in itertools.pairwise(sorted(split_rows))
+        ]
+
+    def sample_blocks(self, count: int) -> list[ByteRange]:
+        """Return up to `count` blocks of the tree's own file, spread evenly over the bytes of all streams."""
+        rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
+        ends = np.where(rows[:, 0] < FILE_ADDRESS_SPAN, rows[:, 1].clip(0), 0).cumsum()
+        if not ends.any():
+            return []
+        samples = np.unique(ends.searchsorted((np.arange(count) + 0.5) * (ends[-1] / count)))
+        return [(offset, size) for offset, size, _ in rows[samples].tolist()]
 
     def add_checksums(self, read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]]) -> "FileIndex":
         """Return a copy with `checksums`. This reads every block, in file order, with one call for neighbours."""
@@ -118,6 +143,7 @@ class IndexBuilder:
         self.branches: list[Branch] = []
         self.cluster_boundaries = [0]
         self.cluster_offsets: dict[int, list[int]] = {}
+        self.metadata_stream: Stream | None = None
         self._rows: list[tuple[int, int, int]] = []
         self._first_rows = [0]
         self._embedded_baskets = bytearray()
@@ -151,4 +177,5 @@ class IndexBuilder:
             embedded_baskets=memoryview(self._embedded_baskets),
             cluster_offsets=self.cluster_offsets,
             external_files=tuple(self._external_files),
+            metadata_stream=self.metadata_stream,
         )

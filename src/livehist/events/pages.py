@@ -1,17 +1,17 @@
 """Decoding of RNTuple pages that hold numbers or list offsets."""
 
 import itertools
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from livehist.events.compression import decompress_into
-from livehist.events.index import verify_page
+from livehist.events.index import extract_pages
 from livehist.events.kernels import join_byte_planes
+from livehist.events.runs import BlockRun
 from livehist.events.schema import Stream
-from livehist.model.codec import Buffer
+from livehist.events.transcoding import RunContent
 
 
 def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
@@ -21,11 +21,9 @@ def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
 
 
 def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> None:
-    if stream.has_checksums:
-        payload = verify_page(payload)
     value_bytes, unsigned = values.view(np.uint8), values.view(f"u{values.itemsize}")
     if values.dtype == np.bool_:
-        bits = _decompress_page(payload, (len(values) + 7) // 8)
+        bits = _decompress_page(payload, stream.compute_page_size(len(values)))
         value_bytes[:] = np.unpackbits(bits, count=len(values), bitorder="little")
     elif stream.is_split:
         planes = _decompress_page(payload, values.nbytes).reshape(values.itemsize, len(values))
@@ -38,10 +36,11 @@ def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> N
         np.cumsum(values, out=values)
 
 
-def decode_pages(stream: Stream, boundaries: list[int], payloads: Sequence[Buffer]) -> NDArray[Any]:
+def decode_pages(run: BlockRun, content: RunContent) -> NDArray[Any]:
     """Return all elements of consecutive pages."""
-    first = boundaries[0]
+    stream, boundaries, first = run.stream, run.boundaries, run.start
+    payloads = extract_pages(stream, content) if isinstance(content, list) else content.decompress_blocks()
     values = np.empty(boundaries[-1] - first, stream.dtype)
     for (start, stop), payload in zip(itertools.pairwise(boundaries), payloads, strict=True):
-        _decode_page(stream, memoryview(payload), values[start - first : stop - first])
+        _decode_page(stream, payload, values[start - first : stop - first])
     return values

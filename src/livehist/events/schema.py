@@ -6,6 +6,7 @@ Daemons import this module, so it must not import awkward.
 import enum
 
 import msgspec
+import numpy as np
 
 PAGE_CHECKSUM_SIZE = 8
 VECTOR_HEADER_SIZE = 10  # A byte count, a class version and an item count.
@@ -55,7 +56,7 @@ class Leaf(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Stream(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The baskets of a branch, or the pages of an RNTuple column. `id` selects their rows in the `FileIndex`."""
+    """The baskets, pages or Parquet column chunks of one column. `id` selects their rows in the `FileIndex`."""
 
     id: int
     dtype: str
@@ -63,6 +64,11 @@ class Stream(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_zigzag: bool = False
     is_delta: bool = False
     has_checksums: bool = False  # Each block ends with the XXH3-64 of its page.
+    is_paged: bool = False
+
+    def compute_page_size(self, element_count: int) -> int:
+        """Return the decompressed size of a page. Booleans take one bit each."""
+        return (element_count + 7) // 8 if self.dtype == "bool" else element_count * np.dtype(self.dtype).itemsize
 
 
 class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -91,6 +97,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     refusal: str = ""
     is_listed: bool = True
     missing_entry_count: int = 0  # How many entries fewer than its tree the branch has.
+    library_streams: tuple[Stream, ...] = ()  # The blocks that the library will read for an `UNINDEXED` branch.
 
 
 class Schema:

@@ -4,7 +4,6 @@ import functools
 import itertools
 import math
 import os
-import struct
 import time
 import urllib.parse
 from collections.abc import Callable, Sequence
@@ -26,34 +25,31 @@ from livehist.events.identity import (
 )
 from livehist.events.index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
-from livehist.events.planning import plan_prefetch
+from livehist.events.runs import BlockRun, RunRequest, list_ranges
 from livehist.events.schema import Layout
-from livehist.model.codec import Buffer, decode, encode
-from livehist.model.files import ColumnPrediction, FileRecord, is_url
+from livehist.model.codec import Buffer
+from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import is_http_url, split_parameters, strip_credentials
 
-Payloads = dict[ByteRange, Buffer]
+ReadCachedRuns = Callable[[RunRequest], list[Buffer]]  # Returns one entry of the column cache per run.
 # Takes a function that reads the file, the file's size and its fingerprint.
 BuildIndex = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int, bytes], FileIndex]
 
-MAX_BLOCK_BYTES_WITH_INDEX = 8 << 20
 _URL_READAHEAD_BYTES = 32 << 20
-_HEADER_SIZE = struct.Struct("<I")
 _KERNEL_TICK_SECONDS = 0.02
 _MAX_STAMP_DELAY_SECONDS = 2.0
 
 
 class Source(Protocol):
-    """One replica of a registered file. A prefetch thread may call it while another thread does."""
+    """One replica of a registered file. It has `read_cached_runs` if a daemon can serve its runs."""
+
+    read_cached_runs: ReadCachedRuns | None
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Return the bytes of each (offset, size), or raise `ReadError`."""
 
     def read_index(self) -> Buffer | None:
         """Return the encoded basket index, if one is stored."""
-
-    def read_index_and_blocks(self, prediction: ColumnPrediction) -> tuple[Buffer, Payloads]:
-        """Return the encoded index, or no bytes, and up to `MAX_BLOCK_BYTES_WITH_INDEX` of the predicted blocks."""
 
     def close(self) -> None: ...
 
@@ -71,6 +67,8 @@ class FileSource:
     With `build_index`, a new file is hashed and indexed in one pass. `stored_index` is an encoded `StoredIndex` for a
     location that has no `index_directory`.
     """
+
+    read_cached_runs: ReadCachedRuns | None = None
 
     def __init__(
         self,
@@ -204,10 +202,10 @@ class FileSource:
     def read_index(self) -> Buffer | None:
         return self.identity.index or None
 
-    def read_index_and_blocks(self, prediction: ColumnPrediction) -> tuple[Buffer, Payloads]:
-        index = self.identity.index
-        ranges = plan_prefetch(decode_record(index, FileIndex), prediction, MAX_BLOCK_BYTES_WITH_INDEX, set())
-        return index, dict(zip(ranges, self.read_ranges(ranges), strict=True)) if ranges else {}
+    def read_runs(self, runs: Sequence[BlockRun]) -> list[Buffer]:
+        """Return the concatenated blocks of each run."""
+        blocks = iter(self.read_ranges(list_ranges(runs)))
+        return [b"".join(itertools.islice(blocks, len(run.sizes))) for run in runs]
 
     def write_index(self, index: FileIndex) -> FileIndex:
         """Store and return `index`; with checksums, unless its registration did not hash the content."""
@@ -221,30 +219,11 @@ class FileSource:
         self.handle.close()
 
 
-def split_content(content: memoryview, ranges: Sequence[ByteRange]) -> list[Buffer]:
-    """Return the bytes of each range, given their concatenation."""
-    boundaries = list(itertools.accumulate((size for _, size in ranges), initial=0))
-    if len(content) != boundaries[-1]:
-        raise ReadError(f"the file service returned {len(content)} bytes instead of {boundaries[-1]}")
-    return [content[start:stop] for start, stop in itertools.pairwise(boundaries)]
-
-
-def encode_index_and_blocks(index: Buffer, payloads: Payloads) -> list[Buffer]:
-    header = encode((index, list(payloads)))
-    return [_HEADER_SIZE.pack(len(header)), header, *payloads.values()]
-
-
-def decode_index_and_blocks(content: memoryview) -> tuple[Buffer, Payloads]:
-    header_end = _HEADER_SIZE.size + _HEADER_SIZE.unpack_from(content)[0]
-    index, ranges = decode(content[_HEADER_SIZE.size : header_end], tuple[bytes, list[ByteRange]])
-    return index, dict(zip(ranges, split_content(content[header_end:], ranges), strict=True))
-
-
 def is_local(source: Source) -> TypeGuard[FileSource]:
     return isinstance(source, FileSource) and isinstance(source.handle, LocalFile)
 
 
-def open_source(location: str, file: FileRecord, index_directory: str | None, stored_index: Buffer = b"") -> Source:
+def open_source(location: str, file: FileRecord, index_directory: str | None, stored_index: Buffer = b"") -> FileSource:
     """Open a path or URL. Raise `ReadError` if it is unreadable or is not the file that `file` describes."""
     return FileSource(location, file.tree, index_directory, expected=file, stored_index=stored_index)
 

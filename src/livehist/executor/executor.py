@@ -4,10 +4,8 @@ import copy
 import gc
 import math
 import os
-import queue
 import sys
 import time
-from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -35,7 +33,7 @@ from livehist.executor.protocol import (
     TemplateSettings,
     TrimHeap,
 )
-from livehist.executor.sources import PacketSources
+from livehist.executor.sources import PacketSources, ReadChannel
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer, decode
@@ -78,7 +76,7 @@ class Executor:
         settings: TemplateSettings,
         assignment: AssignCode,
         status: SharedStatus,
-        read_channels: Sequence[BlockingChannel],
+        read_channel: BlockingChannel,
         library_objects: LibraryObjects,
         log_descriptor: int | None,
     ) -> None:
@@ -92,9 +90,7 @@ class Executor:
         self._environment_guard = EnvironmentGuard(environment)
         self._loader = AnalysisLoader(code_directory, self._working_directory, library_objects)
         self._state_guard = PrefilledStateGuard(self._loader)
-        self._read_channels: queue.SimpleQueue[BlockingChannel] = queue.SimpleQueue()
-        for channel in read_channels:
-            self._read_channels.put(channel)
+        self._read_channel = ReadChannel(read_channel)
         self._sources: PacketSources
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
         self._prefetched_position = 0
@@ -113,7 +109,7 @@ class Executor:
     def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()
         partial, report = _PacketSum(), PacketReport([], Usage())
-        self._sources = PacketSources(packet, self._read_channels, self._status)
+        self._sources = PacketSources(packet, self._read_channel, self._status)
         self._prefetched_position = 0
         for position, chunk in enumerate(packet.chunks):
             started_at = time.monotonic()
@@ -130,6 +126,7 @@ class Executor:
                 self._chunk_seconds = time.monotonic() - started_at
             self._collect_garbage()
         self._sources.close()
+        report = msgspec.structs.replace(report, column_names=self._reader.predict_names())
         encode_start = time.monotonic()
         payload = partial.encode(packet.part_index)
         report.usage.merge_seconds += time.monotonic() - encode_start

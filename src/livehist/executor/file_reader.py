@@ -1,66 +1,118 @@
-"""Reader processes, which have the node's storage credentials and run no user code. Each serves one executor.
+"""Reader processes, which read paths and URLs and transcode LZMA runs for their daemon.
 
-The daemon opens a file by passing sockets to a reader, and sending `OpenFile` on the first. It then passes the other
-ends to the executor, which can therefore read only that file, and never learns a credential.
+They have the node's storage credentials and run no user code. Each call has a socket and a thread of its own.
 """
 
-import functools
 import gc
+import os
+import select
 import socket
 import sys
 import threading
-from collections.abc import Sequence
-from contextlib import closing, suppress
+import weakref
+from contextlib import suppress
+from typing import Any
+
+from cachetools import TTLCache, cached
+from msgspec import Struct
 
 from livehist.errors import LivehistError
-from livehist.events.backends.interface import get_backend
-from livehist.events.sources import Source, encode_index_and_blocks, open_source
-from livehist.executor.protocol import READ_CHANNEL_COUNT, OpenFile, ReadRemote, ReadReply
-from livehist.executor.sources import DeferredSource
+from livehist.events.backends.interface import ByteRange, get_backend
+from livehist.events.compression import DECOMPRESSION_ERRORS
+from livehist.events.runs import BlockRun, split_content
+from livehist.events.sources import FileSource, open_source
+from livehist.events.transcoding import transcode_run
+from livehist.executor.protocol import NICE_INCREMENT, FileLocation, ReadReply
 from livehist.model.codec import Buffer
+from livehist.model.files import FileRecord, is_url
 from livehist.system.channel import BlockingChannel
 from livehist.system.fork_server import ForkServer
 
+MAX_OPEN_FILE_COUNT = 16
+MAX_OPEN_SECONDS = 30.0
 
-def _read_source(source: Source, request: ReadRemote) -> Sequence[Buffer]:
-    if request.ranges is not None:
-        return source.read_ranges(request.ranges)
-    if request.prediction is not None:
-        return encode_index_and_blocks(*source.read_index_and_blocks(request.prediction))
+
+class OpenFile(Struct, frozen=True, array_like=True):
+    """The calls of one job share an open file."""
+
+    job_id: str
+    location: FileLocation
+    file: FileRecord
+
+
+class ReadFileIndex(Struct, frozen=True, array_like=True, tag=True):
+    opening: OpenFile
+
+
+class ReadFileRanges(Struct, frozen=True, array_like=True, tag=True):
+    """The reply is the concatenation of `ranges`."""
+
+    opening: OpenFile
+    ranges: list[ByteRange]
+
+
+class TranscodeRuns(Struct, frozen=True, array_like=True, tag=True):
+    """The payload has the stored blocks. A run that is corrupt or too large is returned unchanged."""
+
+    runs: list[BlockRun]
+
+
+_REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | TranscodeRuns
+_sources: TTLCache[OpenFile, FileSource] = TTLCache(MAX_OPEN_FILE_COUNT, MAX_OPEN_SECONDS)
+_sources_condition = threading.Condition()
+
+
+@cached(_sources, key=lambda opening, _: opening, condition=_sources_condition)
+def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
+    """The file closes once it has left the cache and no call uses it."""
+    location, stored_index = opening.location, memoryview(b"")
+    if opening.file.index_digest and is_url(location.location):
+        channel.send(ReadReply(needs_index=True))
+        stored_index = channel.receive(ReadReply)[1]
+    source = open_source(location.location, opening.file, location.index_directory, stored_index)
+    weakref.finalize(source, source.handle.close)
+    return source
+
+
+def _transcode_if_valid(run: BlockRun, stored: Buffer) -> Buffer:
+    with suppress(*DECOMPRESSION_ERRORS):
+        return transcode_run(run, stored)
+    return stored
+
+
+def _execute_request(channel: BlockingChannel) -> list[Buffer]:
+    request, payload = channel.receive(_REQUEST_TYPES)
+    if isinstance(request, TranscodeRuns):
+        stored = split_content(payload, (run.byte_count for run in request.runs))
+        return list(map(_transcode_if_valid, request.runs, stored))
+    source = _open_file(request.opening, channel)
+    if isinstance(request, ReadFileRanges):
+        return [b"".join(source.read_ranges(request.ranges))]
     return [source.read_index() or b""]
 
 
-def _serve_reads(channel: BlockingChannel, source: Source) -> None:
+def _serve_call(channel: BlockingChannel) -> None:
     with channel.socket, suppress(ConnectionError):
-        while True:
-            request = channel.receive(ReadRemote)[0]
-            try:
-                channel.send(ReadReply(), _read_source(source, request))
-            except LivehistError as error:
-                channel.send(ReadReply(str(error)))
-
-
-def _serve_file(channels: Sequence[BlockingChannel]) -> None:
-    with suppress(ConnectionError):
-        request = channels[0].receive(OpenFile)[0]
-        location = request.location
-        open_file = functools.partial(
-            open_source, location.location, request.file, location.index_directory, request.stored_index
-        )
-        with closing(DeferredSource(open_file)) as source:
-            threads = [threading.Thread(target=_serve_reads, args=(channel, source)) for channel in channels]
-            for thread in threads:
-                thread.start()
-            for thread in threads:
-                thread.join()
+        try:
+            buffers = _execute_request(channel)
+            channel.send(ReadReply(sizes=tuple(map(len, buffers))), buffers)
+        except LivehistError as error:
+            channel.send(ReadReply(str(error)))
 
 
 def _serve_daemon(connection: socket.socket) -> None:
-    while descriptors := socket.recv_fds(connection, 1, READ_CHANNEL_COUNT)[1]:
-        threading.Thread(target=_serve_file, args=(list(map(BlockingChannel, descriptors)),)).start()
+    while True:
+        if not select.select([connection], [], [], MAX_OPEN_SECONDS)[0]:
+            with _sources_condition:
+                _sources.expire()
+        elif descriptors := socket.recv_fds(connection, 1, 1)[1]:
+            threading.Thread(target=_serve_call, args=(BlockingChannel(descriptors[0]),)).start()
+        else:
+            return
 
 
 def main() -> None:
+    os.nice(NICE_INCREMENT)
     with suppress(LivehistError):  # XRootD is imported after the fork, since its client starts threads.
         get_backend("https://")
     gc.freeze()

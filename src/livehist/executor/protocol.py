@@ -4,12 +4,12 @@ import ctypes
 
 from msgspec import Struct
 
+from livehist.events.runs import RunRequest
 from livehist.model.chunks import Chunk
-from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.queries import ChunkFailure, Job, Usage
 
 MEMORY_ERROR_EXIT_CODE = 112
-READ_CHANNEL_COUNT = 2  # One read for the current chunk and one for the next.
+NICE_INCREMENT = 10  # Of executors and reader processes, relative to their daemon.
 
 # The contents of an executor's code directory, which belongs to one (user, code version).
 ANALYSIS_FILE = "analysis"
@@ -84,10 +84,11 @@ class TrimHeap(Struct, frozen=True, array_like=True, tag=True):
 
 
 class FileLocation(Struct, frozen=True, array_like=True):
-    """A path that an executor opens itself, or a URL that its reader process opens."""
+    """A path that an executor opens itself, or a URL that it reads through its daemon."""
 
     location: str
     index_directory: str | None
+    uses_column_cache: bool = False  # For the LZMA runs of a path.
 
 
 class RunPacket(Struct, frozen=True, array_like=True, tag=True):
@@ -104,37 +105,26 @@ class PacketReport(Struct, frozen=True, array_like=True):
 
     failures: list[ChunkFailure]
     usage: Usage
+    column_names: frozenset[str] = frozenset()  # The branches that the last few chunks have read.
 
 
-class ConnectReader(Struct, frozen=True, array_like=True, tag=True):
-    """From an executor: have the reader process serve `ReadRemote` for the file of a chunk in its packet.
+class ReadRemote(Struct, frozen=True, array_like=True):
+    """From an executor: read `ranges`, `runs`, or else the basket index, for the packet's chunk at `position`."""
 
-    The reply is one byte, with the descriptors of `READ_CHANNEL_COUNT` new channels, or with none after a failure.
-    """
-
-    chunk_index: int
-
-
-class OpenFile(Struct, frozen=True, array_like=True):
-    """From the daemon to a reader process."""
-
-    location: FileLocation
-    file: FileRecord
-    stored_index: bytes = b""  # The artifact that `file.index_digest` names.
-
-
-class ReadRemote(Struct, frozen=True, array_like=True, tag=True):
-    """From an executor: read `ranges`, or the basket index if None, of the file of a chunk in its packet."""
-
-    chunk_index: int
-    ranges: list[tuple[int, int]] | None
-    prediction: ColumnPrediction | None = None  # Its blocks are read with the index.
+    position: int
+    ranges: list[tuple[int, int]] | None = None
+    runs: RunRequest | None = None
 
 
 class ReadReply(Struct, frozen=True, array_like=True):
-    """The payload has the requested bytes, and is empty for an index that does not exist."""
+    """The payload has buffers of `sizes`: the concatenated ranges, one entry per run, or the index, which may be empty.
+
+    A reader process first replies with `needs_index` if it needs the artifact that the file's `index_digest` names.
+    """
 
     error: str | None = None
+    sizes: tuple[int, ...] = ()
+    needs_index: bool = False
 
 
 class SharedStatus(ctypes.Structure):

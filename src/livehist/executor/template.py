@@ -25,7 +25,6 @@ from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc, set_parent_death_signal
 from livehist.system.mapping_limit import limit_mapping_size
 
-_NICE_INCREMENT = 10
 _MAX_DESCRIPTOR_COUNT = 16
 _REAP_INTERVAL_SECONDS = 0.002
 _REQUEST_TYPES: Any = protocol.ForkExecutor | protocol.ReapExecutor
@@ -48,7 +47,7 @@ def _limit_resources(memory_limit_bytes: int, file_limit_bytes: int) -> None:
 
 def _lower_priority() -> None:
     Path("/proc/self/oom_score_adj").write_text("1000")
-    os.nice(_NICE_INCREMENT)
+    os.nice(protocol.NICE_INCREMENT)
 
 
 def _redirect_output(descriptor: int) -> None:
@@ -133,7 +132,7 @@ class Template:
             _lower_priority()
             memory = mmap.mmap(status_descriptor, ctypes.sizeof(protocol.SharedStatus))
             status = protocol.SharedStatus.from_buffer(memory)
-            packet_channel, *read_channels = map(BlockingChannel, channel_descriptors)
+            packet_channel, read_channel = map(BlockingChannel, channel_descriptors)
             if is_spare:
                 warm_up.prefault_memory()
                 packet_channel.send(protocol.SpareReady())
@@ -141,7 +140,7 @@ class Template:
             self._confine_executor(assignment)
             self._send_shared_memory_directory(packet_channel)
             Executor(
-                self._settings, assignment, status, read_channels, self._library_objects, self._log_descriptor
+                self._settings, assignment, status, read_channel, self._library_objects, self._log_descriptor
             ).serve_packets(packet_channel)
         except BaseException:
             traceback.print_exc()

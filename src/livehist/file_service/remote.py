@@ -2,40 +2,24 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from livehist.errors import LivehistError, ReadError
-from livehist.model.catalog_messages import ReadIndex, ReadIndexAndBlocks, ReadRanges
+from livehist.events.runs import BlockRun, unpack_buffers
+from livehist.model.catalog_messages import ReadIndex, ReadRanges, ReadRuns
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
 from livehist.transport.interface import Network
 
-MAX_READ_BYTES = 32 << 20
-MAX_RANGE_COUNT = 16_384
 READ_TIMEOUT = 20.0
 SCAN_STEP_TIMEOUT = 3600.0
 PROBE_INTERVAL = 1.0
 PROBE_TIMEOUT = 10.0
 
 
-def _split_ranges(ranges: Sequence[tuple[int, int]]) -> Iterator[list[tuple[int, int]]]:
-    """Yield groups within `MAX_READ_BYTES` and `MAX_RANGE_COUNT` that hold the bytes of `ranges` in order."""
-    group: list[tuple[int, int]] = []
-    free_bytes = MAX_READ_BYTES
-    for offset, size in ranges:
-        while size > 0:
-            if free_bytes == 0 or len(group) == MAX_RANGE_COUNT:
-                yield group
-                group, free_bytes = [], MAX_READ_BYTES
-            part_size = min(size, free_bytes)
-            group.append((int(offset), int(part_size)))
-            offset, size, free_bytes = offset + part_size, size - part_size, free_bytes - part_size
-    yield group
-
-
 async def _read(
-    network: Network, address: str, message: ReadRanges | ReadIndex | ReadIndexAndBlocks, payload: list[Buffer]
+    network: Network, address: str, message: ReadRanges | ReadIndex | ReadRuns, payload: list[Buffer]
 ) -> Buffer:
     try:
         return (await network.call(address, message, payload, timeout=READ_TIMEOUT)).payload
@@ -49,18 +33,19 @@ async def read_remote_ranges(
     network: Network, address: str, root: str, file: FileRecord, ranges: Sequence[tuple[int, int]]
 ) -> Buffer:
     """Return the concatenation of the (offset, size) `ranges` of `file` under the storage root named `root`."""
-    parts = [await _read(network, address, ReadRanges(root, file), [encode(group)]) for group in _split_ranges(ranges)]
-    content = parts[0] if len(parts) == 1 else bytearray().join(parts)
-    if len(content) != (expected_size := sum(size for _, size in ranges)):
-        raise ReadError(f"storage root {root} returned {len(content)} bytes of {file.name}, expected {expected_size}")
-    return content
+    return await _read(network, address, ReadRanges(root, file), [encode(ranges)])
+
+
+async def read_remote_runs(
+    network: Network, address: str, root: str, file: FileRecord, runs: list[BlockRun]
+) -> list[Buffer]:
+    return unpack_buffers(await _read(network, address, ReadRuns(root, file), [encode(runs)]))
 
 
 async def read_remote_index(
-    network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction | None = None
-) -> Buffer | None:
-    message = ReadIndex(root, file) if prediction is None else ReadIndexAndBlocks(root, file, prediction)
-    return await _read(network, address, message, []) or None
+    network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction
+) -> list[Buffer]:
+    return unpack_buffers(await _read(network, address, ReadIndex(root, file, prediction), []))
 
 
 async def call_with_probes(network: Network, address: str, message: Message, payload: Buffer, probe: Message) -> Buffer:

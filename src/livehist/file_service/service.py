@@ -7,16 +7,14 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
-from livehist.events.sources import (
-    MAX_BLOCK_BYTES_WITH_INDEX,
-    Source,
-    encode_index_and_blocks,
-    join_location,
-    open_source,
-)
+from livehist.events.column_cache import ColumnCache, compute_key
+from livehist.events.index import FileIndex
+from livehist.events.index_store import decode_record
+from livehist.events.planning import MAX_PREFETCH_BYTES, plan_prefetch
+from livehist.events.runs import BlockRun, check_request_size, list_ranges, pack_buffers
+from livehist.events.sources import FileSource, join_location, open_source
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue
-from livehist.file_service.remote import MAX_RANGE_COUNT, MAX_READ_BYTES
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.model.catalog_messages import (
@@ -28,22 +26,14 @@ from livehist.model.catalog_messages import (
     Listing,
     ProbeFileService,
     ReadIndex,
-    ReadIndexAndBlocks,
     ReadRanges,
+    ReadRuns,
 )
 from livehist.model.codec import Buffer, decode, encode
-from livehist.model.files import FileRecord, StorageRoot, is_url
+from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
-
-
-def _check_ranges(file: FileRecord, ranges: list[tuple[int, int]]) -> None:
-    if len(ranges) > MAX_RANGE_COUNT or sum(size for _, size in ranges) > MAX_READ_BYTES:
-        raise InvalidRequestError(f"one read is limited to {MAX_RANGE_COUNT} ranges and {MAX_READ_BYTES} bytes")
-    for offset, size in ranges:
-        if offset < 0 or size < 0 or offset + size > file.size:
-            raise ReadError(f"{size} bytes at offset {offset} are outside {file.name}, which has {file.size} bytes")
 
 
 class FileService:
@@ -58,7 +48,9 @@ class FileService:
         process_count: int,
         hidden_paths: Sequence[str] = (),
         url_policy: UrlPolicy = UrlPolicy.REQUIRE_ISOLATION,
+        column_cache: ColumnCache | None = None,
     ) -> None:
+        self._column_cache = column_cache or ColumnCache(slot_count=0)
         self._roots = {root.name: root for root in storage_roots}
         self.root_names = list(self._roots)
         self._process_count = process_count
@@ -86,17 +78,17 @@ class FileService:
                 return Reply(payload=[encode(await self._describe_files(root, files, refresh))])
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
-                _check_ranges(file, ranges)
-                byte_count = sum(size for _, size in ranges)
+                byte_count = check_request_size(ranges)
                 return await self._read_file(root, file, byte_count, lambda source: source.read_ranges(ranges))
-            case ReadIndex(root, file):
-                return await self._read_file(root, file, 0, lambda source: [source.read_index() or b""])
-            case ReadIndexAndBlocks(root, file, prediction) if 0 <= prediction.start <= prediction.stop:
+            case ReadRuns(root, file):
+                runs = decode(request.payload, list[BlockRun])
+                byte_count = check_request_size(list_ranges(runs))
                 return await self._read_file(
-                    root,
-                    file,
-                    MAX_BLOCK_BYTES_WITH_INDEX,
-                    lambda source: encode_index_and_blocks(*source.read_index_and_blocks(prediction)),
+                    root, file, byte_count, lambda source: pack_buffers(self._read_runs(source, file, runs))
+                )
+            case ReadIndex(root, file, prediction) if 0 <= prediction.start <= prediction.stop:
+                return await self._read_file(
+                    root, file, MAX_PREFETCH_BYTES, lambda source: self._read_index(source, file, prediction)
                 )
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
@@ -162,8 +154,19 @@ class FileService:
         )
         return descriptions
 
+    def _read_runs(self, source: FileSource, file: FileRecord, runs: list[BlockRun]) -> list[Buffer]:
+        """A run that this node has transcoded is sent in that form, which spares the caller its decompression."""
+        cached = [self._column_cache.load_entry(compute_key(file, run)) for run in runs]
+        stored = iter(source.read_runs([run for run, entry in zip(runs, cached, strict=True) if entry is None]))
+        return [next(stored) if entry is None else entry for entry in cached]
+
+    def _read_index(self, source: FileSource, file: FileRecord, prediction: ColumnPrediction) -> list[Buffer]:
+        if (index := decode_record(encoded := source.read_index() or b"", FileIndex)) is None:
+            return pack_buffers([b""])
+        return pack_buffers([encoded, *self._read_runs(source, file, plan_prefetch(index, prediction))])
+
     async def _read_file(
-        self, root_name: str, file: FileRecord, expected_byte_count: int, read: Callable[[Source], list[Buffer]]
+        self, root_name: str, file: FileRecord, expected_byte_count: int, read: Callable[[FileSource], list[Buffer]]
     ) -> Reply:
         root = self._get_root(root_name)
 

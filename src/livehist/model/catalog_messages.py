@@ -67,15 +67,15 @@ class ReadRanges(Message):
     file: FileRecord
 
 
-class ReadIndex(Message):
-    """To a file service. The response's payload is the file's basket index, or empty if it has none."""
+class ReadRuns(Message):
+    """To a file service. The payload is an encoded list of `BlockRun`; the response packs a cache entry for each."""
 
     root: str
     file: FileRecord
 
 
-class ReadIndexAndBlocks(Message):
-    """To a file service. `events.sources.decode_index_and_blocks` decodes the response's payload."""
+class ReadIndex(Message):
+    """To a file service. The response packs the basket index, or no bytes, and the entries of `plan_prefetch`."""
 
     root: str
     file: FileRecord

@@ -14,6 +14,7 @@ from livehist.events.index import IndexBuilder
 from livehist.model.codec import Buffer
 
 ReadRanges = Callable[[Sequence[ByteRange]], list[Buffer]]
+CopyEntries = Callable[[int, int], ak.Array]  # Takes a start and a stop, relative to the decoded clusters.
 
 
 class UnsupportedTypeError(Exception):
@@ -40,7 +41,8 @@ class ParsedTree(Protocol):
 class ColumnReader(ParsedTree, Protocol):
     """A format with branches of `Layout.UNINDEXED`."""
 
-    def read_branch(self, path: str, start: int, stop: int) -> ak.Array: ...
+    def read_clusters(self, path: str, start: int, stop: int) -> CopyEntries:
+        """Decode a branch between the cluster boundaries `start` and `stop`."""
 
 
 class ObjectDeserializer(ParsedTree, Protocol):

@@ -8,12 +8,15 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 
-from livehist.events.formats.interface import SourceFile, UnsupportedTypeError, translate_type_errors
+from livehist.events.backends.interface import ByteRange
+from livehist.events.formats.interface import CopyEntries, SourceFile, UnsupportedTypeError, translate_type_errors
 from livehist.events.forms import UNKNOWN_FORM
 from livehist.events.index import IndexBuilder
-from livehist.events.schema import Branch
+from livehist.events.schema import Branch, Stream
 
 _MAX_INT64_DIGITS = 18
+_MAGIC_SIZE = 4
+_TAIL_SIZE = 8  # The size of the footer, and the magic number.
 
 
 def _simplify_array(array: pyarrow.Array) -> pyarrow.Array:
@@ -43,7 +46,9 @@ def _simplify_array(array: pyarrow.Array) -> pyarrow.Array:
     field = kind.field(0).with_type(values.type)
     if types.is_fixed_size_list(kind):
         return pyarrow.FixedSizeListArray.from_arrays(values, type=pyarrow.list_(field, kind.list_size), mask=mask)
-    offsets = np.append(0, np.cumsum(array.value_lengths().fill_null(0))) if is_view else array.offsets.to_numpy()
+    offsets = np.append(0, np.cumsum(array.value_lengths().fill_null(0))) if is_view else np.from_dlpack(array.offsets)
+    # pyarrow's conversions from and to numpy import pandas, which costs each executor 0.5 s.
+    offsets = pyarrow.Array.from_buffers(pyarrow.int64(), len(offsets), [None, pyarrow.py_buffer(offsets.astype("i8"))])
     return pyarrow.LargeListArray.from_arrays(offsets, values, pyarrow.large_list(field), mask=mask)
 
 
@@ -55,14 +60,48 @@ def _convert_column(table: pyarrow.Table, name: str) -> ak.Array:
     return ak.from_arrow(pyarrow.table([array], schema=schema), generate_bitmasks=True)[name]
 
 
+def _locate_footer(file: SourceFile) -> ByteRange:
+    file.seek(max(file.size - _TAIL_SIZE, 0))
+    size = int.from_bytes(file.read(_TAIL_SIZE)[:-_MAGIC_SIZE], "little") + _TAIL_SIZE
+    if size > file.size:
+        raise ValueError(f"its footer of {size} bytes exceeds its size of {file.size}")
+    return file.size - size, size
+
+
+def _locate_column_chunk(chunk: pyarrow.parquet.ColumnChunkMetaData) -> ByteRange:
+    """Return the range that pyarrow reads. Some writers store a dictionary offset of 0 for no dictionary."""
+    offset = chunk.data_page_offset
+    return min(offset, chunk.dictionary_page_offset or offset), chunk.total_compressed_size
+
+
 class ParquetTable:
     def __init__(self, file: SourceFile) -> None:
-        self._file = pyarrow.parquet.ParquetFile(file, pre_buffer=False, page_checksum_verification=True)
-        metadata = self._file.metadata
+        footer_range = _locate_footer(file)
+        self._metadata_ranges = [(0, _MAGIC_SIZE), footer_range, (file.size - _TAIL_SIZE, _TAIL_SIZE)]
+        metadata = pyarrow.parquet.read_metadata(pyarrow.BufferReader(file.read_ranges([footer_range])[0]))
+        self._file = pyarrow.parquet.ParquetFile(
+            file, metadata=metadata, pre_buffer=False, page_checksum_verification=True
+        )
         row_counts = (metadata.row_group(index).num_rows for index in range(metadata.num_row_groups))
         self._boundaries = list(itertools.accumulate(row_counts, initial=0))
 
+    def _add_streams(self, builder: IndexBuilder) -> dict[str, list[Stream]]:
+        """Add a stream per leaf column, and return them by the name of their top-level field."""
+        groups = [
+            (self._file.metadata.row_group(index), stop)
+            for index, (start, stop) in enumerate(itertools.pairwise(self._boundaries))
+            if start < stop
+        ]
+        streams_by_name: dict[str, list[Stream]] = {}
+        for column, (name, *_) in enumerate(self._file.reader.column_paths):
+            rows = ((*_locate_column_chunk(group.column(column)), stop) for group, stop in groups)
+            streams_by_name.setdefault(name, []).append(Stream(builder.add_stream(rows), "uint8"))
+        return streams_by_name
+
     def fill_index(self, builder: IndexBuilder) -> None:
+        rows = ((*byte_range, stop) for stop, byte_range in enumerate(self._metadata_ranges, start=1))
+        builder.metadata_stream = Stream(builder.add_stream(rows), "uint8")
+        streams_by_name = self._add_streams(builder)
         field_by_name: dict[str, pyarrow.Field] = {}
         for field in self._file.schema_arrow:
             field_by_name.setdefault(field.name, field)
@@ -70,15 +109,16 @@ class ParquetTable:
             try:
                 with translate_type_errors("awkward"):
                     table = pyarrow.table([pyarrow.nulls(0, field.type)], schema=pyarrow.schema([field]))
-                    builder.branches.append(Branch(name, name, _convert_column(table, name).layout.form.to_json()))
+                    form = _convert_column(table, name).layout.form.to_json()
+                builder.branches.append(Branch(name, name, form, library_streams=tuple(streams_by_name.get(name, ()))))
             except UnsupportedTypeError as error:
                 refusal = f"has the unsupported type {field.type}: {error}"
                 builder.branches.append(Branch(name, name, UNKNOWN_FORM, refusal=refusal))
         builder.cluster_boundaries = self._boundaries
 
-    def read_branch(self, path: str, start: int, stop: int) -> ak.Array:
+    def read_clusters(self, path: str, start: int, stop: int) -> CopyEntries:
         first_group = bisect.bisect_right(self._boundaries, start) - 1
         groups = range(first_group, bisect.bisect_left(self._boundaries, stop))
         table = self._file.read_row_groups(groups, columns=[path], use_threads=False)
-        first_row = self._boundaries[first_group]
-        return _convert_column(table, path)[start - first_row : stop - first_row]
+        # `_convert_column` copies the rows. awkward's slice then replaces a mask of bits by one of bytes.
+        return lambda first, end: _convert_column(table[first:end], path)[: end - first]

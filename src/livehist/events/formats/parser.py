@@ -4,13 +4,17 @@ import contextlib
 import traceback
 from collections.abc import Iterator
 
+import msgspec
+
 from livehist.errors import InternalReadError, InvalidRequestError, ReadError
-from livehist.events.compression import DECOMPRESSION_ERRORS
+from livehist.events.compression import DECOMPRESSION_ERRORS, LZMA_FRAME_START
 from livehist.events.formats.interface import ParsedTree, SourceFile, UnsupportedTypeError
 from livehist.events.index import FileIndex, IndexBuilder
 
 # What livehist's own parsers raise for corrupt input.
 _INPUT_ERRORS = (OverflowError, *DECOMPRESSION_ERRORS)
+_CODEC_SAMPLE_COUNT = 4
+_CODEC_SAMPLE_BYTES = 512  # A basket's key and the header of its first frame.
 
 
 @contextlib.contextmanager
@@ -48,8 +52,17 @@ def parse_tree(file: SourceFile, tree: str) -> ParsedTree:
     raise ReadError(f"{file.name} is not a ROOT or Parquet file: it starts with {magic!r}")
 
 
+def _detect_lzma(file: SourceFile, index: FileIndex) -> bool:
+    """The compression settings in a file's metadata need not be those of baskets that were copied into it."""
+    if index.metadata_stream is not None:  # Parquet blocks are not ROOT frames, though their values may contain some.
+        return False
+    ranges = [(offset, min(size, _CODEC_SAMPLE_BYTES)) for offset, size in index.sample_blocks(_CODEC_SAMPLE_COUNT)]
+    return any(map(LZMA_FRAME_START.search, file.read_ranges(ranges)))
+
+
 def build_index(file: SourceFile, tree: str, fingerprint: bytes) -> FileIndex:
     builder = IndexBuilder()
     with translate_errors(file.name):
         parse_tree(file, tree).fill_index(builder)
-        return builder.build_index(fingerprint, tree)
+        index = builder.build_index(fingerprint, tree)
+        return msgspec.structs.replace(index, is_lzma=_detect_lzma(file, index))

@@ -10,7 +10,7 @@ from typing import Any
 import awkward as ak
 
 from livehist.events.backends.interface import ByteRange
-from livehist.events.formats.interface import ReadRanges, SourceFile
+from livehist.events.formats.interface import CopyEntries, ReadRanges, SourceFile
 from livehist.events.formats.rntuple_columns import TypedRNTuple
 from livehist.events.index import IndexBuilder, verify_page
 from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Conversion, Layout, Stream
@@ -111,7 +111,13 @@ class ParsedRNTuple:
             )
             metadata = self._ntuple.get_field_metadata(column)
             self._stream_by_column[column] = Stream(
-                stream_id, metadata.dtype.name, metadata.split, metadata.zigzag, metadata.delta, has_checksums
+                stream_id,
+                metadata.dtype.name,
+                metadata.split,
+                metadata.zigzag,
+                metadata.delta,
+                has_checksums,
+                is_paged=True,
             )
         return self._stream_by_column[column]
 
@@ -122,10 +128,11 @@ class ParsedRNTuple:
             return read_ranges(ranges)
         return [verify_page(memoryview(read_ranges([(offset, size + PAGE_CHECKSUM_SIZE)])[0]))]
 
-    def read_branch(self, path: str, start: int, stop: int) -> ak.Array:
+    def read_clusters(self, path: str, start: int, stop: int) -> CopyEntries:
         read_ranges = self._file.read_ranges
         self._file.read_ranges = functools.partial(self._read_verified_ranges, read_ranges)
         try:
-            return self._field_by_name[path].array(entry_start=start, entry_stop=stop)
+            array = self._field_by_name[path].array(entry_start=start, entry_stop=stop)
         finally:
             self._file.read_ranges = read_ranges
+        return lambda first, end: ak.copy(ak.to_packed(array[first:end]))

@@ -30,6 +30,7 @@ class PacketResult:
     usage: Usage = field(default_factory=Usage)
     printed_text: str = ""
     is_oversized: bool = False
+    column_names: frozenset[str] = frozenset()
 
 
 class Executors(Protocol):

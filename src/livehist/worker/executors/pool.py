@@ -18,13 +18,11 @@ from typing import Any, NamedTuple, TypeVar
 
 from pyroaring import BitMap
 
-from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
-from livehist.events.sources import join_location
+from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
+from livehist.events.column_cache import ColumnCache
 from livehist.executor import failures
-from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket, TemplateSettings
-from livehist.file_service.remote import fetch_url_index, read_remote_index, read_remote_ranges
+from livehist.executor.protocol import RunPacket, TemplateSettings
 from livehist.model.chunks import Chunk
-from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
 from livehist.system.memory import list_pids_by_group
@@ -35,11 +33,12 @@ from livehist.worker.executors.code_store import CodeKey, CodeStore
 from livehist.worker.executors.interface import FetchArtifacts, PacketResult
 from livehist.worker.executors.memory_budget import MemoryBudget, Termination
 from livehist.worker.executors.node_memory import WorkerMemory
-from livehist.worker.executors.processes import ExecutorProcess, ReadHandler, TemplateProcess
+from livehist.worker.executors.processes import ExecutorProcess, TemplateProcess
 from livehist.worker.executors.runs import Run
 from livehist.worker.executors.spares import SpareExecutors
 from livehist.worker.executors.supervision import PacketSupervisor
 from livehist.worker.executors.transfer_limit import TransferLimit
+from livehist.worker.reads.service import ReadService
 
 logger = logging.getLogger(__name__)
 
@@ -96,6 +95,7 @@ class ExecutorPool:
         trusted_users: Container[str] | None = None,
         readable_paths: Sequence[str] = (),
         account_owner: str | None = None,
+        column_cache: ColumnCache | None = None,
     ) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known after `start`.
         self._trusted_users = trusted_users
@@ -103,8 +103,7 @@ class ExecutorPool:
         self._max_idle_count = idle_executors_per_slot * slot_count
         self._slot_count = slot_count
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
-        self._network = network
-        self._fetch_artifacts = fetch_artifacts
+        self._reads = ReadService(self._roots, network, fetch_artifacts, slot_count, column_cache)
         code_root = Path(scratch_directory).resolve() / "code"
         self._code_store = CodeStore(code_root, fetch_artifacts)
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
@@ -144,6 +143,7 @@ class ExecutorPool:
         if self._settings.execution_log is not None:
             os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
         self._code_store.clear()
+        self._reads.start()
         template = await self._get_template()
         await run_all(self._spares.add_executor(template) for _ in range(self._spares.missing_count))
         if self.isolation is None and self._has_secrets:
@@ -158,6 +158,7 @@ class ExecutorPool:
             self._idle.popitem()[0].close()
         while tasks := [task for task in self._tasks if task.cancel()]:  # A cancelled fork starts a task to reap it.
             await asyncio.gather(*tasks, return_exceptions=True)
+        await self._reads.close()
         if self._template is not None:
             await self._template.close()
         self._code_store.clear()
@@ -201,7 +202,7 @@ class ExecutorPool:
         return run.measure_cpu_seconds() if (run := self._find_run(run_id)) else 0.0
 
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
-        pass
+        await self._reads.prefetch_chunk(job, chunk, servers)
 
     async def run_packet(
         self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0
@@ -209,23 +210,23 @@ class ExecutorPool:
         packet, unreadable = RunPacket(job, [], []), []
         for chunk in sorted(chunks, key=operator.attrgetter("rank")):  # See `OutputAccumulator`.
             try:
-                packet.locations.append(self._locate_file(chunk, servers))
+                packet.locations.append(self._reads.locate_file(chunk, servers))
                 packet.chunks.append(chunk)
             except LivehistError as error:
                 unreadable.append(failures.build_read_failure(chunk, error))
-        read_handler = functools.partial(self._read_remote, {chunk.index: chunk for chunk in chunks}, servers)
-        result = await self.run_located_packet(packet, read_handler, run_id) if packet.chunks else PacketResult()
+        result = await self.run_located_packet(packet, servers, run_id) if packet.chunks else PacketResult()
         result.failures += unreadable
         return result
 
     async def run_located_packet(
-        self, packet: RunPacket, read_handler: ReadHandler | None = None, run_id: int = 0
+        self, packet: RunPacket, servers: Mapping[str, str] = {}, run_id: int = 0
     ) -> PacketResult:
         """Like `run_packet`, for files whose locations the caller has resolved."""
+        self._reads.prefetch_packet(packet, servers)
         history = self._history_by_job_id[packet.job.id]
         self._runs.append(run := Run(run_id, packet, history.expected_bytes))
         try:
-            run_ranges = functools.partial(self._run_ranges, run, read_handler)
+            run_ranges = functools.partial(self._run_ranges, run, servers)
             result = await run_with_bisection(packet.chunks, history.splits, run_ranges)
         finally:
             self._runs.remove(run)
@@ -235,7 +236,7 @@ class ExecutorPool:
         return result
 
     async def _run_ranges(
-        self, run: Run, read_handler: ReadHandler | None, ranges: list[Chunk], part_index: int
+        self, run: Run, servers: Mapping[str, str], ranges: list[Chunk], part_index: int
     ) -> PacketResult:
         """Run `ranges` in one executor, and again in another after each eviction."""
         run.ranges = ranges.copy()
@@ -251,11 +252,11 @@ class ExecutorPool:
                 except (LivehistError, OSError) as error:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
-                executor.read_handler = read_handler
-                supervisor = PacketSupervisor(
-                    executor, run.build_packet(part_index), self._settings, self._transfer_limit
-                )
+                packet = run.build_packet(part_index)
+                executor.read_handler = functools.partial(self._reads.serve_read, packet, servers)
+                supervisor = PacketSupervisor(executor, packet, self._settings, self._transfer_limit)
                 result = await self._supervise_packet(run, executor, supervisor)
+            self._reads.predictor.record_names(run.job, result.column_names)
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
             has_died_idle = executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0
             if not (is_evicted or has_died_idle):
@@ -325,28 +326,6 @@ class ExecutorPool:
                 elif time.monotonic() < self._lease_deadline:
                     run.executor.set_stopped(False)
 
-    def _locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
-        replica = chunk.file.replicas[0]
-        if (root := self._roots.get(replica)) is not None:
-            return FileLocation(join_location(root.location, chunk.file.name), root.index_directory)
-        if is_url(replica):
-            return FileLocation(replica, None)
-        if replica not in servers:
-            raise ReadError("no node serves this storage root")
-        return None
-
-    async def _read_remote(
-        self, chunks: Mapping[int, Chunk], servers: Mapping[str, str], request: ReadRemote
-    ) -> Buffer | None:
-        chunk = chunks.get(request.chunk_index)
-        if chunk is not None and chunk.file.index_digest:
-            return await fetch_url_index(self._fetch_artifacts, chunk.file)
-        if chunk is None or self._network is None or (root := chunk.file.replicas[0]) not in servers:
-            raise ReadError(f"chunk {request.chunk_index} is not a remote chunk of this packet")
-        if request.ranges is None:
-            return await read_remote_index(self._network, servers[root], root, chunk.file, request.prediction)
-        return await read_remote_ranges(self._network, servers[root], root, chunk.file, request.ranges)
-
     async def _acquire_executor(self, key: _JobKey) -> ExecutorProcess:
         while True:
             for executor in [executor for executor, idle_key in reversed(self._idle.items()) if idle_key == key]:
@@ -397,8 +376,6 @@ class ExecutorPool:
                 self._template = None
             if self._template is None:
                 self._template = TemplateProcess()
-                if any(is_url(root.location) for root in self._roots.values()):
-                    self._template.reader_fork_server.start()
                 self.isolation = (await self._template.configure(self._settings)).isolation
             return self._template
 

@@ -14,7 +14,6 @@ import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -22,22 +21,19 @@ from livehist.errors import LivehistError, ProtocolError, ReadError
 from livehist.executor import protocol
 from livehist.executor.environment import build_template_environment
 from livehist.model.codec import Buffer
-from livehist.model.files import is_url
 from livehist.model.urls import strip_credentials
 from livehist.system.channel import AsyncChannel
 from livehist.system.disk_usage import measure_disk_usage
 from livehist.system.linux import create_memory_file, measure_process_time
 from livehist.system.memory import measure_private_bytes, measure_process_memory
-from livehist.worker.executors.reader_processes import ReaderForkServer, ReaderProcess
 
 logger = logging.getLogger(__name__)
 
 MAX_PRINTED_BYTES = 16 << 10
-_READ_REQUEST_TYPES: Any = protocol.ReadRemote | protocol.ConnectReader
 # Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
 ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 
-ReadHandler = Callable[[protocol.ReadRemote], Awaitable[Buffer | None]]
+ReadHandler = Callable[[protocol.ReadRemote], Awaitable[list[Buffer]]]
 
 
 class TemplateProcess:
@@ -47,7 +43,6 @@ class TemplateProcess:
         self.libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that it has imported.
         self._channel = AsyncChannel()
         self._lock = asyncio.Lock()
-        self.reader_fork_server = ReaderForkServer()
         tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
         with self._channel.peer_socket as peer:
             self._process = subprocess.Popen(
@@ -80,7 +75,6 @@ class TemplateProcess:
         """Stop the template, which kills its executors."""
         self._process.terminate()
         self._process.send_signal(signal.SIGCONT)
-        self.reader_fork_server.close()
         self._channel.close()
         while self.is_alive:  # Not in a thread: `run_local` calls this at exit, when no thread can be started.
             await asyncio.sleep(0.005)
@@ -133,8 +127,6 @@ class ExecutorProcess:
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.
         self.template_bytes = 0
         self._template = template
-        self._reader = ReaderProcess(template.reader_fork_server)
-        self._file_by_chunk_index: dict[int, protocol.OpenFile] = {}
         self._pid: int | None = None
         self._is_reaped = self._is_transferring = False
         self._child_bytes = 0
@@ -143,8 +135,8 @@ class ExecutorProcess:
         self._status_descriptor = create_memory_file("livehist-status")
         os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
         self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
-        self._read_channels = [AsyncChannel() for _ in range(protocol.READ_CHANNEL_COUNT)]
-        self._read_tasks = [asyncio.create_task(self._serve_reads(channel)) for channel in self._read_channels]
+        self._read_channel = AsyncChannel()
+        self._read_task: asyncio.Task[None] | None = asyncio.create_task(self._serve_reads(self._read_channel))
 
     @property
     def is_alive(self) -> bool:
@@ -152,7 +144,7 @@ class ExecutorProcess:
         return not self.is_killed and self.channel.is_idle()
 
     async def start(self, libraries: frozenset[str], is_spare: bool) -> None:
-        peers = [channel.peer_socket.detach() for channel in (self.channel, *self._read_channels)]
+        peers = [channel.peer_socket.detach() for channel in (self.channel, self._read_channel)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
             self._pid = (await self._template.call(protocol.ForkExecutor(libraries, is_spare), descriptors)).pid
@@ -177,12 +169,7 @@ class ExecutorProcess:
         self._is_transferring = False
 
     async def send_packet(self, packet: protocol.RunPacket) -> None:
-        """Send `packet` without the credentials in its URLs, which only the reader process receives."""
-        self._file_by_chunk_index = {
-            chunk.index: protocol.OpenFile(location, chunk.file)
-            for chunk, location in zip(packet.chunks, packet.locations, strict=True)
-            if location is not None
-        }
+        """Send `packet` without the credentials in its URLs, which only reader processes receive."""
         chunks = [
             replace(chunk, file=replace(chunk.file, replicas=tuple(map(strip_credentials, chunk.file.replicas))))
             for chunk in packet.chunks
@@ -254,42 +241,27 @@ class ExecutorProcess:
 
     def close(self) -> None:
         self.kill()
-        while self._read_tasks:  # A reference cycle through a task would keep the descriptor of `status` open.
-            self._read_tasks.pop().cancel()
-        for channel in (self.channel, *self._read_channels):
+        if self._read_task is not None:
+            self._read_task.cancel()
+            self._read_task = None  # A reference cycle through the task would keep the descriptor of `status` open.
+        for channel in (self.channel, self._read_channel):
             channel.close()
         self.output.close()
-        self._reader.close()
 
     async def _serve_reads(self, channel: AsyncChannel) -> None:
         try:
             with suppress(ConnectionError, ProtocolError):
                 while True:
-                    if isinstance(request := (await channel.receive(_READ_REQUEST_TYPES))[0], protocol.ReadRemote):
-                        await self._serve_read(channel, request)
-                    else:
-                        await self._connect_reader(channel, request.chunk_index)
+                    await self._serve_read(channel, (await channel.receive(protocol.ReadRemote))[0])
         finally:
             channel.close()
-
-    async def _connect_reader(self, channel: AsyncChannel, chunk_index: int) -> None:
-        if (request := self._file_by_chunk_index.get(chunk_index)) is None:
-            raise ProtocolError(f"chunk {chunk_index} has no location in this packet")
-        try:
-            if request.file.index_digest and is_url(request.location.location) and self.read_handler is not None:
-                stored_index = await self.read_handler(protocol.ReadRemote(chunk_index, None))
-                request = replace(request, stored_index=bytes(stored_index or b""))
-            await self._reader.open_file(request, channel.socket)
-        except (LivehistError, OSError) as error:
-            logger.warning("cannot open a file in a reader process: %s", error)
-            channel.socket.send(b"\0")
 
     async def _serve_read(self, channel: AsyncChannel, request: protocol.ReadRemote) -> None:
         try:
             if self.read_handler is None:
                 raise ReadError("the packet has ended")
-            data = await self.read_handler(request)
+            buffers = await self.read_handler(request)
         except LivehistError as error:
             await channel.send(protocol.ReadReply(str(error)))
         else:
-            await channel.send(protocol.ReadReply(), [] if data is None else [data])
+            await channel.send(protocol.ReadReply(sizes=tuple(map(len, buffers))), buffers)

@@ -148,4 +148,4 @@ class PacketSupervisor:
             report.failures[index] = msgspec.structs.replace(failure, replica=expected_replica)
         if not all(0 <= value < 2**48 for value in msgspec.structs.astuple(report.usage)):
             raise ProtocolError(f"{report.usage} is out of range")
-        return PacketResult(partial, report.failures, report.usage)
+        return PacketResult(partial, report.failures, report.usage, column_names=report.column_names)

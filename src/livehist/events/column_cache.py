@@ -1,0 +1,139 @@
+"""A worker daemon's cache of runs and indexes, in memory and in a directory that executors cannot access."""
+
+import hashlib
+import logging
+import os
+import shutil
+import threading
+from collections import OrderedDict
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import xxhash
+
+from livehist.events.cache import LruCache
+from livehist.events.index import INTERPRETATION_VERSION
+from livehist.events.runs import BlockRun
+from livehist.events.transcoding import TRANSCODING_VERSION
+from livehist.model.codec import Buffer, encode
+from livehist.model.files import FileRecord, is_url
+
+MEMORY_BYTES_PER_SLOT = 32 << 20
+MAX_UNWRITTEN_BYTES = 64 << 20
+MIN_CHARGED_BYTES = 64 << 10  # Per entry, which bounds the number of files and the size of their table.
+MAX_DISK_FRACTION = 0.25  # Of the space that would be free without the cache.
+
+_CHECKSUM_SIZE = 8
+
+logger = logging.getLogger(__name__)
+
+
+def compute_key(file: FileRecord, run: BlockRun | None) -> str:
+    """Return the key of a run, or of the index if None, as read from `file.replicas[0]`.
+
+    The key has every input of its entry, so a query cannot affect the entries of another. Only runs with checksums are
+    shared between replicas, and never between URLs, whose credentials may differ.
+    """
+    replica = file.replicas[0] if run is None or not run.checksums or is_url(file.replicas[0]) else ""
+    identity = file.name, file.tree, file.size, file.fingerprint, file.revisions, replica
+    return hashlib.sha256(encode((INTERPRETATION_VERSION, TRANSCODING_VERSION, identity, run))).hexdigest()
+
+
+def _compute_checksum(key: str, entry: Buffer) -> bytes:
+    return xxhash.xxh3_64_digest(entry, seed=xxhash.xxh3_64_intdigest(key.encode()))
+
+
+class ColumnCache:
+    """Thread-safe. It evicts the least recently used entries, and no failure of its directory is an error.
+
+    Files are written in the background and without fsync: a checksum rejects one that a crash has left incomplete.
+    """
+
+    def __init__(self, slot_count: int, directory: Path | None = None, capacity_bytes: int = 0) -> None:
+        self.is_persistent = directory is not None and capacity_bytes > 0
+        self.memory: LruCache[Buffer] = LruCache(slot_count * MEMORY_BYTES_PER_SLOT)
+        self._directory = str(directory)
+        self._capacity_bytes = capacity_bytes
+        self._size_by_key: OrderedDict[str, int] = OrderedDict()  # Least recently used first.
+        self._used_bytes = self._unwritten_bytes = 0
+        self._has_write_failed = False
+        self._lock = threading.Lock()
+        self._writer = ThreadPoolExecutor(1, "column-cache")
+        if directory is not None:
+            with suppress(OSError):  # Executors can hide only a directory that exists when they start.
+                os.makedirs(directory, 0o700)
+            self._writer.submit(self._scan_directory)
+
+    def __contains__(self, key: str) -> bool:
+        return key in self._size_by_key or self.memory.get(key) is not None
+
+    def load_entry(self, key: str) -> Buffer | None:
+        """Blocks if the entry is only on disk."""
+        if (entry := self.memory.get(key)) is not None or key not in self._size_by_key:
+            return entry
+        try:
+            with open(f"{self._directory}/{key}", "rb", buffering=0) as file:
+                content = memoryview(file.read())
+        except OSError:
+            return None
+        with self._lock, suppress(KeyError):
+            self._size_by_key.move_to_end(key)
+        entry = content[_CHECKSUM_SIZE:]
+        return entry if content[:_CHECKSUM_SIZE] == _compute_checksum(key, entry) else None
+
+    def save_entries(self, entry_by_key: Mapping[str, Buffer]) -> None:
+        """Never blocks. While the disk is `MAX_UNWRITTEN_BYTES` behind, entries stay only in memory."""
+        for key, entry in entry_by_key.items():
+            self.memory.put(key, entry, len(entry))
+        byte_count = sum(max(len(entry), MIN_CHARGED_BYTES) for entry in entry_by_key.values())
+        with self._lock:
+            if self.is_persistent and byte_count and self._unwritten_bytes < MAX_UNWRITTEN_BYTES:
+                self._unwritten_bytes += byte_count
+                self._writer.submit(self._write_entries, entry_by_key, byte_count)
+
+    def close(self) -> None:
+        """Wait until the saved entries are written."""
+        with self._lock:
+            self.is_persistent = False
+        self._writer.shutdown()
+
+    def _scan_directory(self) -> None:
+        with suppress(OSError), os.scandir(self._directory) as files:
+            for _, key, size in sorted((file.stat().st_atime_ns, file.name, file.stat().st_size) for file in files):
+                self._record_file(key, size)
+            self._evict_files()
+
+    def _write_entries(self, entry_by_key: Mapping[str, Buffer], byte_count: int) -> None:
+        try:
+            os.makedirs(self._directory, 0o700, exist_ok=True)
+            try:
+                for key, entry in entry_by_key.items():
+                    self._record_file(key, _CHECKSUM_SIZE + len(entry))  # First, so that a partial file is evicted too.
+                    with open(f"{self._directory}/{key}", "wb", buffering=0) as file:
+                        os.writev(file.fileno(), [_compute_checksum(key, entry), entry])
+            finally:
+                self._evict_files()
+        except OSError as error:
+            if not self._has_write_failed:
+                logger.warning("cannot write to the column cache %s: %s", self._directory, error)
+            self._has_write_failed = True
+        finally:
+            with self._lock:
+                self._unwritten_bytes -= byte_count
+
+    def _record_file(self, key: str, size: int) -> None:
+        size = max(size, MIN_CHARGED_BYTES)
+        with self._lock:
+            self._used_bytes += size - self._size_by_key.pop(key, 0)
+            self._size_by_key[key] = size
+
+    def _evict_files(self) -> None:
+        available_bytes = self._used_bytes + shutil.disk_usage(self._directory).free
+        while self._used_bytes > min(self._capacity_bytes, MAX_DISK_FRACTION * available_bytes):
+            with self._lock:
+                key, size = self._size_by_key.popitem(last=False)
+                self._used_bytes -= size
+            with suppress(FileNotFoundError):
+                os.unlink(f"{self._directory}/{key}")

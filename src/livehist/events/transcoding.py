@@ -1,0 +1,100 @@
+"""The column cache's format for LZMA runs. Reader processes import this module, so it must not load numba."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from numcodecs import blosc
+from numpy.typing import NDArray
+
+from livehist.events.basket_keys import POSITION_DTYPE, parse_baskets
+from livehist.events.compression import decompress_into
+from livehist.events.index import extract_pages
+from livehist.events.runs import BlockRun, split_content
+from livehist.model.codec import Buffer
+
+# Part of every cache key. Raise it whenever `transcode_run` gives other bytes.
+TRANSCODING_VERSION = 1
+MAX_UNCOMPRESSED_BYTES = 128 << 20
+
+_MAX_SHUFFLED_SIZE_RATIO = 1.25
+
+blosc.use_threads = False
+
+
+class TranscodedRun(msgspec.Struct, frozen=True, array_like=True):
+    """The decompressed blocks of a run, as two Blosc buffers: all values, and the baskets' delta-coded trailers."""
+
+    key_sizes: list[int]
+    uncompressed_sizes: list[int]
+    data_sizes: list[int]
+    data: memoryview
+    trailers: memoryview
+    padding: bytes = b""
+
+    def decompress_data(self) -> NDArray[np.uint8]:
+        return _decompress(self.data, sum(self.data_sizes))
+
+    def decompress_blocks(self) -> list[memoryview]:
+        parts = split_content(self.decompress_data().data, self.data_sizes)
+        if self.trailers:
+            sizes = np.subtract(self.uncompressed_sizes, self.data_sizes).tolist()
+            positions = _decompress(self.trailers, sum(sizes)).view(np.int32).cumsum(dtype=np.int32)
+            trailers = split_content(positions.astype(POSITION_DTYPE).tobytes(), sizes)
+            parts = list(map(b"".join, zip(parts, trailers, strict=True)))
+        return [memoryview(part) for part in parts]
+
+
+RunContent = list[Buffer] | TranscodedRun  # The list has the blocks as the file stores them.
+
+
+def _compress(content: Any, codec: bytes, item_size: int, shuffle: int = blosc.BITSHUFFLE) -> memoryview:
+    level = 5 if codec == b"lz4" else 1
+    return memoryview(blosc.compress(content, codec, level, shuffle, typesize=item_size) if len(content) else b"")
+
+
+def _decompress(compressed: memoryview, size: int) -> NDArray[np.uint8]:
+    content = np.empty(size, np.uint8)
+    if size:
+        blosc.decompress(compressed, content)
+    return content
+
+
+def transcode_run(run: BlockRun, stored: Buffer) -> bytes:
+    """Return the cache entry for the concatenated blocks `stored`. Raise like a decoder if they are corrupt."""
+    stream, blocks = run.stream, split_content(stored, run.sizes)
+    run.verify_blocks(blocks)
+    if stream.is_paged:
+        payloads = extract_pages(stream, blocks)
+        sizes = data_sizes = [stream.compute_page_size(count) for count in np.diff(run.boundaries).tolist()]
+        key_sizes: list[int] = []
+    else:
+        (_, key_sizes, sizes, data_sizes), payloads = parse_baskets(run, blocks)
+    if sum(sizes) > MAX_UNCOMPRESSED_BYTES:
+        raise ValueError(f"the run has {sum(sizes)} bytes, more than {MAX_UNCOMPRESSED_BYTES}")
+    data, trailers = np.empty(sum(data_sizes) + max(sizes), np.uint8), bytearray()
+    destination = data.data
+    for payload, size, data_size in zip(payloads, sizes, data_sizes, strict=True):
+        decompress_into(payload, size, destination[:size])
+        trailers += destination[data_size:size]
+        destination = destination[data_size:]
+    values = data[: sum(data_sizes)]
+    compressed = _compress(values, b"lz4", 1 if stream.is_split else np.dtype(stream.dtype).itemsize)
+    if len(compressed) > _MAX_SHUFFLED_SIZE_RATIO * len(stored):  # Headers between the values misalign them.
+        compressed = min(compressed, _compress(values, b"zstd", 1, blosc.NOSHUFFLE), key=len)
+    deltas = np.diff(np.frombuffer(trailers, POSITION_DTYPE), prepend=np.int32(0))
+    transcoded = TranscodedRun(key_sizes, sizes, data_sizes, compressed, _compress(deltas, b"lz4", deltas.itemsize))
+    if is_transcoded(run, entry := msgspec.msgpack.encode(transcoded)):
+        return entry
+    return msgspec.msgpack.encode(msgspec.structs.replace(transcoded, padding=b"\0"))
+
+
+def is_transcoded(run: BlockRun, entry: Buffer) -> bool:
+    """As in ROOT's baskets, the size tells the two forms of an entry apart."""
+    return len(entry) != run.byte_count
+
+
+def decode_entry(run: BlockRun, entry: Buffer) -> RunContent:
+    if is_transcoded(run, entry):
+        return msgspec.msgpack.decode(entry, type=TranscodedRun)
+    return split_content(entry, run.sizes)

@@ -1,0 +1,118 @@
+"""The daemon's handles on the processes of `executor.file_reader`."""
+
+import asyncio
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing, suppress
+from dataclasses import dataclass
+
+from livehist.errors import ReadError
+from livehist.events.runs import split_content
+from livehist.executor.protocol import ReadReply
+from livehist.model.codec import Buffer
+from livehist.system.channel import AsyncChannel
+
+FetchIndex = Callable[[], Awaitable[bytes]]
+
+
+@dataclass
+class _Reader:
+    connection: socket.socket | None = None  # Closing it kills the process.
+    call_count: int = 0
+
+    def close(self) -> None:
+        if self.connection is not None:
+            self.connection.close()
+            self.connection = None
+
+
+class ReaderPool:
+    """Up to `process_count` reader processes, forked on demand from a server that holds their imports."""
+
+    def __init__(self, process_count: int) -> None:
+        self._readers = [_Reader() for _ in range(process_count)]
+        self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+
+    def start_fork_server(self) -> socket.socket:
+        """Start the server unless it is running, and return its control socket."""
+        if self._server is None or self._server[0].poll() is not None:
+            self.close()
+            control, peer = socket.socketpair()
+            control.setblocking(False)
+            with peer:
+                process = subprocess.Popen(
+                    [sys.executable, "-P", "-m", "livehist.executor.file_reader"],
+                    env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # A process that forks must have no other thread.
+                    stdin=peer.fileno(),
+                    stdout=subprocess.DEVNULL,
+                    process_group=0,
+                )
+            self._server = process, control
+        return self._server[1]
+
+    def close(self) -> None:
+        for reader in self._readers:
+            reader.close()
+        if self._server is not None:
+            (process, control), self._server = self._server, None
+            control.close()
+            process.kill()
+            process.wait()
+
+    async def call_reader(
+        self,
+        request: object,
+        payload: Sequence[Buffer] = (),
+        *,
+        file_name: str | None = None,
+        fetch_index: FetchIndex | None = None,
+    ) -> list[Buffer]:
+        """Call the reader that keeps `file_name` open, or else the least busy one. A reader that dies is replaced."""
+        if file_name is None:
+            reader = min(self._readers, key=lambda reader: reader.call_count)
+        else:
+            reader = self._readers[hash(file_name) % len(self._readers)]
+        reader.call_count += 1
+        try:
+            with suppress(OSError):
+                return await self._send_request(reader, request, payload, fetch_index)
+            return await self._send_request(reader, request, payload, fetch_index)
+        except OSError as error:
+            raise ReadError(f"the reader process failed: {error}") from error
+        except asyncio.CancelledError:
+            if reader.call_count == 1:  # The process may hang, and no other call needs it.
+                reader.close()
+            raise
+        finally:
+            reader.call_count -= 1
+
+    async def _send_request(
+        self, reader: _Reader, request: object, payload: Sequence[Buffer], fetch_index: FetchIndex | None
+    ) -> list[Buffer]:
+        with closing(AsyncChannel()) as channel:
+            with channel.peer_socket as peer:
+                self._send_socket(reader, peer)
+            await channel.send(request, payload)
+            reply, size = await channel.receive(ReadReply, sys.maxsize)
+            if reply.needs_index and fetch_index is not None:
+                await channel.send(ReadReply(), [await fetch_index()])
+                reply, size = await channel.receive(ReadReply, sys.maxsize)
+            if reply.error is not None:
+                raise ReadError(reply.error)
+            return split_content(await channel.receive_bytes(size), reply.sizes)
+
+    def _send_socket(self, reader: _Reader, call_socket: socket.socket) -> None:
+        if reader.connection is not None:
+            with suppress(OSError):  # The reader has died, or is stopped.
+                socket.send_fds(reader.connection, [b"\0"], [call_socket.fileno()])
+                return
+        reader.close()
+        control = self.start_fork_server()
+        reader.connection, peer = socket.socketpair()
+        reader.connection.setblocking(False)
+        with peer:
+            socket.send_fds(control, [b"\0"], [peer.fileno()])
+        socket.send_fds(reader.connection, [b"\0"], [call_socket.fileno()])

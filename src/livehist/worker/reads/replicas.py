@@ -1,0 +1,60 @@
+"""The two ways in which a daemon reads a replica: through another node's file service, or through a reader process."""
+
+from dataclasses import dataclass
+
+from livehist.events.backends.interface import ByteRange
+from livehist.events.runs import BlockRun, list_ranges, split_content
+from livehist.executor.file_reader import OpenFile, ReadFileIndex, ReadFileRanges
+from livehist.file_service.remote import fetch_url_index, read_remote_index, read_remote_ranges, read_remote_runs
+from livehist.model.codec import Buffer
+from livehist.model.files import ColumnPrediction, FileRecord
+from livehist.transport.interface import Network
+from livehist.worker.executors.interface import FetchArtifacts
+from livehist.worker.reads.reader_pool import ReaderPool
+
+
+@dataclass
+class ServedReplica:
+    file: FileRecord
+    network: Network
+    address: str
+
+    async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
+        """Return the encoded index or no bytes, and then an entry for each run of `plan_prefetch`."""
+        return await read_remote_index(self.network, self.address, self.file.replicas[0], self.file, prediction)
+
+    async def read_runs(self, runs: list[BlockRun]) -> list[Buffer]:
+        return await read_remote_runs(self.network, self.address, self.file.replicas[0], self.file, runs)
+
+    async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
+        return await read_remote_ranges(self.network, self.address, self.file.replicas[0], self.file, ranges)
+
+
+@dataclass
+class LocatedReplica:
+    """A path or URL."""
+
+    opening: OpenFile
+    readers: ReaderPool
+    fetch_artifacts: FetchArtifacts
+
+    @property
+    def file(self) -> FileRecord:
+        return self.opening.file
+
+    async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
+        return await self._call_reader(ReadFileIndex(self.opening))
+
+    async def read_runs(self, runs: list[BlockRun]) -> list[Buffer]:
+        return split_content(await self.read_ranges(list_ranges(runs)), (run.byte_count for run in runs))
+
+    async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
+        return (await self._call_reader(ReadFileRanges(self.opening, ranges)))[0]
+
+    async def _call_reader(self, request: object) -> list[Buffer]:
+        return await self.readers.call_reader(
+            request, file_name=self.file.name, fetch_index=lambda: fetch_url_index(self.fetch_artifacts, self.file)
+        )
+
+
+Replica = ServedReplica | LocatedReplica

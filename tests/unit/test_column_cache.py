@@ -1,0 +1,220 @@
+import asyncio
+import contextlib
+import lzma
+import shutil
+
+import awkward as ak
+import pytest
+import uproot
+import uvloop
+from msgspec.structs import replace
+
+from livehist.errors import InvalidRequestError, ReadError, UnavailableError
+from livehist.events import column_cache
+from livehist.events.column_cache import MIN_CHARGED_BYTES, ColumnCache
+from livehist.events.files import describe_file
+from livehist.events.reader import EventReader
+from livehist.events.runs import MAX_REQUEST_BYTES
+from livehist.executor.protocol import ReadRemote, RunPacket, SharedStatus
+from livehist.executor.sources import PacketSources
+from livehist.file_service.service import FileService
+from livehist.model.chunks import Chunk
+from livehist.model.files import StorageRoot
+from livehist.model.queries import Job, QueryOptions
+from livehist.worker.reads.prediction import ColumnPredictor
+from livehist.worker.reads.service import ReadService
+from tests.event_files import (
+    ENTRY_COUNT,
+    build_columns,
+    invert_byte,
+    write_parquet,
+    write_rntuple,
+    write_ttree,
+)
+from tests.unit.pool_fixtures import ServiceNetwork
+
+COLUMNS = build_columns()
+NAMES = ["MET_pt", "Muon_pt", "Muon_charge"]
+SERVERS = {"remote": "peer"}
+
+
+def build_job(job_id, user="alice"):
+    return Job(job_id, "query", user, None, QueryOptions(), {})
+
+
+def write_lzma(path, columns):
+    return write_ttree(path, columns, uproot.LZMA(1))
+
+
+def open_cache(slot_count, directory, entry_count):
+    cache = ColumnCache(slot_count, directory, entry_count * MIN_CHARGED_BYTES)
+    cache._writer.submit(int).result()  # The directory has been scanned.
+    return cache
+
+
+class Worker:
+    """A read service, with this process as its executor. One directory is both the root "local" and "remote"."""
+
+    def __init__(self, directory, runner):
+        self.directory, self.runner = directory, runner
+        self.root = StorageRoot("local", str(directory), str(directory / "index"))
+        self.network = ServiceNetwork(FileService([replace(self.root, name="remote")], 1))
+        self.start()
+
+    def start(self):
+        self.cache = open_cache(1, self.directory / "columns", 100)
+        self.service = ReadService({"local": self.root}, self.network, None, 1, self.cache)
+
+    def stop(self):
+        self.runner.run(self.service.close())
+        self.cache.close()
+
+    def add_file(self, write_file, replica, columns=COLUMNS):
+        path = write_file(self.directory / "sample", columns)
+        return replace(describe_file(str(path), path.name, "Events", self.root.index_directory), replicas=(replica,))
+
+    def call_daemon(self, request):
+        return self.runner.run(self.service.serve_read(self.packet, SERVERS, request))
+
+    def check_columns(self, file, job_id="job", expected=COLUMNS, ranges=((0, ENTRY_COUNT),)):
+        """Return the number of network calls."""
+        chunks = [Chunk(index, index, "data", file, *entries) for index, entries in enumerate(ranges)]
+        self.packet = RunPacket(build_job(job_id), chunks, [self.service.locate_file(item, SERVERS) for item in chunks])
+        reader, self.network.call_count = EventReader(), 0
+        with contextlib.closing(PacketSources(self.packet, self, SharedStatus())) as sources:
+            for position, (start, stop) in enumerate(ranges):
+                columns = reader.open_chunk(sources.select_source(position), file, start, stop)
+                assert all(ak.array_equal(columns.read_column(name), expected[name][start:stop]) for name in NAMES)
+        self.service.predictor.record_names(self.packet.job, reader.predict_names())
+        return self.network.call_count
+
+
+@pytest.fixture
+def worker(tmp_path):
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        yield (worker := Worker(tmp_path, runner))
+        worker.stop()
+        worker.network.service.close()
+
+
+@pytest.mark.parametrize("replica", ["local", "remote"])
+def test_lzma_is_decompressed_once_even_across_a_restart(worker, monkeypatch, replica):
+    file = worker.add_file(write_lzma, replica)
+    monkeypatch.delattr(lzma, "LZMADecompressor")  # Only a reader process can decompress now.
+    worker.check_columns(file)
+    worker.stop()
+    worker.start()
+    monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
+    assert worker.check_columns(file, "next") == 0
+
+
+def test_file_service_sends_what_its_node_has_transcoded(worker, monkeypatch):
+    file = worker.add_file(write_lzma, "local")
+    worker.check_columns(file)
+    worker.stop()
+    worker.network.service.close()
+    worker.network.service = FileService([replace(worker.root, name="remote")], 1, column_cache=worker.cache)
+    worker.service = ReadService({}, worker.network, None, 1, None)
+    monkeypatch.delattr(lzma, "LZMADecompressor")
+    assert worker.check_columns(replace(file, replicas=("remote",))) > 0
+
+
+def test_torn_corrupt_swapped_and_deleted_files_are_replaced(worker):
+    file = worker.add_file(write_lzma, "remote")
+    worker.check_columns(file)
+    worker.stop()
+    torn, empty, corrupt, swapped, deleted = (worker.directory / "columns").iterdir()
+    torn.write_bytes(torn.read_bytes()[:-100])
+    empty.write_bytes(b"")
+    invert_byte(corrupt, 100)
+    deleted.replace(swapped)
+    for expects_calls in (True, False):
+        worker.start()
+        assert bool(worker.check_columns(file)) == expects_calls
+        worker.stop()
+
+
+@pytest.mark.parametrize("replica", ["local", "remote"])
+def test_rewritten_file_is_not_served_from_the_cache(worker, replica):
+    for columns in (COLUMNS, build_columns(2)):
+        worker.check_columns(worker.add_file(write_lzma, replica, columns), expected=columns)
+
+
+@pytest.mark.parametrize("write_file", [write_ttree, write_lzma])
+def test_corrupt_transfer_is_reported_and_not_cached(worker, monkeypatch, write_file):
+    file = worker.add_file(write_file, "remote")
+    with monkeypatch.context() as patch, pytest.raises(ReadError, match="'MET_pt' of sample is corrupt"):
+        patch.setattr(FileService, "_read_runs", lambda *arguments: [bytes(run.byte_count) for run in arguments[-1]])
+        worker.check_columns(file)
+    worker.check_columns(file)
+
+
+@pytest.mark.parametrize("write_file", [write_ttree, write_lzma, write_rntuple, write_parquet])
+def test_edited_query_prefetches_a_new_file_in_one_call(worker, write_file):
+    worker.check_columns(worker.add_file(write_ttree, "local"), "first")
+    chunk = Chunk(0, 0, "data", worker.add_file(write_file, "remote"), 0, ENTRY_COUNT)
+    for _ in range(2):
+        worker.runner.run(worker.service.prefetch_chunk(build_job("edited"), chunk, SERVERS))
+        assert worker.network.call_count == 1
+    assert worker.check_columns(chunk.file, "edited") == 0
+
+
+def test_later_chunks_take_one_call_each(worker):
+    file = worker.add_file(write_ttree, "remote")
+    assert worker.check_columns(file, ranges=[(0, 1000), (1000, 2000), (2000, 2500)]) == 1 + len(NAMES) + 2
+
+
+def test_failed_prefetch_does_not_fail_a_later_read(worker):
+    async def fail_call():
+        raise UnavailableError("the link is down")
+
+    chunk = Chunk(0, 0, "data", worker.add_file(write_ttree, "remote"), 0, ENTRY_COUNT)
+    worker.network.fault = fail_call
+    worker.runner.run(worker.service.prefetch_chunk(build_job("job"), chunk, SERVERS))
+    worker.network.fault = None
+    worker.check_columns(chunk.file)
+
+
+def test_runs_beyond_the_request_limit_are_read_in_parts(worker, monkeypatch):
+    file = worker.add_file(write_lzma, "remote")
+    for module in ("events.runs", "events.planning", "events.fetcher", "executor.sources"):
+        monkeypatch.setattr(f"livehist.{module}.MAX_REQUEST_BYTES", 1000)
+    assert worker.check_columns(file) > 10
+
+
+def test_invalid_requests_are_refused(worker):
+    worker.check_columns(worker.add_file(write_ttree, "remote"))
+    with pytest.raises(ReadError, match="no chunk at position 1"):
+        worker.call_daemon(ReadRemote(1))
+    with pytest.raises(InvalidRequestError, match="limited to"):
+        worker.call_daemon(ReadRemote(0, ranges=[(0, MAX_REQUEST_BYTES + 1)]))
+
+
+def test_unwritable_directory_is_no_error(worker):
+    shutil.rmtree(worker.directory / "columns")
+    (worker.directory / "columns").touch()
+    file = worker.add_file(write_ttree, "remote")
+    worker.check_columns(file)
+    assert worker.check_columns(file, "next") == 0
+
+
+def test_least_recently_used_entries_are_evicted(tmp_path, monkeypatch):
+    with contextlib.closing(open_cache(0, tmp_path, 3)) as cache:
+        cache.save_entries({"a": b"1", "b": b"2", "c": b"3"})
+    with contextlib.closing(open_cache(0, tmp_path, 3)) as cache:
+        assert cache.load_entry("a") == b"1"
+        cache.save_entries({"d": b"4", "e": b"5"})
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["a", "d", "e"]
+    with contextlib.closing(open_cache(0, tmp_path, 1)):
+        assert len(list(tmp_path.iterdir())) == 1
+    monkeypatch.setattr(column_cache, "MAX_DISK_FRACTION", 0)
+    with contextlib.closing(open_cache(0, tmp_path, 3)):
+        assert not list(tmp_path.iterdir())
+
+
+def test_prediction_prefers_the_job_then_its_user_then_the_majority():
+    predictor = ColumnPredictor()
+    for index, (user, names) in enumerate([("alice", "az"), ("alice", "bz"), ("alice", "cz"), ("bob", "d")]):
+        predictor.record_names(build_job(str(index), user), frozenset(names))
+    jobs = build_job("0"), build_job("new"), build_job("new", "carol")
+    assert list(map(predictor.predict_names, jobs)) == [set("az"), set("bcz"), set("z")]
