@@ -18,12 +18,7 @@ from tests.cluster.web_analyses import MARKUP, fill_histograms, fill_many_histog
 
 EVENT_COUNT = 4000
 CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
-COUNT_PIXELS = """(canvas, color) => {
-    const {data} = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
-    const expectedPixel = new Uint32Array(Uint8Array.of(...color, 255).buffer)[0];
-    return new Uint32Array(data.buffer).filter((pixel) => pixel === expectedPixel).length;
-}"""
-FIRST_SERIES_COLOR, MAP_MAXIMUM_COLOR = [0x3F, 0x90, 0xDA], [253, 231, 37]
+FIRST_SERIES_COLOR = "#3f90da"
 
 expect.set_options(timeout=60_000)
 
@@ -93,7 +88,7 @@ def get_card(page, title):
 
 def check_central_bin(card, expected_text):
     expect(card).to_have_attribute("aria-busy", "false")
-    card.locator(".u-over").hover()
+    card.locator(".lh-pointer-area").hover()
     expect(card.locator(".lh-readout")).to_contain_text(expected_text)
 
 
@@ -104,12 +99,14 @@ def test_datasets_are_stacked_overlaid_and_scaled(client, server, page):
     expect(page.locator(".lh-badge")).to_have_text("complete")
     card, count = get_card(page, "met"), outputs["met"]["dy"].values()[2]
     check_central_bin(card, f"dy {count:g} ± {count**0.5:g}")
-    pixel_counts = [card.locator("canvas").evaluate(COUNT_PIXELS, FIRST_SERIES_COLOR)]
-    for control in [card.get_by_label("log"), card.get_by_label("stack"), card.get_by_role("button", name="dy")]:
-        control.click()
-        pixel_counts.append(card.locator("canvas").evaluate(COUNT_PIXELS, FIRST_SERIES_COLOR))
-    linear_stack_count, log_stack_count, outline_count, hidden_count = pixel_counts
-    assert log_stack_count > linear_stack_count > outline_count > hidden_count == 0
+    area, outline = (card.locator(f'svg svg path[{name}="{FIRST_SERIES_COLOR}"]') for name in ("fill", "stroke"))
+    linear_path = area.get_attribute("d")
+    card.get_by_label("log", exact=True).click()
+    assert area.get_attribute("d") != linear_path
+    card.get_by_label("stack").click()
+    assert (area.count(), outline.count()) == (0, 2)  # The steps and their error bars.
+    card.get_by_role("button", name="dy").click()
+    assert outline.count() == 0
     expect(get_card(page, "cutflow")).to_contain_text(f"{outputs['cutflow']['dy'][MARKUP]:,}")
     expect(get_card(page, "cutflow").locator("progress")).to_have_count(4)
     expect(get_card(page, "Coverage by data set")).to_contain_text("dy8,000 of 8,000100%")
@@ -122,8 +119,9 @@ def test_3d_histogram_is_sliced_and_labels_stay_text(client, server, page):
     histogram = query.result().outputs[MARKUP]
     page.goto(server.get_url(query.id))
     card = get_card(page, MARKUP)
+    check_central_bin(card, f"[1, 2): {histogram[0, 2, 1]:g}")
+    card.get_by_label("channel", exact=True).select_option("sum")
     check_central_bin(card, f"[1, 2): {histogram[sum, 2, 1]:g}")
-    assert card.locator("canvas").evaluate(COUNT_PIXELS, MAP_MAXIMUM_COLOR) > 1000
     card.get_by_label("channel", exact=True).select_option("= muon")
     check_central_bin(card, f"[1, 2): {histogram['muon', 2, 1]:g}")
     card.get_by_label("channel", exact=True).select_option("series")
@@ -161,6 +159,10 @@ def test_partition_is_shown_as_a_stall_and_stop_keeps_the_result(cluster, server
     expect(page.locator(".lh-badge")).to_have_text("stopped")
     result = slow_query.result()
     expect(page.locator(".lh-statistics")).to_contain_text(f"{result.event_count:,} of 8,000")
+    expect(get_card(page, "met / dy")).to_contain_text("Estimate: scaled to the whole data sets")
+    check_central_bin(get_card(page, "met / dy"), f": {result.scaled_outputs['met']['dy'].values()[2]:g} ±")
+    page.get_by_label("scale to whole data sets").uncheck()
+    expect(get_card(page, "met / dy")).to_contain_text("Unscaled")
     check_central_bin(get_card(page, "met / dy"), f": {result.outputs['met']['dy'].values()[2]:g} ±")
 
 

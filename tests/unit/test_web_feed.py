@@ -10,7 +10,7 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import View
 from livehist.outputs.tree import Outputs
-from livehist.web.query_feed import QueryFeed
+from livehist.web.view_feed import ViewFeed
 
 
 def test_slice_follows_a_category_whose_index_changes_between_views():
@@ -31,5 +31,7 @@ def test_slice_follows_a_category_whose_index_changes_between_views():
             published_values.put(json.loads(text)["slices"][0]["series"][0]["values"])
 
     query = SimpleNamespace(id="id", get_described_view=get_described_view)
-    QueryFeed(lambda: query, publish_message, default_plot_count=1).start()
+    feed = ViewFeed(SimpleNamespace(get_query=lambda _: query), "id", publish_message, includes_hidden_plots=True)
+    feed.start()
     assert [published_values.get(timeout=60) for _ in range(2)] == [[1], [2]]
+    feed.close()

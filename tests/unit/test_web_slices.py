@@ -23,7 +23,7 @@ def fetch_slice(value, roles=None, dataset=None):
     (plot,) = catalog.plots_by_id.values()
     resolved = Slice(catalog, SliceRequest(plot.id, plot.default_roles if roles is None else roles, dataset))
     selected = flatten_outputs(outputs.select(resolved.selections).to_user())
-    return plot, json.loads(encode_message(resolved.build_message(selected)))
+    return plot, json.loads(encode_message(resolved.build_message(selected, {})))
 
 
 @pytest.fixture
@@ -60,10 +60,11 @@ def test_datasets_are_aligned_by_category_label():
     plot, nominal = fetch_slice(value)
     assert (plot.title, plot.default_roles, plot.is_stacked) == ("met", (Category("nominal"), "x"), True)
     assert [(series["is_data"], series["values"]) for series in nominal["series"]] == [(False, [2]), (True, [1])]
-    assert [series["values"] for series in fetch_slice(value, (Category("up"), "x"))[1]["series"]] == [[1], [0]]
+    varied = fetch_slice(value, (Category("up"), "x"))[1]["series"]
+    assert [(series["values"], series["is_nominal"]) for series in varied] == [([1], False), ([1], True)]
     assert [series["values"] for series in fetch_slice(value, ("x", "sum"))[1]["series"]] == [[1, 2], [0, 1]]
-    assert fetch_slice(value, ("x", "y"))[1]["series"] == [{"values": [1, 3]}]
-    assert fetch_slice(value, ("x", "y"), "muons")[1]["series"] == [{"values": [0, 1]}]
+    assert fetch_slice(value, ("x", "y"))[1]["series"][0]["values"] == [1, 3]
+    assert fetch_slice(value, ("x", "y"), "muons")[1]["series"][0]["values"] == [0, 1]
 
 
 def test_growing_integer_axes_are_aligned_by_value():
@@ -77,7 +78,22 @@ def test_growing_integer_axes_are_aligned_by_value():
 
 def test_dataset_axis_is_the_default_series():
     histogram = hist.Hist.new.StrCat(["ee", "mumu"]).StrCat(["dy", "muons"]).Reg(2, 0, 1).Double()
-    assert fetch_slice(histogram)[0].default_roles == ("sum", "series", "x")
+    assert fetch_slice(histogram)[0].default_roles == (Category("ee"), "series", "x")
+
+
+def test_sample_on_an_axis_without_the_selected_variation_is_nominal():
+    histogram = hist.Hist.new.Reg(1, 0, 1).StrCat(["dy", "muons"]).StrCat(["nominal", "up"]).Weight()
+    histogram.fill(0.5, ["dy", "dy", "muons"], ["nominal", "up", "nominal"], weight=[2, 3, 5])
+    series = fetch_slice(histogram, ("x", "series", Category("up")))[1]["series"]
+    assert [(item["values"], item["is_nominal"]) for item in series] == [([3], False), ([5], True)]
+    assert fetch_slice(histogram, ("x", "sum", Category("up")))[1]["series"][0]["values"] == [8]
+
+
+def test_flow_is_that_of_the_shown_axes(histogram_3d):
+    series = fetch_slice(histogram_3d, ("x", "sum", "series"))[1]["series"]
+    assert [item["flow"] for item in series] == histogram_3d[:, sum, :].values(flow=True)[[0, -1], 1:-1].T.tolist()
+    (contents,) = fetch_slice(histogram_3d, ("y", "x", "sum"))[1]["series"]
+    assert sum(contents["flow"]) + sum(contents["values"]) == histogram_3d.sum(flow=True).value
 
 
 def test_different_binnings_are_separate_plots():

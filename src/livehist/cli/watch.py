@@ -108,6 +108,21 @@ def _write_result(view: View, path: Path) -> None:
     print_line(f"Wrote {path}")
 
 
+@contextlib.contextmanager
+def _serve_page(client: Client, query: Query) -> Iterator[None]:
+    """Serve the page of `query` during the block, and afterwards for as long as it is open in a browser."""
+    from livehist.web.server import WebServer
+
+    with WebServer(client) as server:
+        print_line(f"Live plots: {server.get_url(query.id)}")
+        yield
+        if server.page_count:
+            print_line("Serving the plots until their page is closed, or until Ctrl-C")
+            with contextlib.suppress(KeyboardInterrupt):
+                server.wait_until_unused()
+    print_line(f"To see the plots again: livehist web {query.id}")
+
+
 def follow_query(
     client: Client, query: Query, output_paths: Sequence[Path], plot_key: str | None, log_scale: bool, serve_web: bool
 ) -> None:
@@ -115,15 +130,13 @@ def follow_query(
     print_line(f"Query {query.id}")
     with contextlib.ExitStack() as stack:
         if serve_web:
-            from livehist.web.server import WebServer
-
-            print_line(f"Live plots: {stack.enter_context(WebServer(client)).get_url(query.id)}")
+            stack.enter_context(_serve_page(client, query))
         _watch_query(query, LiveDisplay(query, plot_key, log_scale))
-    try:
-        view = query.result()
-    except IncompleteResultError as error:
-        view = error.view
-    print_summary(view)
-    for path in output_paths:
-        _write_result(view, path)
+        try:
+            view = query.result()
+        except IncompleteResultError as error:
+            view = error.view
+        print_summary(view)
+        for path in output_paths:
+            _write_result(view, path)
     check_result(view)

@@ -1,8 +1,10 @@
 """The connection of one user to a cluster."""
 
+import contextlib
 import difflib
 import os
 import secrets
+import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping
 from datetime import timedelta
@@ -17,11 +19,13 @@ from livehist.client.connection import LeaderConnection
 from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
 from livehist.client.settings import ClientSettings, resolve_settings
-from livehist.errors import InvalidRequestError, UnavailableError
+from livehist.client.sources import describe_source
+from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord
+from livehist.model.html import format_properties, format_table
 from livehist.model.message import Done, Message
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.transport.interface import Response
@@ -30,6 +34,7 @@ DEFAULT_RECONNECT_TIMEOUT = 300.0
 # Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
 INLINE_ARTIFACT_BYTES = 256 << 10
 MAX_SCAN_ATTEMPTS = 10
+DISPLAY_TIMEOUT = 2.0
 
 ReportProgress = Callable[[int, int], None]
 DatasetNames = str | DatasetInfo | Iterable[str | DatasetInfo] | Mapping[str, Mapping[str, Any] | None]
@@ -80,6 +85,7 @@ class Client:
 
     def __init__(self, settings: ClientSettings, reconnect_timeout: float = DEFAULT_RECONNECT_TIMEOUT) -> None:
         self.url = settings.url
+        self._close_callbacks = contextlib.ExitStack()
         self._connection = LeaderConnection(settings, reconnect_timeout)
         self._plans = PlanCache(self._connection)
         try:
@@ -169,19 +175,20 @@ class Client:
         code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
+        request.source = describe_source(analysis, code)
         attached = _select_inline_artifacts(artifacts)
         while True:
             response = self._connection.call(request, [encode(attached)])
             missing = response.message.digests if isinstance(response.message, messages.MissingArtifacts) else []
             if attached.keys() >= set(missing):
-                return Query(self._connection, self._plans, response.get_message(messages.Queries).queries[0])
+                return Query(self, self._connection, self._plans, response.get_message(messages.Queries).queries[0])
             attached |= {digest: artifacts[digest] for digest in missing}
 
     def get_query(self, query_id: str) -> Query:
         """Attach to a running or finished query."""
         request = messages.ListQueries(check_string("query_id", query_id).strip())
         info = self._connection.call(request).get_message(messages.Queries).queries[0]
-        return Query(self._connection, self._plans, info)
+        return Query(self, self._connection, self._plans, info)
 
     def list_queries(self, limit: int = 100) -> list[QueryInfo]:
         """Return the caller's queries, newest first. Warns if some are unreadable."""
@@ -223,9 +230,13 @@ class Client:
         """Administrator only: let registrations proceed without the decommissioned storage root `name`."""
         self._connection.call(messages.ForgetStorageRoot(name))
 
+    def call_before_close(self, callback: Callable[[], None]) -> None:
+        self._close_callbacks.callback(callback)
+
     def close(self) -> None:
         """Close the connections. Queries continue on the cluster."""
-        self._connection.close()
+        with contextlib.closing(self._connection):
+            self._close_callbacks.close()
 
     def __enter__(self) -> Self:
         return self
@@ -235,6 +246,18 @@ class Client:
 
     def __repr__(self) -> str:
         return f"<Client {self.url}>"
+
+    def _repr_html_(self) -> str | None:
+        try:
+            status = self._connection.call(messages.GetClusterStatus(), deadline=time.monotonic() + DISPLAY_TIMEOUT)
+        except (LivehistError, TimeoutError):
+            return None
+        sites = status.get_message(messages.ClusterStatus).sites
+        slots = {f"Slots at {site.name}": sum(site.slots_by_worker.values()) for site in sites}
+        datasets = [(item.name, item.file_count, item.event_count, item.owner) for item in self.list_datasets()]
+        return format_properties("Client", self.url, slots) + format_table(
+            ["Data set", "Files", "Events", "Owner"], datasets
+        )
 
     def _run_scan(self, request: Message, payload: list[Buffer], report_progress: ReportProgress | None) -> Response:
         """Poll for the outcome of `request`, and repeat it if the leader that ran the scan is lost."""

@@ -5,29 +5,32 @@ import threading
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
-from typing import Any, Literal, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from livehist.client.connection import LeaderConnection, run_in_thread
 from livehist.client.plans import PlanCache
 from livehist.errors import IncompleteResultError, InvalidRequestError, QueryCancelledError, QueryFailedError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import (
-    ClusterStatus,
     ControlQuery,
     DeleteQuery,
-    GetClusterStatus,
     GetLogs,
+    GetUnreadableChunks,
     GetView,
     ListQueries,
     Logs,
     OutputSelection,
     Queries,
     ShareQuery,
+    UnreadableChunks,
     ViewHeader,
 )
 from livehist.model.queries import LogRecord, QueryInfo, Status
-from livehist.model.view import View
+from livehist.model.view import MissingRange, View, list_missing_ranges
 from livehist.transport.interface import Response
+
+if TYPE_CHECKING:
+    from livehist.client.client import Client
 
 # A silent leader is noticed only when a poll is overdue, so polls are short.
 POLL_SECONDS = 2.0
@@ -73,11 +76,12 @@ class Query:
     A handle never returns a view that is older than any state that it had seen when the call began.
     """
 
-    def __init__(self, connection: LeaderConnection, plans: PlanCache, info: QueryInfo) -> None:
+    def __init__(self, client: "Client", connection: LeaderConnection, plans: PlanCache, info: QueryInfo) -> None:
         self.id = info.id
+        self.client = client
         self._connection = connection
         self._plans = plans
-        self._info = info
+        self.last_info = info
         self._plan: Future[ChunkPlan] | None = None
         self._lock = threading.Lock()
 
@@ -152,9 +156,10 @@ class Query:
         """Return (seconds since submission, event) for each stage of the query."""
         return self._connection.call(GetLogs(self.id)).get_message(Logs).timeline
 
-    def get_cluster_status(self) -> ClusterStatus:
-        """Return the status of the query's cluster, which includes the admission queue."""
-        return self._connection.call(GetClusterStatus()).get_message(ClusterStatus)
+    def list_unreadable_ranges(self) -> list[MissingRange]:
+        """Return the ranges for which the running query waits, because none of their replicas can be read."""
+        message = self._connection.call(GetUnreadableChunks(self.id)).get_message(UnreadableChunks)
+        return list_missing_ranges(self._load_plan().result(), message.chunks_by_reason)
 
     def stop(self) -> QueryInfo:
         """End the query, and keep what is saved as its result."""
@@ -181,7 +186,10 @@ class Query:
         return self._fetch_info(ShareQuery(self.id, check_string("user", user), may_read=False))
 
     def __repr__(self) -> str:
-        return f"<Query {self.id} {self._info.name!r}>"
+        return f"<Query {self.id} {self.last_info.name!r}>"
+
+    def _repr_html_(self) -> str:
+        return self.last_info._repr_html_()
 
     def _control(self, action: Literal["stop", "cancel", "resume"]) -> QueryInfo:
         return self._fetch_info(ControlQuery(self.id, action))
@@ -191,18 +199,18 @@ class Query:
 
     def _update_info(self, info: QueryInfo) -> QueryInfo:
         with self._lock:
-            if info.sequence >= self._info.sequence:
-                self._info = info
-            return self._info
+            if info.sequence >= self.last_info.sequence:
+                self.last_info = info
+            return self.last_info
 
     def _poll_view(self, after_sequence: int, wait_seconds: float, deadline: float, **fields: Any) -> Response | None:
         """Repeat `GetView` with `fields` until it returns a view or `wait_seconds` have passed."""
         wait_until = time.monotonic() + wait_seconds
-        if self._info.sequence > after_sequence and not fields.get("final_only"):
+        if self.last_info.sequence > after_sequence and not fields.get("final_only"):
             wait_until = math.inf  # The view is known to be committed, although the leader may not have published it.
         may_exceed_wait = wait_until == math.inf or deadline < math.inf
         while True:
-            after_sequence = max(after_sequence, self._info.sequence - 1)
+            after_sequence = max(after_sequence, self.last_info.sequence - 1)
             poll_seconds = min(POLL_SECONDS, max(0.0, wait_until - time.monotonic()))
             request = GetView(self.id, after_sequence, poll_seconds, may_exceed_wait=may_exceed_wait, **fields)
             response = self._connection.call(request, wait_seconds=poll_seconds, deadline=deadline)
@@ -215,7 +223,7 @@ class Query:
     def _load_plan(self) -> Future[ChunkPlan]:
         with self._lock:
             if self._plan is None or (self._plan.done() and self._plan.exception()):
-                self._plan = run_in_thread(self._plans.get_plan, self._info)
+                self._plan = run_in_thread(self._plans.get_plan, self.last_info)
             return self._plan
 
     def _fetch_view(

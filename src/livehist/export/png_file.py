@@ -23,7 +23,7 @@ _MAX_LEGEND_LENGTH = 10
 _MAX_TICK_COUNT = 20
 
 
-def _escape_text(text: str) -> str:
+def escape_text(text: str) -> str:
     """Keep valid math such as `$p_T$`, and make any other dollar sign literal."""
     try:
         MathTextParser("path").parse(text)
@@ -33,12 +33,17 @@ def _escape_text(text: str) -> str:
 
 
 def _format_axis(plot_axis: Any, axis: Any) -> Any:
+    return format_axis(
+        plot_axis, get_axis_label(axis), axis.edges if axis.size else np.arange(1.0), list_bin_labels(axis)
+    )
+
+
+def format_axis(plot_axis: Any, label: str, edges: Any, bin_labels: list[str]) -> Any:
     """Label `plot_axis`, and return the edges to draw. An infinite edge is drawn one mean bin width out."""
-    plot_axis.set_label_text(_escape_text(get_axis_label(axis)))
-    if labels := list_bin_labels(axis):
-        step = math.ceil(len(labels) / _MAX_TICK_COUNT)
-        plot_axis.set_ticks(axis.centers[::step], [_escape_text(label) for label in labels[::step]], rotation=20)
-    edges = axis.edges if axis.size else np.arange(1.0)
+    plot_axis.set_label_text(escape_text(label))
+    if bin_labels:
+        step = math.ceil(len(bin_labels) / _MAX_TICK_COUNT)
+        plot_axis.set_ticks(edges[:-1:step] + 0.5, list(map(escape_text, bin_labels[::step])), rotation=20)
     finite = edges[np.isfinite(edges)] if np.isfinite(edges).any() else np.zeros(1)
     width = np.ptp(finite) / len(finite) or 1.0
     return np.clip(edges, finite.min() - width, finite.max() + width)
@@ -59,7 +64,7 @@ def _draw_histogram(panel: Any, histogram: Any) -> None:
     hidden = sorted(range(len(axes)), key=lambda index: bool(list_bin_labels(axes[index])))[2:]
     if hidden:
         shown_labels = [label for index in hidden for label in list_bin_labels(axes[index])[:1]]
-        panel.set_title(_escape_text(", ".join(shown_labels)), loc="right", fontsize="small")
+        panel.set_title(escape_text(", ".join(shown_labels)), loc="right", fontsize="small")
         histogram = histogram[{index: 0 if list_bin_labels(axes[index]) else sum for index in hidden}]
     if histogram.ndim == 1:
         _draw_steps(panel, histogram)
@@ -67,7 +72,7 @@ def _draw_histogram(panel: Any, histogram: Any) -> None:
     for index, axis in enumerate(histogram.axes):
         if 0 < len(labels := list_bin_labels(axis)) <= _MAX_LEGEND_LENGTH:
             steps = [_draw_steps(panel, histogram[{index: position}]) for position in range(len(labels))]
-            panel.legend(steps, map(_escape_text, labels), fontsize="small")
+            panel.legend(steps, map(escape_text, labels), fontsize="small")
             return
     edges = map(_format_axis, (panel.xaxis, panel.yaxis), histogram.axes)
     panel.figure.colorbar(panel.pcolormesh(*edges, histogram.values().T))
@@ -84,7 +89,7 @@ def write_png_file(view: View, path: Path) -> None:
     figure = Figure(figsize=(1 + 5.5 * column_count, 0.5 + 4 * row_count), layout="constrained")
     figure.suptitle(title, color="black" if is_complete(view) else "red")
     for number, (name, histogram) in enumerate(histograms, 1):
-        panel = figure.add_subplot(row_count, column_count, number, title=_escape_text(name))
+        panel = figure.add_subplot(row_count, column_count, number, title=escape_text(name))
         if histogram.ndim and all(histogram.shape):
             _draw_histogram(panel, histogram)
     figure.savefig(path, format="png", dpi=110, metadata={"Description": title})

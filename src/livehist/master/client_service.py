@@ -67,6 +67,17 @@ class ClientService:
             case messages.GetLogs(query_id):
                 query = await self._table.get_query(query_id, user)
                 return Reply(messages.Logs(list(query.logs), query.timeline))
+            case messages.GetUnreadableChunks(query_id):
+                await self._table.get_query(query_id, user)
+                job = next((job for job in self._machine.jobs.values() if job.spec.query_id == query_id), None)
+                reasons = (
+                    job.availability.explain_missing(
+                        (job.ledger.owned - job.ledger.claimed - job.ledger.received) & job.availability.blocked
+                    )
+                    if job
+                    else {}
+                )
+                return Reply(messages.UnreadableChunks(reasons))
             case messages.GetClusterStatus():
                 return Reply(self._describe_cluster(user))
             case messages.Mutation():

@@ -96,6 +96,7 @@ class Submit(Mutation):
     metadata_by_dataset: dict[str, dict[str, Any]]
     options: QueryOptions
     profile: dict[str, str]
+    source: str = ""
 
 
 class MissingArtifacts(Message):
@@ -193,6 +194,16 @@ class Logs(Message):
 
     records: list[LogRecord]
     timeline: list[tuple[float, str]]
+
+
+class GetUnreadableChunks(Message):
+    """Answered with `UnreadableChunks`: those for which a running query waits."""
+
+    query_id: str
+
+
+class UnreadableChunks(Message):
+    chunks_by_reason: dict[str, BitMap]
 
 
 class GetClusterStatus(Message):

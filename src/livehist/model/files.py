@@ -4,6 +4,8 @@ from typing import Any
 
 from msgspec import Struct
 
+from livehist.model.html import format_properties
+
 MANIFEST_FORMAT_VERSION = 1
 
 
@@ -79,6 +81,10 @@ class DatasetInfo(Struct, frozen=True):
     byte_count: int
     registered_at: float
     metadata: dict[str, Any] = {}
+
+    def _repr_html_(self) -> str:
+        sizes = {"Files": self.file_count, "Events": self.event_count, "Bytes": self.byte_count}
+        return format_properties("Data set", self.name, {"Owner": self.owner, **sizes, "Metadata": self.metadata})
 
 
 def is_url(replica: str) -> bool:

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
 from livehist.model.files import DatasetInfo
+from livehist.model.html import format_properties
 
 
 class Status(StrEnum):
@@ -138,3 +139,16 @@ class QueryInfo(Struct, frozen=True):
     shared_with: list[str] = []
     stored_byte_count: int = 0
     expires_at: float | None = None
+    source: str = ""
+
+    def _repr_html_(self) -> str:
+        properties = {
+            "Name": self.name,
+            "Source": self.source,
+            "User": self.user,
+            "Status": self.status,
+            "Error": self.error,
+        }
+        properties["Data sets"] = ", ".join(dataset.name for dataset in self.datasets)
+        properties["Events"] = f"{self.event_count:,} of {self.total_event_count:,}"
+        return format_properties("Query", self.id, properties)

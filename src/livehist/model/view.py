@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from pyroaring import BitMap
 
 from livehist.model.chunks import ChunkPlan
+from livehist.model.html import format_table
 from livehist.model.queries import QueryInfo
 
 
@@ -34,6 +35,14 @@ class Split(NamedTuple):
     file: str
     entry: int
     fingerprint: str  # Identifies the file under any name.
+
+
+def list_missing_ranges(plan: ChunkPlan, chunks_by_reason: Mapping[str, BitMap]) -> list[MissingRange]:
+    return sorted(
+        MissingRange(*fields, reason)
+        for reason, chunks in chunks_by_reason.items()
+        for fields in plan.list_ranges(chunks)
+    )
 
 
 class View:
@@ -67,17 +76,33 @@ class View:
         """The merged return value of the analysis; an empty dict while the coverage is empty."""
         return self._build_outputs()
 
+    @property
+    def scaled_outputs(self) -> Any:
+        """Estimates of `outputs` for the whole data sets. The outputs at `unscaled_paths` are left as they are."""
+        return self._scaling[0]
+
+    @property
+    def unscaled_paths(self) -> list[tuple[Any, ...]]:
+        """The nested keys of the outputs that have no estimate, because they are not sums over one known data set."""
+        return self._scaling[1]
+
+    @cached_property
+    def _scaling(self) -> tuple[Any, list[tuple[Any, ...]]]:
+        from livehist.model.scaling import OutputScaler  # It loads boost-histogram.
+
+        if self.event_count == sum((sizes := self.dataset_sizes).values()):
+            return self.outputs, []
+        counts = self.event_counts_by_dataset
+        scaler = OutputScaler({name: sizes[name] / count if count else 1.0 for name, (count, _) in counts.items()})
+        return scaler.scale_output(self.outputs), scaler.unscaled_paths
+
     @cached_property
     def coverage(self) -> list[EventRange]:
         return [EventRange(*fields) for fields in self._plan.list_ranges(self._covered_chunks)]
 
     @cached_property
     def missing(self) -> list[MissingRange]:
-        return sorted(
-            MissingRange(*fields, reason)
-            for reason, chunks in self._missing_chunks_by_reason.items()
-            for fields in self._plan.list_ranges(chunks)
-        )
+        return list_missing_ranges(self._plan, self._missing_chunks_by_reason)
 
     @cached_property
     def splits(self) -> list[Split]:
@@ -101,6 +126,16 @@ class View:
     def dataset_sizes(self) -> dict[str, int]:
         """The event count of each whole data set, including the events that `fraction` or `max_events` left out."""
         return dict(self._plan.dataset_sizes)
+
+    def _repr_html_(self) -> str:
+        counts = [(name, self.event_counts_by_dataset[name][0], size) for name, size in self.dataset_sizes.items()]
+        outputs = self.outputs if isinstance(self.outputs, Mapping) else {"": self.outputs}
+        return (
+            self.info._repr_html_()
+            + format_table(["Data set", "Covered events", "All events"], counts)
+            + format_table(["Output", "Type"], [(key, type(value).__name__) for key, value in outputs.items()])
+            + format_table(["Data set", "Missing file", "Start", "Stop", "Reason"], self.missing)
+        )
 
     def __repr__(self) -> str:
         return f"<View {self.sequence} of {self.info.id}: {self.status}, {self.event_count}/{self.total_event_count}>"

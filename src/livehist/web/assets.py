@@ -12,7 +12,7 @@ def read_asset(name: str) -> str:
 
 
 def bundle_script(entry_name: str) -> str:
-    """Concatenate uPlot, the modules that `entry_name` imports and itself. Their top-level names must be distinct."""
+    """Concatenate the modules that `entry_name` imports and itself. Their top-level names must be distinct."""
     imports_by_name: dict[str, list[str]] = {}
     pending_names = [entry_name]
     while pending_names:
@@ -20,8 +20,4 @@ def bundle_script(entry_name: str) -> str:
             imports_by_name[name] = _IMPORT_PATTERN.findall(read_asset(name))
             pending_names += imports_by_name[name]
     modules = [_IMPORT_PATTERN.sub("", read_asset(name)) for name in TopologicalSorter(imports_by_name).static_order()]
-    return "\n".join([read_asset("vendor/uplot/uPlot.iife.min.js"), *modules])
-
-
-def bundle_style_sheet() -> str:
-    return read_asset("vendor/uplot/uPlot.min.css") + "\n" + read_asset("style.css")
+    return "\n".join(modules)

@@ -2,13 +2,15 @@
 
 import logging
 import threading
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 
 from livehist.errors import InvalidRequestError, LivehistError
 from livehist.web.protocol import Command, Publish, Topic, decode_command, encode_message
 
-POLL_INTERVAL_SECONDS = 2.0
+POLL_INTERVAL_SECONDS = 1.0
+SILENCE_TIMEOUT_SECONDS = 3.5
 
 Action = Callable[[], object]
 
@@ -25,9 +27,11 @@ class Feed(ABC):
         self._pending_action_by_name: dict[str, Action | None] = {}
         self._lock = threading.RLock()
         self._closed = threading.Event()
+        self._polled_at = time.monotonic()
 
     def start(self) -> None:
-        threading.Thread(target=self._poll_until_closed, name="livehist-feed", daemon=True).start()
+        for target in (self._poll_until_closed, self._send_heartbeats):
+            threading.Thread(target=target, name="livehist-feed", daemon=True).start()
 
     def close(self) -> None:
         """Stop polling. Nothing is published after this returns."""
@@ -64,9 +68,18 @@ class Feed(ABC):
             self._run_action(name, action)
 
     def _poll_until_closed(self) -> None:
-        while not self._closed.is_set() and self._can_change():
-            if not self._run_action("update", self._poll_cluster):
+        while not self._closed.is_set():
+            if not (self._can_change() and self._run_action("update", self._poll_cluster)):
                 self._closed.wait(POLL_INTERVAL_SECONDS)
+            self._polled_at = time.monotonic()
+
+    def _send_heartbeats(self) -> None:
+        """A poll waits for a leader for minutes. The heartbeat says so at once, and is empty otherwise."""
+        while not self._closed.is_set():
+            seconds = time.monotonic() - self._polled_at
+            outage = f"The cluster has not answered for {seconds:.0f} s." * (seconds > SILENCE_TIMEOUT_SECONDS)
+            self._publish_message("heartbeat", outage, allow_repeat=True)
+            self._closed.wait(POLL_INTERVAL_SECONDS)
 
     def _run_action(self, name: str, action: Action) -> bool:
         """Return whether `action` succeeded. The page shows its error until an action of the same name succeeds."""

@@ -2,15 +2,16 @@
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
+import numpy as np
 from msgspec import Struct
 
 from livehist.model.files import DatasetInfo
-from livehist.web.protocol import AxisRole, Category
+from livehist.model.scaling import find_dataset_axis
+from livehist.web.protocol import MAX_PLOT_COUNT, AxisRole, Category
 
-MAX_PLOT_COUNT = 2000
 MAX_NOTE_NAME_COUNT = 20
 MAX_DEFAULT_SERIES_COUNT = 12
 SAMPLE_AXIS_NAMES = ("dataset", "process", "sample")
@@ -34,10 +35,14 @@ class PlotAxis(Struct, omit_defaults=True):
     size: int
     edges: list[float] | None = None
     categories: list[str] | None = None
+    is_log: bool = False
 
 
 class Plot(Struct):
-    """One card: a histogram or the numbers of one dict, combined across the data sets that occur as dict keys."""
+    """One card: a histogram or the numbers of one dict, combined across the data sets that occur as dict keys.
+
+    The bins of `sample_axis` are physics samples. It is also the `dataset_axis` if they are named as the data sets.
+    """
 
     id: str
     title: str
@@ -48,6 +53,9 @@ class Plot(Struct):
     is_additive: bool = True
     is_stacked: bool = False
     is_top_level: bool = False
+    sample_axis: int | None = None
+    dataset_axis: int | None = None
+    default_map_dataset: str | None = None
 
 
 def list_categories(axis: Mapping[str, Any]) -> list[str] | None:
@@ -55,6 +63,18 @@ def list_categories(axis: Mapping[str, Any]) -> list[str] | None:
     if "categories" in axis:
         return [str(category) for category in axis["categories"]]
     return [str(edge) for edge in axis["edges"][:-1]] if axis["growth"] and "edges" in axis else None
+
+
+def find_nominal_category(categories: Sequence[str]) -> str | None:
+    return next((label for label in categories if label.lower() == NOMINAL_CATEGORY), None)
+
+
+def _is_geometric(edges: Sequence[float] | None) -> bool:
+    """Return whether the bins have equal widths on a log scale, but not on a linear one."""
+    if edges is None or len(edges) < 3 or edges[0] <= 0:
+        return False
+    widths, log_widths = np.diff(edges), np.diff(np.log(edges))
+    return bool(np.ptp(log_widths) < 1e-6 * log_widths[0] and np.ptp(widths) > 1e-6 * widths[0])
 
 
 def _build_group_key(member: Member) -> str:
@@ -75,7 +95,9 @@ def _combine_axes(index: int, axes: Sequence[Mapping[str, Any]]) -> PlotAxis:
     first = axes[0]
     name = first["name"] or first["label"] or f"axis {index}"
     if list_categories(first) is None:
-        return PlotAxis(name, first["label"], first["size"], edges=first.get("edges"))
+        return PlotAxis(
+            name, first["label"], first["size"], first.get("edges"), is_log=_is_geometric(first.get("edges"))
+        )
     categories = list(dict.fromkeys(category for axis in axes for category in list_categories(axis) or ()))
     if first["kind"] == "integer":
         categories.sort(key=int)
@@ -86,20 +108,20 @@ def _format_title(keys: Sequence[str | int]) -> str:
     return " / ".join(map(str, keys))
 
 
-def _choose_default_roles(axes: Sequence[PlotAxis], dataset_names: Collection[str], is_grouped: bool) -> list[AxisRole]:
-    """Plot a numeric axis, split it by sample, and select the nominal variation, since variations must not be added."""
+def _choose_default_roles(axes: Sequence[PlotAxis], sample_axis: int | None, is_grouped: bool) -> list[AxisRole]:
+    """Plot a numeric axis and split it by sample. Never sum categories: variations and regions can share events."""
     roles: list[AxisRole] = [
-        next((Category(label) for label in axis.categories or () if label.lower() == NOMINAL_CATEGORY), "sum")
+        Category(find_nominal_category(axis.categories) or axis.categories[0]) if axis.categories else "sum"
         for axis in axes
     ]
     numeric_indexes = [index for index, axis in enumerate(axes) if axis.categories is None]
     roles[numeric_indexes[0] if numeric_indexes else -1] = "x"
-    free_indexes = [index for index, axis in enumerate(axes) if roles[index] == "sum" and axis.categories]
-    series_indexes = [
+    short_indexes = [
         index
-        for index in free_indexes
-        if axes[index].name in SAMPLE_AXIS_NAMES or set(axes[index].categories or ()).issubset(dataset_names)
-    ] or [index for index in free_indexes if axes[index].size <= MAX_DEFAULT_SERIES_COUNT]
+        for index, axis in enumerate(axes)
+        if axis.categories and axis.size <= MAX_DEFAULT_SERIES_COUNT and not find_nominal_category(axis.categories)
+    ]
+    series_indexes = [index for index in (sample_axis, *short_indexes) if index is not None and roles[index] != "x"]
     if len(numeric_indexes) == 2:
         roles[numeric_indexes[1]] = "y"
     elif series_indexes and not is_grouped:
@@ -150,9 +172,15 @@ class PlotCatalog:
             return Plot(plot_id, _format_title(keys[:-1]) or "Numbers", "number", datasets, is_top_level=len(keys) < 2)
         axes_by_index = zip(*(member.description["axes"] for member in members), strict=True)
         axes = [_combine_axes(index, axes) for index, axes in enumerate(axes_by_index)]
-        roles = tuple(_choose_default_roles(axes, self._metadata_by_dataset, len(members) > 1))
+        dataset_axis = find_dataset_axis([axis.categories for axis in axes], self._metadata_by_dataset)
+        named_axes = (index for index, axis in enumerate(axes) if axis.categories and axis.name in SAMPLE_AXIS_NAMES)
+        sample_axis = next(named_axes, None) if dataset_axis is None else dataset_axis
+        roles = tuple(_choose_default_roles(axes, sample_axis, len(members) > 1))
         labels = (axes[roles.index("series")].categories or []) if "series" in roles else datasets
         is_additive = _is_additive(members[0])
         is_stacked = is_additive and any(map(self.is_measured_data, labels))
         title = _format_title(keys) or "Histogram"
-        return Plot(plot_id, title, "histogram", datasets, axes, roles, is_additive, is_stacked)
+        plot = Plot(plot_id, title, "histogram", datasets, axes, roles, is_additive, is_stacked)
+        plot.sample_axis, plot.dataset_axis = sample_axis, dataset_axis
+        plot.default_map_dataset = datasets[0] if len(datasets) > 1 else None
+        return plot

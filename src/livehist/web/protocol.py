@@ -11,10 +11,13 @@ import msgspec
 from msgspec import Meta, Struct
 
 from livehist.errors import InvalidRequestError
+from livehist.web.pdf_file import Scene
 
-MAX_REQUEST_COUNT = 256
+MAX_PLOT_COUNT = 2000
 
-Topic = Literal["catalog", "view", "ranges", "cluster", "error"]
+Topic = Literal[
+    "catalog", "view", "overlay", "queries", "diagnostics", "ranges", "download", "cluster", "error", "heartbeat"
+]
 Publish = Callable[[Topic, str], None]
 
 
@@ -36,21 +39,32 @@ class SliceRequest(Struct, frozen=True):
 
 
 class Subscribe(Struct, tag="subscribe"):
-    """Replace the requests of `viewer_id`. A widget that is displayed several times has several viewers."""
+    """Replace the requests of `viewer_id`. A widget that is displayed several times has several viewers.
+
+    `requests` are those of the visible cards, and `changed_requests` those of all cards that the user has changed.
+    """
 
     viewer_id: str
-    requests: Annotated[list[SliceRequest], Meta(max_length=MAX_REQUEST_COUNT)]
+    requests: Annotated[list[SliceRequest], Meta(max_length=MAX_PLOT_COUNT)]
+    changed_requests: Annotated[list[SliceRequest], Meta(max_length=MAX_PLOT_COUNT)] = []
+    overlay_id: str | None = None
 
 
 class Control(Struct, tag="control"):
-    action: Literal["stop", "cancel"]
+    action: Literal["stop", "cancel", "stop_superseded"]
 
 
 class GetRanges(Struct, tag="get_ranges"):
     viewer_id: str
 
 
-Command = Subscribe | Control | GetRanges
+class ExportPdf(Struct, tag="export_pdf"):
+    viewer_id: str
+    name: str
+    scene: Scene
+
+
+Command = Subscribe | Control | GetRanges | ExportPdf
 _COMMAND_DECODER: msgspec.json.Decoder[Command] = msgspec.json.Decoder(Command)
 
 

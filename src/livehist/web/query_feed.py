@@ -1,112 +1,115 @@
 """The back end of a query page, shared by the web server and the Jupyter widget."""
 
-import functools
-import itertools
-import threading
-from collections.abc import Callable
+import time
+from typing import Any
 
-from livehist.client.query import Query
-from livehist.model.client_messages import OutputSelection
+from livehist.client.client import Client
 from livehist.model.queries import Status
 from livehist.model.view import View
-from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
-from livehist.web.plots import PlotCatalog
-from livehist.web.protocol import Command, Control, GetRanges, Publish, SliceRequest, Subscribe
-from livehist.web.slices import Slice, flatten_outputs
-from livehist.web.summaries import RateEstimator, build_ranges_document, compute_queue_positions, summarize_view
+from livehist.web.feed import POLL_INTERVAL_SECONDS
+from livehist.web.pdf_file import encode_pdf
+from livehist.web.protocol import Command, Control, ExportPdf, GetRanges, Publish, Subscribe, Topic, encode_message
+from livehist.web.summaries import (
+    build_ranges_document,
+    compute_queue_positions,
+    list_superseded_ids,
+    summarize_query,
+    summarize_ranges,
+)
+from livehist.web.view_feed import ViewFeed
 
-MAX_VIEWER_COUNT = 4
+MAX_COMPARABLE_QUERY_COUNT = 30
 
 
-class QueryFeed(Feed):
-    """Publishes views in ascending sequence. The summary and the slices in a message belong to the same view.
+class QueryFeed(ViewFeed):
+    """Adds controls, downloads, the reasons why a query waits, and the views of another query to compare with."""
 
-    Until a viewer subscribes, the slices are the defaults of the first `default_plot_count` plots.
-    """
+    def __init__(self, client: Client, query_id: str, publish: Publish, includes_hidden_plots: bool = False) -> None:
+        super().__init__(client, query_id, publish, includes_hidden_plots)
+        self._client = client
+        self._overlay_feed: ViewFeed | None = None
+        self._superseded_ids: list[str] | None = None
+        self._diagnosed_at = 0.0
 
-    def __init__(self, get_query: Callable[[], Query], publish: Publish, default_plot_count: int = 0) -> None:
-        super().__init__(publish)
-        self._get_query = functools.cache(get_query)
-        self._default_plot_count = default_plot_count
-        self._requests_by_viewer: dict[str, list[SliceRequest]] = {}
-        self._published_requests: set[SliceRequest] = set()
-        self._catalog = PlotCatalog()
-        self._rate_estimator = RateEstimator()
-        self._view: View | None = None
+    def start(self) -> None:
+        super().start()
+        self._run_in_background("query listing", self._publish_queries)
 
-    def publish_latest_view(self, timeout: float) -> None:
-        """Fetch and publish the latest view, waiting for at most `timeout` seconds."""
-        thread = threading.Thread(target=self._run_action, args=("update", self._refresh_view), daemon=True)
-        thread.start()
-        thread.join(timeout)
+    def close(self) -> None:
+        super().close()
+        self._set_overlay(None)
 
-    def _can_change(self) -> bool:
-        return self._view is None or self._view.status not in (Status.COMPLETE, Status.CANCELLED, Status.FAILED)
+    def publish_last_view(self) -> None:
+        super().publish_last_view()
+        if overlay_feed := self._overlay_feed:
+            overlay_feed.publish_last_view()
+        if self._view is not None:
+            self._publish_message("ranges", _build_ranges_file(self._view))
 
     def _poll_cluster(self) -> None:
-        self._refresh_view(self._view.sequence if self._view else -1)
+        super()._poll_cluster()
+        if (
+            (view := self._view)
+            and not view.status.is_final
+            and time.monotonic() > self._diagnosed_at + POLL_INTERVAL_SECONDS
+        ):
+            self._diagnosed_at = time.monotonic()
+            self._run_in_background("status request", lambda: self._publish_diagnostics(view))
 
     def _dispatch_command(self, command: Command) -> None:
         match command:
-            case Subscribe(viewer_id, requests):
-                self._update_subscription(viewer_id, requests)
+            case Subscribe():
+                self._set_overlay(command.overlay_id)
+                for feed in filter(None, [self, self._overlay_feed]):
+                    feed.update_subscription(command)
+            case Control("stop_superseded"):
+                self._run_in_background("stop of earlier runs", self._stop_superseded_queries)
             case Control(action):
                 self._run_in_background(action, lambda: getattr(self._get_query(), action)())
-            case GetRanges(viewer_id):
-                self._run_in_background("download", lambda: self._publish_ranges(viewer_id))
+            case GetRanges() | ExportPdf():
+                self._run_in_background("download", lambda: self._publish_download(command))
 
-    def _update_subscription(self, viewer_id: str, requests: list[SliceRequest]) -> None:
-        with self._lock:
-            self._requests_by_viewer.pop(viewer_id, None)
-            self._requests_by_viewer[viewer_id] = requests
-            if len(self._requests_by_viewer) > MAX_VIEWER_COUNT:
-                del self._requests_by_viewer[next(iter(self._requests_by_viewer))]
-            if not self._published_requests.issuperset(requests):
-                self._run_in_background("slice request", self._refresh_view)
+    def _set_overlay(self, query_id: str | None) -> None:
+        if self._overlay_feed is not None and self._overlay_feed.query_id != query_id:
+            self._overlay_feed.close()
+            self._overlay_feed = None
+        if self._overlay_feed is None and query_id is not None:
+            self._overlay_feed = ViewFeed(self._client, query_id, self._forward_overlay, self._includes_hidden_plots)
+            self._overlay_feed.start()
 
-    def _publish_ranges(self, viewer_id: str) -> None:
-        if self._view is not None:
-            message = {"viewer_id": viewer_id, "ranges": build_ranges_document(self._view)}
-            self._publish_message("ranges", message, allow_repeat=True)
+    def _forward_overlay(self, topic: Topic, text: str) -> None:
+        if topic in ("view", "error"):
+            self._publish("overlay" if topic == "view" else topic, text)
 
-    def _resolve_slices(self, catalog: PlotCatalog) -> list[Slice]:
-        """A view holds one slice per output, so the viewer that subscribed last decides each plot's slice."""
-        with self._lock:
-            requests = list(itertools.chain.from_iterable(self._requests_by_viewer.values()))
-            if not self._requests_by_viewer:
-                plots = itertools.islice(catalog.plots_by_id.values(), self._default_plot_count)
-                requests = [SliceRequest(plot.id, plot.default_roles) for plot in plots]
-        request_by_plot = {request.plot_id: request for request in requests if request.plot_id in catalog.plots_by_id}
-        return [Slice(catalog, request) for request in request_by_plot.values()]
+    def _stop_superseded_queries(self) -> None:
+        for query_id in self._superseded_ids or ():
+            self._client.get_query(query_id).stop()
 
-    def _refresh_view(self, after_sequence: int = -1) -> None:
-        """Fetch and publish a view. Repeat if the subscription or a growing axis invalidated the selections."""
-        query, catalog = self._get_query(), self._catalog
-        while not self._closed.is_set():
-            selections = _list_selections(self._resolve_slices(catalog))
-            if (described := query.get_described_view(after_sequence, POLL_INTERVAL_SECONDS, selections)) is None:
-                if self._view is None or self._view.status != Status.QUEUED:
-                    return
-                after_sequence = -1  # The queue position changes without a commit.
-                continue
-            view, after_sequence = described.view, -1
-            catalog = PlotCatalog(described.description, view.info.datasets)
-            positions = compute_queue_positions(query.get_cluster_status()) if view.status == Status.QUEUED else {}
-            with self._lock:
-                slices = self._resolve_slices(catalog)
-                is_latest = self._view is None or view.sequence >= self._view.sequence
-                if is_latest and _list_selections(slices) == selections:
-                    self._publish_view(view, catalog, slices, positions.get(query.id))
-                    return
+    def _publish_queries(self) -> None:
+        infos = self._client.fetch_query_listing(MAX_COMPARABLE_QUERY_COUNT).queries
+        infos = [
+            info for info in infos if info.id != self.query_id and info.status not in (Status.CANCELLED, Status.FAILED)
+        ]
+        self._publish_message("queries", list(map(summarize_query, infos)))
 
-    def _publish_view(self, view: View, catalog: PlotCatalog, slices: list[Slice], queue_position: int | None) -> None:
-        outputs = flatten_outputs(view.outputs)
-        summary = summarize_view(view, queue_position, self._rate_estimator.update_rate(view.info))
-        message = {"summary": summary, "slices": [item.build_message(outputs) for item in slices]}
-        self._view, self._catalog, self._published_requests = view, catalog, {item.request for item in slices}
-        self._publish_message("catalog", catalog.build_message())
-        self._publish_message("view", message)
+    def _publish_diagnostics(self, view: View) -> None:
+        queue_position = None
+        if self._superseded_ids != [] or view.status == Status.QUEUED:
+            status = self._client.get_cluster_status()
+            self._superseded_ids = list_superseded_ids(view.info, status)
+            queue_position = compute_queue_positions(status).get(self.query_id)
+        unreadable = summarize_ranges(self._get_query().list_unreadable_ranges())
+        message = {"queue_position": queue_position, "superseded_ids": self._superseded_ids, "unreadable": unreadable}
+        self._publish_message("diagnostics", message)
+
+    def _publish_download(self, command: GetRanges | ExportPdf) -> None:
+        if isinstance(command, ExportPdf):
+            file = {"name": command.name, "content": encode_pdf(command.scene)}
+        else:
+            file = _build_ranges_file(self._view or self._get_query().wait_for_view(outputs=[]))
+        self._publish_message("download", file | {"viewer_id": command.viewer_id}, allow_repeat=True)
 
 
-def _list_selections(slices: list[Slice]) -> list[OutputSelection]:
-    return [selection for item in slices for selection in item.selections]
+def _build_ranges_file(view: View) -> dict[str, Any]:
+    content = encode_message(build_ranges_document(view)).encode()
+    return {"name": f"{view.info.id}-view-{view.sequence}-ranges.json", "content": content}

@@ -5,6 +5,7 @@ import hmac
 import secrets
 import socket
 import threading
+import time
 from typing import Self
 
 from aiohttp import WSMsgType, web
@@ -13,14 +14,15 @@ from yarl import URL
 
 from livehist.client.client import Client
 from livehist.errors import InvalidRequestError
-from livehist.web.assets import bundle_script, bundle_style_sheet, read_asset
+from livehist.web.assets import bundle_script, read_asset
 from livehist.web.cluster_feed import ClusterFeed
 from livehist.web.feed import Feed
 from livehist.web.protocol import Topic
 from livehist.web.query_feed import QueryFeed
 
-MAX_COMMAND_BYTES = 1 << 20
+MAX_COMMAND_BYTES = 1 << 26  # The scene of a PDF file can be large.
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
+RELOAD_TIMEOUT_SECONDS = 2.0
 SECURITY_HEADERS = {
     "Content-Security-Policy": (
         "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; "
@@ -44,6 +46,7 @@ class WebServer:
         self._port = port
         self._token = secrets.token_hex(16)
         self._stop_requested = asyncio.Event()
+        self.page_count = 0
 
     def __enter__(self) -> Self:
         family = socket.AF_INET6 if ":" in self._host else socket.AF_INET
@@ -68,6 +71,13 @@ class WebServer:
         parameters = {"query": query_id} if query_id else {}
         return str(URL.build(scheme="http", host=host, port=self._port, path=f"/{self._token}/", query=parameters))
 
+    def wait_until_unused(self) -> None:
+        """Return once no page has been open for longer than a reload takes."""
+        deadline = time.monotonic()
+        while self.page_count or time.monotonic() < deadline:
+            deadline = time.monotonic() + RELOAD_TIMEOUT_SECONDS if self.page_count else deadline
+            time.sleep(0.1)
+
     def _run_loop(self, application: web.Application, listener: socket.socket) -> None:
         with listener, asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._serve_until_stopped(application, listener))
@@ -84,7 +94,7 @@ class WebServer:
         for name, text, content_type in [
             ("", read_asset("index.html"), "text/html"),
             ("livehist.js", bundle_script("browser_entry.js"), "text/javascript"),
-            ("livehist.css", bundle_style_sheet(), "text/css"),
+            ("livehist.css", read_asset("style.css"), "text/css"),
         ]:
             application.router.add_get(f"/{{token}}/{name}", _create_asset_handler(text, content_type))
         application.router.add_get("/{token}/socket", self._serve_socket)
@@ -103,20 +113,22 @@ class WebServer:
         await websocket.prepare(request)
         sender = _CoalescingSender(websocket)
         if "query" in request.query:
-            feed: Feed = QueryFeed(lambda: self._client.get_query(request.query["query"]), sender.publish_message)
+            feed: Feed = QueryFeed(self._client, request.query["query"], sender.publish_message)
         else:
             feed = ClusterFeed(self._client, sender.publish_message)
         receiving_task = asyncio.create_task(_receive_commands(websocket, feed))
         stop_task = asyncio.create_task(self._stop_requested.wait())
         tasks = [receiving_task, stop_task, asyncio.create_task(sender.send_messages())]
         feed.start()
+        self.page_count += 1
         try:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             if stop_task.done() and isinstance(feed, QueryFeed):
                 # A script may exit as soon as its query ends. The page must still receive the final view.
-                await asyncio.to_thread(feed.publish_latest_view, SHUTDOWN_TIMEOUT_SECONDS)
+                await asyncio.to_thread(feed.publish_last_view)
                 await sender.wait_until_sent()
         finally:
+            self.page_count -= 1
             feed.close()
             for task in tasks:
                 task.cancel()

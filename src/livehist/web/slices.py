@@ -6,18 +6,16 @@ from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from livehist.model.client_messages import OutputSelection
-from livehist.outputs.histogram import AxisSelection
 from livehist.outputs.mapping import to_path_key
-from livehist.web.plots import Member, PlotCatalog, list_categories
-from livehist.web.protocol import Category, SliceRequest
+from livehist.web.plots import PlotCatalog
+from livehist.web.protocol import SliceRequest
+from livehist.web.selection import KEPT_ROLES, Contents, MemberSelection
 
 MAX_SLICE_BIN_COUNT = 1_000_000
 MAX_SERIES_COUNT = 200
 MAX_TABLE_NUMBER_COUNT = 10_000
-KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of a slice.
 
 OutputsByPath = dict[tuple[str | int, ...], Any]
 
@@ -49,14 +47,29 @@ class Slice:
             role: request.roles.index(role) for role in KEPT_ROLES if role in request.roles
         }
         self._error = self._find_error()
-        selections = [] if self._error else map(self._build_selection, self._members)
-        self.selections = [selection for selection in selections if selection is not None]
+        self._parts: list[MemberSelection] = []
+        self.selections = [] if self._error else [OutputSelection(member.path) for member in self._members]
+        if self.selections and self._plot.kind == "histogram":
+            self._parts = [MemberSelection(self._plot, member, request.roles) for member in self._members]
+            self.selections = [part.selection for part in self._parts if part.selection is not None]
 
-    def build_message(self, outputs: OutputsByPath) -> dict[str, Any]:
+    def count_bins(self) -> int:
+        sizes = (
+            axis.size for axis, role in zip(self._plot.axes, self.request.roles, strict=False) if role in KEPT_ROLES
+        )
+        return len(self._members) * math.prod(sizes)
+
+    def build_message(self, outputs: OutputsByPath, scaled_outputs: OutputsByPath) -> dict[str, Any]:
+        """`scaled_outputs` has only the outputs that are scaled. A series or column of one also gets `scaled`."""
         if self._error:
             return {"request": self.request, "error": self._error}
         build_contents = self._build_table if self._plot.kind == "number" else self._build_chart
-        return {"request": self.request, **build_contents(outputs)}
+        message = build_contents(outputs)
+        if all(selection.path in scaled_outputs for selection in self.selections) and "error" not in message:
+            key = "columns" if self._plot.kind == "number" else "series"
+            for item, scaled in zip(message[key], build_contents(scaled_outputs)[key], strict=True):
+                item["scaled"] = scaled
+        return {"request": self.request, **message}
 
     def _find_error(self) -> str | None:
         roles, axes = self.request.roles, self._plot.axes
@@ -74,23 +87,8 @@ class Slice:
         if "y" in sizes and len(self._members) > 1 and not self._plot.is_additive:
             return "Select one data set: means cannot be added."
         series_count = 1 if "y" in sizes else len(self._members) * sizes.get("series", 1)
-        bin_count = len(self._members) * math.prod(sizes.values())
         series_error = _describe_excess("series", series_count, MAX_SERIES_COUNT)
-        return series_error or _describe_excess("bins", bin_count, MAX_SLICE_BIN_COUNT)
-
-    def _build_selection(self, member: Member) -> OutputSelection | None:
-        """Return None if `member` lacks a selected category, so that it contributes nothing."""
-        if self._plot.kind == "number":
-            return OutputSelection(member.path)
-        axes: list[AxisSelection] = []
-        for role, axis in zip(self.request.roles, member.description["axes"], strict=True):
-            if not isinstance(role, Category):
-                axes.append(role if isinstance(role, int) or role == "sum" else "keep")
-            elif role.category in (categories := list_categories(axis) or []):
-                axes.append(categories.index(role.category))
-            else:
-                return None
-        return OutputSelection(member.path, tuple(axes))
+        return series_error or _describe_excess("bins", self.count_bins(), MAX_SLICE_BIN_COUNT)
 
     def _build_table(self, outputs: OutputsByPath) -> dict[str, Any]:
         numbers_by_dataset: dict[str, OutputsByPath] = {}
@@ -112,51 +110,31 @@ class Slice:
         if not self.selections:
             return {"error": "This slice has no entries yet."}
         axes = {role: self._plot.axes[index] for role, index in self._index_by_role.items()}
-        for (role, axis), position in zip(axes.items(), self._list_axis_positions(), strict=True):
-            if axis.categories is None:
-                edges = outputs[self.selections[0].path].axes[position].edges
-                axes[role] = replace(axis, edges=np.nan_to_num(edges).tolist())
-        contents = [self._align_contents(member, outputs) for member in self._members]
+        first = next(part for part in self._parts if part.selection is not None)
+        for role, index in self._index_by_role.items():
+            if axes[role].categories is None:
+                axes[role] = replace(axes[role], edges=first.get_edges(outputs[first.member.path], index))
+        contents = [part.compute_contents(outputs.get(part.member.path)) for part in self._parts]
         if "y" in axes:
-            return {**axes, "series": [{"values": np.sum([values for values, _ in contents], axis=0).ravel().tolist()}]}
+            values, flow = (np.sum([getattr(item, name) for item in contents], axis=0) for name in ("values", "flow"))
+            return {**axes, "series": [{"values": values.ravel().tolist(), "flow": flow[0].tolist()}]}
         categories = axes["series"].categories or _label_bins(axes["series"].edges or []) if "series" in axes else [""]
         series = [
-            {
-                "label": " / ".join(filter(None, [member.dataset, categories[index]])),
-                "is_data": any(map(self._catalog.is_measured_data, [member.dataset or "", categories[index]])),
-                "values": np.atleast_2d(values)[index].tolist(),
-                "errors": None if errors is None else np.atleast_2d(errors)[index].tolist(),
-            }
-            for member, (values, errors) in zip(self._members, contents, strict=True)
-            for index in (self._map_bins(member, self._index_by_role["series"]) if "series" in axes else [0])
+            self._build_series([part.member.dataset or "", categories[index]], item, index)
+            for part, item in zip(self._parts, contents, strict=True)
+            for index in (part.map_bins(self._index_by_role["series"]) if "series" in axes else [0])
         ]
         return {"x": axes["x"], "series": series}
 
-    def _list_axis_positions(self) -> list[int]:
-        """Return the position of each kept role among the axes of a selected histogram."""
-        indexes = list(self._index_by_role.values())
-        return [sorted(indexes).index(index) for index in indexes]
-
-    def _align_contents(self, member: Member, outputs: OutputsByPath) -> tuple[NDArray[Any], NDArray[Any] | None]:
-        """Return the values and errors of `member` on the plot's axes, which have the categories of all members."""
-        shape = [self._plot.axes[index].size for index in self._index_by_role.values()]
-        values, errors = np.zeros(shape), np.zeros(shape)
-        if (histogram := outputs.get(member.path)) is None:
-            return values, errors
-        bins = np.ix_(*(self._map_bins(member, index) for index in self._index_by_role.values()))
-        values[bins] = histogram.values().transpose(self._list_axis_positions())
-        with np.errstate(all="ignore"):
-            if (variances := histogram.variances()) is None:
-                return values, None
-            errors[bins] = np.sqrt(variances).transpose(self._list_axis_positions())
-        return values, errors
-
-    def _map_bins(self, member: Member, axis_index: int) -> list[int]:
-        axis = self._plot.axes[axis_index]
-        if axis.categories is None:
-            return list(range(axis.size))
-        index_by_label = {label: index for index, label in enumerate(axis.categories)}
-        return [index_by_label[label] for label in list_categories(member.description["axes"][axis_index]) or ()]
+    def _build_series(self, labels: list[str], contents: Contents, index: int) -> dict[str, Any]:
+        return {
+            "label": " / ".join(filter(None, labels)),
+            "is_data": any(map(self._catalog.is_measured_data, labels)),
+            "is_nominal": bool(contents.is_nominal[index]),
+            "values": contents.values[index].tolist(),
+            "errors": None if contents.errors is None else contents.errors[index].tolist(),
+            "flow": contents.flow[index].tolist(),
+        }
 
 
 def _describe_excess(noun: str, count: int, limit: int) -> str | None:

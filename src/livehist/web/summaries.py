@@ -6,7 +6,7 @@ from typing import Any
 
 from livehist.model.client_messages import ClusterStatus
 from livehist.model.queries import QueryInfo, Status
-from livehist.model.view import View
+from livehist.model.view import MissingRange, View
 
 MAX_SHOWN_MISSING_RANGE_COUNT = 100
 RATE_WINDOW_VIEW_COUNT = 10
@@ -42,25 +42,43 @@ def summarize_query(info: QueryInfo, queue_position: int | None = None) -> dict[
     return {name: getattr(info, name) for name in names} | {
         "queue_position": queue_position,
         "expires_at": info.expires_at,
+        "source": info.source,
+        "dataset_names": [dataset.name for dataset in info.datasets],
     }
 
 
-def summarize_view(view: View, queue_position: int | None, events_per_second: float | None) -> dict[str, Any]:
+def summarize_ranges(ranges: list[MissingRange]) -> dict[str, Any]:
+    return {
+        "event_count": sum(missing.stop - missing.start for missing in ranges),
+        "range_count": len(ranges),
+        "ranges": ranges[:MAX_SHOWN_MISSING_RANGE_COUNT],
+    }
+
+
+def list_superseded_ids(info: QueryInfo, status: ClusterStatus) -> list[str]:
+    """Return the active queries that precede `info` and have its user, name and data sets."""
+
+    def get_key(query: QueryInfo) -> tuple[str, ...]:
+        return query.user, query.name, *sorted(dataset.name for dataset in query.datasets)
+
+    return [
+        item.id for item in status.queries if get_key(item) == get_key(info) and item.submitted_at < info.submitted_at
+    ]
+
+
+def summarize_view(view: View, events_per_second: float | None) -> dict[str, Any]:
     info = view.info
-    return summarize_query(info, queue_position) | {
+    return summarize_query(info) | {
+        "unavailable_timeout": info.options.unavailable_timeout,
         "is_final": info.status.is_final,
         "error": info.error,
         "events_per_second": events_per_second,
         "elapsed_seconds": max(0.0, info.committed_at - info.submitted_at),
         "age_seconds": max(0.0, time.time() - info.committed_at),
         "stall_timeout": max(STALL_TIMEOUT_SECONDS, 2 * info.options.view_interval),
-        "datasets": [(name, *counts) for name, counts in view.event_counts_by_dataset.items()],
+        "datasets": [(name, view.event_counts_by_dataset[name][0], size) for name, size in view.dataset_sizes.items()],
         "sites": sorted(info.event_count_by_site.items()),
-        "missing": {
-            "event_count": sum(missing.stop - missing.start for missing in view.missing),
-            "range_count": len(view.missing),
-            "ranges": view.missing[:MAX_SHOWN_MISSING_RANGE_COUNT],
-        },
+        "missing": summarize_ranges(view.missing),
     }
 
 

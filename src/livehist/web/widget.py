@@ -1,42 +1,77 @@
 """The live page of a query as a Jupyter widget. It communicates through the kernel and opens no port."""
 
+import base64
+import html
+import json
+import threading
+import urllib.parse
 from typing import Any
 
 import anywidget
 import traitlets
+from IPython.core.getipython import get_ipython
+from IPython.display import DisplayHandle, display
 
 from livehist.client.query import Query
-from livehist.web.assets import bundle_script, bundle_style_sheet
+from livehist.web.assets import bundle_script, read_asset
 from livehist.web.protocol import Topic
 from livehist.web.query_feed import QueryFeed
+from livehist.web.static_image import describe_view, encode_image
 
-# A kernel that is running a cell may not receive the page's subscription, so this many plots are sent without one.
-DEFAULT_PLOT_COUNT = 6
+LIVE_IMAGE_INTERVAL_SECONDS = 15.0
 
 
 class QueryWidget(anywidget.AnyWidget):
-    """Each trait retains the latest JSON message of its topic, for displays that are rendered later."""
+    """The traits that are named after topics retain their latest JSON message, for displays that are rendered later.
+
+    A second output has an image of the last view, which a saved or exported notebook shows and the widget hides.
+    """
 
     _esm = bundle_script("widget_entry.js")
-    _css = bundle_style_sheet()
-    catalog = traitlets.Unicode().tag(sync=True)
+    _css = read_asset("style.css")
+    query_id = traitlets.Unicode().tag(sync=True)
+    image_class = traitlets.Unicode().tag(sync=True)
+    settings = traitlets.Unicode().tag(sync=True)
+    catalog = traitlets.Unicode('{"plots": [], "note": ""}').tag(sync=True)
     view = traitlets.Unicode().tag(sync=True)
+    overlay = traitlets.Unicode().tag(sync=True)
+    queries = traitlets.Unicode().tag(sync=True)
+    diagnostics = traitlets.Unicode().tag(sync=True)
     error = traitlets.Unicode().tag(sync=True)
 
-    def __init__(self, query: Query) -> None:
-        self._query_id = query.id
-        self._feed = QueryFeed(lambda: query, self._publish_message, DEFAULT_PLOT_COUNT)
-        super().__init__()
+    def __init__(self, query: Query, compare: Query | None) -> None:
+        self._query = query
+        self._feed = QueryFeed(query.client, query.id, self._publish_message, includes_hidden_plots=True)
+        self._image_output = DisplayHandle()
+        self._image_lock = threading.Lock()
+        self._image_key: object = None
+        self._image_bundle = {"text/plain": f"Query {query.id} has no view yet."}
+        self._image_requested = threading.Event()
+        self._is_live = True
+        self._shell = get_ipython()
+        settings = urllib.parse.quote(json.dumps({"compare": compare.id} if compare else {}))
+        super().__init__(query_id=query.id, image_class=f"livehist-{self._image_output.display_id}", settings=settings)
         self.on_msg(self._handle_command)
         self._feed.start()
+        query.client.call_before_close(self._detach)
+        if self._shell is not None:
+            self._shell.events.register("post_run_cell", self._catch_up)
+            threading.Thread(target=self._update_images, name="livehist-image", daemon=True).start()
 
     def __repr__(self) -> str:
-        return f"<Live plots of query {self._query_id}>"
+        return f"<Live plots of query {self._query.id}>"
 
     def close(self) -> None:
         """Remove the widget. The query is not affected."""
+        self._is_live = False
         self._feed.close()
         super().close()
+
+    def _ipython_display_(self) -> None:
+        data, metadata = self._repr_mimebundle_() or ({}, {})
+        display(data, metadata=metadata, raw=True)
+        with self._image_lock:
+            self._image_output.display(self._image_bundle, raw=True)
 
     def _handle_command(self, widget: Any, text: str, buffers: Any) -> None:
         self._feed.handle_command(text)
@@ -46,8 +81,43 @@ class QueryWidget(anywidget.AnyWidget):
             setattr(self, topic, text)
         else:
             self.send({"topic": topic, "message": text})
+        if topic == "view" and json.loads(text)["summary"]["is_final"]:
+            self._image_requested.set()
+
+    def _catch_up(self, _: object = None) -> None:
+        """Show the view that the user's code has seen, since the notebook may end or be saved right after this cell."""
+        if self._is_live and self._query.last_info.status.is_final:
+            if not self.view or json.loads(self.view)["summary"]["sequence"] < self._query.last_info.sequence:
+                self._feed.publish_last_view()
+            self._update_image()
+
+    def _detach(self) -> None:
+        if self._is_live:
+            self._is_live = False
+            self._feed.publish_last_view()
+            self._feed.close()
+            self._update_image()
+
+    def _update_images(self) -> None:
+        while self._is_live:
+            self._update_image()
+            self._image_requested.wait(LIVE_IMAGE_INTERVAL_SECONDS)
+            self._image_requested.clear()
+
+    def _update_image(self) -> None:
+        with self._image_lock:
+            if self._shell is None or not self.view:
+                return
+            view = json.loads(self.view)
+            key = (view["summary"]["sequence"], sorted(str(item["request"]) for item in view["slices"]))
+            if key == self._image_key:
+                return
+            png, text = base64.b64encode(encode_image(json.loads(self.catalog), view)).decode(), describe_view(view)
+            markup = f'<img class="{self.image_class}" alt="{html.escape(text)}" src="data:image/png;base64,{png}">'
+            self._image_key, self._image_bundle = key, {"text/html": markup, "image/png": png, "text/plain": text}
+            self._image_output.update(self._image_bundle, raw=True)
 
 
-def show(query: Query) -> QueryWidget:
-    """Return a widget with the live plots of `query`. It updates in the background until the query ends."""
-    return QueryWidget(query)
+def show(query: Query, compare: Query | None = None) -> QueryWidget:
+    """Return a widget with the live plots of `query`, over those of `compare`. It updates in the background."""
+    return QueryWidget(query, compare)

@@ -269,7 +269,16 @@ class QueryTable:
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)
         info = QueryInfo(
-            request.query_id, user, request.name, [], request.options, now, now, plan.total_event_count, status
+            request.query_id,
+            user,
+            request.name,
+            [],
+            request.options,
+            now,
+            now,
+            plan.total_event_count,
+            status,
+            source=request.source,
         )
         # Sites may hold outputs of an earlier submission of this query that was never saved, with another plan.
         attempt = int(secrets.token_hex(6), 16)

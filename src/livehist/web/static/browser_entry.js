@@ -1,10 +1,12 @@
-// Entry point in a browser tab: connects a page to the web server's WebSocket.
+// Entry point in a browser tab: connects a page to the web server's WebSocket, and keeps its settings in the URL.
 
 import { ClusterPage } from "./cluster_page.js";
 import { QueryPage } from "./query_page.js";
+import { Settings } from "./settings.js";
 
 const RECONNECT_DELAY_MS = 2000;
-const DISCONNECTED_MESSAGE = "The connection to the livehist web server is lost, so this page is not updating.";
+const DISCONNECTED_MESSAGE =
+  "The livehist web server has ended, so this page is not updating. `livehist web` starts another.";
 
 let socket;
 let subscription;
@@ -12,6 +14,7 @@ let subscription;
 function sendCommand(command) {
   if (command.type === "subscribe") subscription = command;
   if (socket.readyState === WebSocket.OPEN) socket.send(JSON.stringify(command));
+  else if (command.type !== "subscribe") alert(DISCONNECTED_MESSAGE);
 }
 
 function connectPage(page) {
@@ -19,10 +22,12 @@ function connectPage(page) {
   socket.onopen = () => subscription && sendCommand(subscription);
   socket.onmessage = (event) => page.receive(...JSON.parse(event.data));
   socket.onclose = () => {
-    page.receive("error", DISCONNECTED_MESSAGE);
+    page.receive("heartbeat", DISCONNECTED_MESSAGE);
     setTimeout(connectPage, RECONNECT_DELAY_MS, page);
   };
 }
 
 const Page = new URLSearchParams(location.search).has("query") ? QueryPage : ClusterPage;
-connectPage(new Page(document.querySelector("main"), sendCommand));
+const settings = new Settings(location.hash.slice(1), (text) => history.replaceState(null, "", `#${text}`));
+addEventListener("hashchange", () => location.reload());
+connectPage(new Page(document.querySelector("main"), sendCommand, settings));

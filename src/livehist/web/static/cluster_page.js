@@ -1,16 +1,28 @@
 // The cluster's sites, workers and queries.
 
-import { createBadge, createCard, createElement, createNotice, createRenderer, createTable } from "./dom.js";
-import { formatCount } from "./format.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createNotice,
+  createSearchInput,
+  createTable,
+  patchChildren,
+} from "./dom.js";
+import { formatCount, formatTime, matchesSearch } from "./format.js";
 import { createFraction } from "./query_summary.js";
 
-function buildSiteStatusTable(sites) {
+function createReachabilityBadge(isReachable, isKnown) {
+  return createBadge(isKnown ? (isReachable ? "reachable" : "unreachable") : "unknown");
+}
+
+function buildSiteStatusTable(sites, isKnown) {
   const rows = sites.map((site) => {
     const slotCounts = Object.values(site.slots_by_worker);
     const slotCount = slotCounts.reduce((sum, count) => sum + count, 0);
     return [
       site.name,
-      createBadge(site.is_reachable ? "reachable" : "unreachable"),
+      createReachabilityBadge(site.is_reachable, isKnown),
       formatCount(slotCounts.length),
       formatCount(site.storage_roots.length),
       `${formatCount(site.busy_slot_count)} of ${formatCount(slotCount)}`,
@@ -20,68 +32,101 @@ function buildSiteStatusTable(sites) {
   return createTable(["Site", "Status", "Workers", "Storage roots", "Busy slots", "Utilization"], rows);
 }
 
-function buildQueryTable(queries) {
-  if (!queries.length) return createElement("p.lh-note", {}, "None.");
-  const hasExpiry = queries.some((query) => query.expires_at);
-  const rows = queries.map((query) => [
-    // A query that this user may not read has no name.
-    query.name
-      ? createElement("a", { href: `?query=${encodeURIComponent(query.id)}`, title: query.id }, query.name)
-      : query.id,
-    query.user,
-    [createBadge(query.status), query.queue_position ? ` position ${query.queue_position}` : ""],
-    new Date(1000 * query.submitted_at).toLocaleString(),
-    formatCount(query.total_event_count),
-    createFraction(query.event_count, query.total_event_count),
-    ...(hasExpiry ? [new Date(1000 * query.expires_at).toLocaleString()] : []),
-  ]);
-  const headers = ["Query", "User", "Status", "Submitted", "Events", "Covered"];
-  return createTable(hasExpiry ? [...headers, "Expires"] : headers, rows);
+function buildWorkerTable(workers, isKnown) {
+  const rows = workers
+    .toSorted(
+      (left, right) =>
+        left.is_reachable - right.is_reachable || left.name.localeCompare(right.name, "en", { numeric: true }),
+    )
+    .map((item) => [
+      item.name,
+      item.site,
+      createReachabilityBadge(item.is_reachable, isKnown),
+      formatCount(item.slot_count),
+    ]);
+  return createTable(
+    ["Worker", "Site", "Status", "Slots"],
+    rows,
+    rows.map(([name]) => name),
+  );
 }
 
-function listWorkerRows(sites) {
-  return sites.flatMap((site) =>
-    Object.entries(site.slots_by_worker)
-      .sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }))
-      .map(([name, slotCount]) => [name, site.name, formatCount(slotCount)]),
+function buildQueryTable(allQueries, search) {
+  const listTexts = ({ id, name, source, user, status, dataset_names: names }) => [
+    id,
+    name,
+    source,
+    user,
+    status,
+    ...names,
+  ];
+  const queries = allQueries.filter((query) => matchesSearch(listTexts(query), search));
+  if (!queries.length) return createElement("p.lh-note", {}, "None.");
+  const hasExpiry = queries.some((query) => query.expires_at);
+  const wrapText = (child) => createElement("div.lh-text", {}, child);
+  const rows = queries.map((query) => [
+    // A query that this user may not read has no name.
+    wrapText(query.name && createElement("a", { href: `?query=${encodeURIComponent(query.id)}` }, query.name)),
+    createElement("small", {}, query.id),
+    wrapText(query.dataset_names.join(", ")),
+    wrapText(query.source),
+    query.user,
+    [createBadge(query.status), query.queue_position ? ` position ${query.queue_position}` : ""],
+    formatTime(query.submitted_at),
+    formatCount(query.total_event_count),
+    createFraction(query.event_count, query.total_event_count),
+    ...(hasExpiry ? [formatTime(query.expires_at)] : []),
+  ]);
+  const headers = ["Query", "ID", "Data sets", "Source", "User", "Status", "Submitted", "Events", "Covered"];
+  return createTable(
+    hasExpiry ? [...headers, "Expires"] : headers,
+    rows,
+    queries.map((query) => query.id),
   );
 }
 
 export class ClusterPage {
   #leader = createElement("small");
-  #errorNotice = createNotice("error");
-  #listingNotice = createNotice("error");
-  #renderers;
+  #contents = createElement("div.lh-notices");
+  #messageByTopic = { error: "", heartbeat: "" };
+  #settings;
 
-  constructor(root) {
+  constructor(root, send, settings) {
+    this.#settings = settings;
+    settings.onChange = () => this.#render();
+    const title = [createElement("h1", {}, "Cluster"), this.#leader, createSearchInput("Filter queries", settings)];
     root.classList.add("livehist");
-    root.append(createElement("div.lh-title", {}, createElement("h1", {}, "Cluster"), this.#leader), this.#errorNotice);
-    root.append(this.#listingNotice);
-    const addCard = (title, buildChildren) => {
-      const container = createElement("div.lh-scroll");
-      root.append(createCard(title, container));
-      return createRenderer(container, buildChildren);
-    };
-    this.#renderers = {
-      sites: addCard("Sites", buildSiteStatusTable),
-      activeQueries: addCard("Running and queued queries", buildQueryTable),
-      endedQueries: addCard("Your recent queries", buildQueryTable),
-      workers: addCard("Workers", (rows) => createTable(["Worker", "Site", "Slots"], rows)),
-    };
+    root.append(createElement("div.lh-title", {}, title), this.#contents);
   }
 
   receive(topic, message) {
-    if (topic === "error") {
-      this.#errorNotice.textContent = message;
-    } else {
-      this.#leader.textContent = `leader ${message.leader} · term ${message.term}`;
-      this.#listingNotice.textContent = message.unreadable_count
-        ? `Up to ${formatCount(message.unreadable_count)} archived queries are unreadable and not listed.`
-        : "";
-      this.#renderers.sites(message.sites);
-      this.#renderers.activeQueries(message.active_queries);
-      this.#renderers.endedQueries(message.ended_queries);
-      this.#renderers.workers(listWorkerRows(message.sites));
+    if (message === this.#messageByTopic[topic]) return;
+    this.#messageByTopic[topic] = message;
+    this.#render();
+  }
+
+  #render() {
+    const { error, heartbeat: outage, cluster } = this.#messageByTopic;
+    const children = [createNotice("error", error), createNotice("error", outage)];
+    if (cluster) {
+      const { search } = this.#settings.values;
+      const lostCount = cluster.workers.filter((worker) => !worker.is_reachable).length;
+      const unreadableText = `Up to ${formatCount(cluster.unreadable_count)} archived queries are unreadable and not listed.`;
+      const tableByTitle = {
+        Sites: buildSiteStatusTable(cluster.sites, !outage),
+        "Running and queued queries": buildQueryTable(cluster.active_queries, search),
+        "Your recent queries": buildQueryTable(cluster.ended_queries, search),
+        Workers: buildWorkerTable(cluster.workers, !outage),
+      };
+      this.#leader.textContent = `leader ${cluster.leader} · term ${cluster.term}`;
+      children.push(
+        createNotice("warning", lostCount ? `Workers lost since this page was opened: ${formatCount(lostCount)}.` : ""),
+        createNotice("error", cluster.unreadable_count ? unreadableText : ""),
+        ...Object.entries(tableByTitle).map(([title, table]) =>
+          createCard(title, createElement("div.lh-scroll", {}, table)),
+        ),
+      );
     }
+    patchChildren(this.#contents, children);
   }
 }

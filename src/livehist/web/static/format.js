@@ -1,17 +1,26 @@
-// Text forms of numbers, durations and bins.
+// Text forms of numbers, times and bins, and text search.
 
 export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
 export function formatCompact(value) {
-  if (value !== 0 && (Math.abs(value) < 1e-3 || Math.abs(value) >= 1e15)) return value.toExponential(1);
   return value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 }
 
+/** Return labels with all the digits of `values`, which are round numbers, in one notation. */
+export function formatTicks(values) {
+  const roundedValues = values.map((value) => Number(value.toPrecision(14)));
+  const needsExponent = roundedValues.some((value) => value && (Math.abs(value) < 1e-4 || Math.abs(value) >= 1e6));
+  return roundedValues.map((value) =>
+    needsExponent && value ? value.toExponential().replace("+", "") : String(value),
+  );
+}
+
 /** JSON has no NaN or infinity, so the back end sends them as null. */
-export function formatValue(value) {
-  return value === null ? "not finite" : String(Number.isInteger(value) ? value : Number(value.toPrecision(6)));
+export function formatValue(value, digitCount = 6) {
+  if (value === null || Number.isNaN(value)) return "no value";
+  return String(Number.isInteger(value) ? value : Number(value.toPrecision(digitCount)));
 }
 
 /** Round down, so that partial coverage never reads 100%. */
@@ -33,4 +42,17 @@ function formatEdge(edge) {
 export function formatBin(axis, index) {
   if (axis.categories) return axis.categories[index];
   return `[${formatEdge(axis.edges[index])}, ${formatEdge(axis.edges[index + 1])})`;
+}
+
+export function formatTime(unixTime) {
+  return new Date(1000 * unixTime).toLocaleString();
+}
+
+/** Return whether each word of `search` occurs in one of `texts`, ignoring case. */
+export function matchesSearch(texts, search = "") {
+  const text = texts.join("\n").toLowerCase();
+  return search
+    .toLowerCase()
+    .split(/\s+/)
+    .every((word) => text.includes(word));
 }

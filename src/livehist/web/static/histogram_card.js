@@ -1,136 +1,120 @@
-// A histogram's chart with its controls. Each axis has a role: "x", "y", "series", "sum", a bin index or {category}.
+// A histogram's chart with its controls and export buttons.
 
-import { areEqual, createCard, createCheckbox, createElement, createNotice, createSelect } from "./dom.js";
+import { ChartView } from "./chart_view.js";
+import { areEqual, createCard, createElement, createNotice, downloadFile } from "./dom.js";
 import { formatBin } from "./format.js";
-import { createMapChart } from "./map_chart.js";
-import { createStepChart } from "./step_chart.js";
-
-const MAX_BIN_OPTION_COUNT = 2000;
-const ROLE_OPTIONS = [
-  ["x", "x axis"],
-  ["y", "y axis"],
-  ["series", "series"],
-  ["sum", "sum"],
-];
-
-function listRoleOptions(axis) {
-  const binOptions = Array.from({ length: axis.size > MAX_BIN_OPTION_COUNT ? 0 : axis.size }, (_, index) => [
-    axis.categories ? { category: axis.categories[index] } : index,
-    `= ${formatBin(axis, index)}`,
-  ]);
-  return [...ROLE_OPTIONS, ...binOptions];
-}
-
-/** Return `roles` with `role` at `axisIndex`, adjusted to have one "x" and at most one of "y" and "series". */
-function assignRole(roles, axisIndex, role) {
-  const isSecondary = (other) => other === "y" || other === "series";
-  const newRoles = roles.map((other, index) => {
-    if (index === axisIndex) return role;
-    if (other === "x" && role === "x") return roles[axisIndex] === "y" ? "y" : "sum";
-    if (isSecondary(other) && isSecondary(role)) return roles[axisIndex] === "x" ? "x" : "sum";
-    return other;
-  });
-  if (!newRoles.includes("x")) {
-    const yIndex = roles.indexOf("y");
-    newRoles[yIndex >= 0 ? yIndex : newRoles.findLastIndex((_, index) => index !== axisIndex)] = "x";
-  }
-  return newRoles;
-}
+import { buildMapScene } from "./map_chart.js";
+import { buildSelectors, buildToggles } from "./plot_controls.js";
+import { describeCoverage } from "./query_summary.js";
+import { encodePng, encodeSvg, resolveColors } from "./scene.js";
+import { buildStepScene } from "./step_chart.js";
 
 export class HistogramCard {
   #controls = createElement("div.lh-controls");
-  #legend = createElement("div.lh-legend");
-  #container = createElement("div.lh-chart");
-  #readout = createElement("div.lh-readout");
-  #dataset = null;
+  #chart = new ChartView(
+    (zoom) => this.#updateSettings({ zoom: zoom ?? undefined }),
+    (label) => this.#toggleSeries(label),
+  );
+  #sizeButton = createElement("button", { onclick: () => this.#toggleSize() });
   #plot;
-  #roles;
-  #styleOverrides = {};
-  #onRequestChange;
-  #slice;
-  #chart;
-  #chartLayout;
+  #settings;
+  #exportPdf;
+  #controlsState;
 
-  constructor(plot, onRequestChange) {
-    this.element = createCard(plot.title, this.#controls, this.#container, this.#legend, this.#readout);
-    this.#onRequestChange = onRequestChange;
+  constructor(plot, settings, exportPdf) {
+    const createButton = (format) => createElement("button", { onclick: () => this.#exportScene(format) }, format);
+    const actions = createElement("div.lh-actions", {}, ["PNG", "SVG", "PDF"].map(createButton), this.#sizeButton);
+    this.element = createCard(plot.title, actions, this.#controls, this.#chart.element);
+    this.#settings = settings;
+    this.#exportPdf = exportPdf;
   }
 
   getRequest() {
-    return { plot_id: this.#plot.id, roles: this.#roles ?? this.#plot.default_roles, dataset: this.#dataset };
+    const { id, default_roles: defaultRoles, default_map_dataset: mapDataset } = this.#plot;
+    const { roles = defaultRoles, dataset = roles.includes("y") ? mapDataset : null } = this.#ownSettings;
+    return { plot_id: id, roles, dataset };
   }
 
   setPlot(plot) {
-    if (areEqual(plot, this.#plot)) return;
     this.#plot = plot;
-    this.#renderControls();
   }
 
-  setSlice(slice) {
-    this.#slice = slice;
-    const layout = [slice.error, slice.x, slice.y, slice.series?.map((series) => series.label), this.#style];
-    if (areEqual(layout, this.#chartLayout)) this.#chart?.update(slice);
-    else this.#rebuildChart();
-    this.#chartLayout = layout;
+  /** `earlier` has the `slice` and `summary` of the compared query, if any. */
+  render({ slice, summary, earlier, isExact }) {
+    const style = { ...this.#style, isExact };
+    this.#renderControls(style, Boolean(earlier));
+    if (slice.error) return this.#chart.showNotice(createNotice("info", slice.error));
+    const canOverlay = earlier?.slice && !slice.y && areEqual(earlier.slice.x, slice.x);
+    const captions = [`${this.#describeSelection()}.`, describeCoverage(summary, slice.series, isExact)];
+    const nominalLabels = slice.series.filter((series) => series.is_nominal).map((series) => series.label);
+    if (nominalLabels.length) captions.push(`Nominal, for lack of this variation: ${nominalLabels.join(", ")}.`);
+    if (earlier) {
+      const text = canOverlay ? describeCoverage(earlier.summary, earlier.slice.series, isExact) : "not comparable.";
+      captions.push(`Earlier query ${earlier.summary.id}: ${text}`);
+    }
+    const { clientWidth, clientHeight } = this.#chart.element;
+    const size = { width: Math.max(clientWidth, 300), height: Math.max(clientHeight, 300) };
+    const buildScene = slice.y ? buildMapScene : buildStepScene;
+    this.#chart.showScene(buildScene(size, slice, canOverlay && earlier.slice, style, captions));
   }
 
-  destroy() {
-    this.#chart?.destroy();
-    this.#chart = null;
+  get #ownSettings() {
+    return this.#settings.values[this.#plot.id] ?? {};
   }
 
   get #style() {
-    const hasDefaultSeries = this.getRequest().roles.indexOf("series") === this.#plot.default_roles.indexOf("series");
-    const isStacked = this.#plot.is_stacked && hasDefaultSeries;
-    return { isLog: false, isStacked, hiddenLabels: [], ...this.#styleOverrides };
+    const { axes, default_roles: defaultRoles, is_stacked: hasData, is_additive: isAdditive } = this.#plot;
+    const { roles } = this.getRequest();
+    const isStacked = hasData && roles.indexOf("series") === defaultRoles.indexOf("series");
+    const hasRatio = isStacked || Boolean(this.#settings.values.compare);
+    const isLogX = Boolean(axes[roles.indexOf("x")]?.is_log);
+    return { isStacked, hasRatio, isLogX, hiddenLabels: [], ...this.#ownSettings, isProfile: !isAdditive };
   }
 
-  #rebuildChart() {
-    const slice = this.#slice;
-    this.destroy();
-    this.#container.replaceChildren(slice.error ? createNotice("info", slice.error) : "");
-    if (!slice.error) {
-      const elements = { container: this.#container, readout: this.#readout };
-      const create = slice.y ? createMapChart : createStepChart;
-      this.#chart = create(elements, slice, this.#style, (label) => this.#toggleSeries(label));
-    }
-    this.#legend.replaceChildren(...(this.#chart?.legendItems ?? []));
+  #describeSelection() {
+    const { roles, dataset } = this.getRequest();
+    const parts = this.#plot.axes.map((axis, index) => {
+      const role = roles[index];
+      if (typeof role === "string") return role === "sum" && `summed over ${axis.name}`;
+      return `${axis.name} = ${role.category ?? formatBin(axis, role)}`;
+    });
+    return [this.#plot.title, dataset, ...parts].filter(Boolean).join(", ");
   }
 
-  #setStyle(changes) {
-    Object.assign(this.#styleOverrides, changes);
-    if (this.#slice) this.setSlice(this.#slice);
+  #updateSettings(changes) {
+    this.#settings.update({ [this.#plot.id]: { ...this.#ownSettings, ...changes } });
   }
 
   #toggleSeries(label) {
     const labels = new Set(this.#style.hiddenLabels);
     if (!labels.delete(label)) labels.add(label);
-    this.#setStyle({ hiddenLabels: [...labels] });
+    this.#updateSettings({ hiddenLabels: [...labels] });
   }
 
-  #setRequest(roles, dataset) {
-    this.#roles = roles;
-    this.#dataset = dataset;
-    this.#renderControls();
-    this.#onRequestChange();
+  #toggleSize() {
+    this.#settings.update({ large: this.#settings.values.large ? undefined : this.#plot.id });
+    this.element.scrollIntoView({ block: "nearest" });
   }
 
-  #renderControls() {
-    const { axes, datasets, is_additive: isAdditive } = this.#plot;
-    const { roles, dataset } = this.getRequest();
-    const createRoleSelect = (axis, index) =>
-      createSelect(axis.name, listRoleOptions(axis), roles[index], (role) =>
-        this.#setRequest(assignRole(roles, index, role), dataset),
-      );
-    const controls = axes.length > 1 ? axes.map(createRoleSelect) : [];
-    if (datasets.length > 1) {
-      const options = [[null, "all"], ...datasets.map((name) => [name, `= ${name}`])];
-      controls.push(createSelect("data set", options, dataset, (name) => this.#setRequest(roles, name)));
-    }
-    const toggles = [createCheckbox("log", this.#style.isLog, (isLog) => this.#setStyle({ isLog }))];
-    if (isAdditive && !roles.includes("y") && (datasets.length > 1 || roles.includes("series"))) {
-      toggles.unshift(createCheckbox("stack", this.#style.isStacked, (isStacked) => this.#setStyle({ isStacked })));
-    }
-    this.#controls.replaceChildren(...controls, createElement("span.lh-toggles", {}, toggles));
+  #renderControls({ zoom, hiddenLabels, ...style }, hasOverlay) {
+    this.#sizeButton.textContent = this.#settings.values.large ? "All plots" : "Enlarge";
+    const state = [this.#plot, this.getRequest(), style, hasOverlay];
+    if (areEqual(state, this.#controlsState)) return;
+    this.#controlsState = state;
+    const onChange = (changes) => this.#updateSettings(changes);
+    const focusedIndex = [...this.#controls.children].findIndex((control) => control.matches(":focus-within"));
+    this.#controls.replaceChildren(
+      ...buildSelectors(state[0], state[1], onChange),
+      ...buildToggles(...state, onChange),
+    );
+    this.#controls.children[focusedIndex]?.focus();
+  }
+
+  async #exportScene(format) {
+    if (!this.#chart.scene) return;
+    const scene = resolveColors(this.#chart.scene, this.element);
+    const fileName = `${this.#plot.title.replace(/[^\p{L}\p{N}]+/gu, "_")}.${format.toLowerCase()}`;
+    if (format === "PDF") this.#exportPdf(fileName, scene);
+    else downloadFile(fileName, format === "SVG" ? encodeSvg(scene) : await encodePng(scene));
   }
 }

@@ -1,9 +1,13 @@
-// 2D histograms as colour maps. Empty bins, and non-positive bins on a log scale, are not painted.
+// The scene of a 2D histogram. Empty bins, and non-positive bins on a log scale, are not painted.
 
-import { buildAxisOptions, createChart, findBin, getEdges } from "./chart.js";
 import { createElement } from "./dom.js";
-import { formatBin, formatCompact, formatValue } from "./format.js";
+import { formatBin, formatValue } from "./format.js";
+import { drawAnnotations, drawPanels, drawVerticalAxis } from "./frame.js";
+import { selectContents } from "./layers.js";
+import { computeExtent, createScale, findBin, getEdges, getFullDomain, listTicks } from "./scales.js";
 
+const COLOR_BAR_SPACE = 84;
+const PIXELS_PER_POINT = 2;
 const VIRIDIS_STOPS = [
   [68, 1, 84],
   [59, 82, 139],
@@ -11,67 +15,82 @@ const VIRIDIS_STOPS = [
   [94, 201, 98],
   [253, 231, 37],
 ];
-
-function interpolateColor(fraction) {
-  const position = fraction * (VIRIDIS_STOPS.length - 1);
+const PALETTE = Array.from({ length: 256 }, (_, level) => {
+  const position = (level / 255) * (VIRIDIS_STOPS.length - 1);
   const index = Math.min(Math.floor(position), VIRIDIS_STOPS.length - 2);
   const [lower, upper] = VIRIDIS_STOPS.slice(index);
-  return `rgb(${lower.map((level, channel) => Math.round(level + (upper[channel] - level) * (position - index)))})`;
-}
+  const channels = lower.map((value, channel) => Math.round(value + (upper[channel] - value) * (position - index)));
+  return new Uint32Array(Uint8Array.of(...channels, 255).buffer)[0];
+});
 
-/** Paint `values`, in which the y index varies fastest, and return the limits of the colour scale. */
-function drawBins(chart, xEdges, yEdges, values, isLog) {
-  const isPainted = (value) => (isLog ? value > 0 : Boolean(value));
-  const transform = isLog ? Math.log : Number;
-  const paintedValues = values.filter(isPainted);
-  const minimum = paintedValues.reduce((left, right) => Math.min(left, right), Infinity);
-  const maximum = paintedValues.reduce((left, right) => Math.max(left, right), -Infinity);
-  const span = transform(maximum) - transform(minimum) || 1;
-  const xPixels = xEdges.map((edge) => Math.round(chart.valToPos(edge, "x", true)));
-  const yPixels = yEdges.map((edge) => Math.round(chart.valToPos(edge, "y", true)));
-  values.forEach((value, index) => {
-    if (!isPainted(value)) return;
-    const column = Math.floor(index / (yEdges.length - 1));
-    const row = index % (yEdges.length - 1);
-    const width = xPixels[column + 1] - xPixels[column] || 1;
-    const height = yPixels[row] - yPixels[row + 1] || 1;
-    chart.ctx.fillStyle = interpolateColor((transform(value) - transform(minimum)) / span);
-    chart.ctx.fillRect(xPixels[column], yPixels[row + 1], width, height);
-  });
-  return paintedValues.length ? [minimum, maximum] : [0, 0];
-}
-
-/** `update` accepts slices that have the axes of `slice`. */
-export function createMapChart(elements, slice, style) {
-  const [xEdges, yEdges] = [slice.x, slice.y].map(getEdges);
-  const [minimumLabel, colorBar, maximumLabel] = ["span", "span.lh-color-bar", "span"].map((tag) => createElement(tag));
-  colorBar.style.background = `linear-gradient(to right, ${VIRIDIS_STOPS.map((stop) => `rgb(${stop})`)})`;
-  const chart = createChart(
-    {
-      ...elements,
-      zoomsY: true,
-      scales: { x: { time: false }, y: { range: (chart, minimum, maximum) => [minimum, maximum] } },
-      axes: [buildAxisOptions(slice.x, { isHorizontal: true }), buildAxisOptions(slice.y, { isHorizontal: false })],
-      series: [{}, { paths: () => null, points: { show: false } }],
-      draw(chart) {
-        const limits = drawBins(chart, xEdges, yEdges, slice.series[0].values, style.isLog);
-        [minimumLabel.textContent, maximumLabel.textContent] = limits.map(formatCompact);
-      },
-      describePoint(x, y) {
-        const [column, row] = [findBin(xEdges, x), findBin(yEdges, y)];
-        if (column < 0 || row < 0) return "";
-        const value = slice.series[0].values[column * (yEdges.length - 1) + row];
-        return `${formatBin(slice.x, column)} × ${formatBin(slice.y, row)}: ${formatValue(value)}`;
-      },
-    },
-    [xEdges, yEdges].map((edges) => [edges[0], edges.at(-1)]),
+/** `getPixel` receives the results of `locateColumn(x)` and `locateRow(y)`, and returns a palette entry or 0. */
+function paintImage(box, locateColumn, locateRow, getPixel) {
+  const listCenters = (start, stop) =>
+    Array.from(
+      { length: Math.max(1, (stop - start) * PIXELS_PER_POINT) },
+      (_, index) => start + (index + 0.5) / PIXELS_PER_POINT,
+    );
+  const [columns, rows] = [
+    listCenters(box.left, box.right).map(locateColumn),
+    listCenters(box.top, box.bottom).map(locateRow),
+  ];
+  const image = new ImageData(columns.length, rows.length);
+  const pixels = new Uint32Array(image.data.buffer);
+  rows.forEach((row, index) =>
+    pixels.set(
+      columns.map((column) => getPixel(column, row)),
+      index * columns.length,
+    ),
   );
-  return {
-    legendItems: [minimumLabel, colorBar, maximumLabel],
-    update(newSlice) {
-      slice = newSlice;
-      chart.redraw(false);
-    },
-    destroy: () => chart.destroy(),
+  const canvas = createElement("canvas", { width: columns.length, height: rows.length });
+  canvas.getContext("2d").putImageData(image, 0, 0);
+  return { type: "image", box, png: canvas.toDataURL().split(",")[1] };
+}
+
+/** In the slice's values, the y index varies fastest. */
+export function buildMapScene(size, slice, earlierSlice, style, captions) {
+  const [xEdges, yEdges] = [slice.x, slice.y].map(getEdges);
+  const listWidths = (edges) => edges.slice(1).map((edge, index) => edge - edges[index]);
+  const binAreas =
+    style.isPerWidth && listWidths(xEdges).flatMap((width) => listWidths(yEdges).map((height) => width * height));
+  const [{ values, flow }] = selectContents(slice, style, binAreas);
+  const isPainted = (value) => (style.isLog ? value > 0 : style.isProfile ? Number.isFinite(value) : Boolean(value));
+  const colorAxis = { domain: computeExtent(values.filter(isPainted), style.isLog), isLog: style.isLog };
+  const levels = createScale(colorAxis, [0, 255]);
+  const getColor = (value) => PALETTE[Math.round(levels.toPixel(value))];
+  const colors = values.map((value) => (isPainted(value) ? getColor(value) : 0));
+
+  const flowCaptions = flow?.some(Boolean) ? [`Outside the axes: ${formatValue(flow[0] + flow[1], 4)}.`] : [];
+  const annotations = drawAnnotations(size, [], [...captions, ...flowCaptions]);
+  const buildAxis = (axis, edges, zoom) => ({
+    ...axis,
+    domain: zoom ?? getFullDomain(edges),
+    isLog: axis.is_log,
+    share: 1,
+  });
+  const area = { ...annotations, right: size.width - COLOR_BAR_SPACE };
+  const frame = drawPanels(area, buildAxis(slice.x, xEdges, style.zoom?.x), [
+    buildAxis(slice.y, yEdges, style.zoom?.y),
+  ]);
+  const [panel] = frame.panels;
+  const getIndex = (column, row) => (column < 0 || row < 0 ? -1 : column * (yEdges.length - 1) + row);
+  const map = paintImage(
+    panel.box,
+    (pixel) => findBin(xEdges, panel.x.toValue(pixel)),
+    (pixel) => findBin(yEdges, panel.y.toValue(pixel)),
+    (column, row) => colors[getIndex(column, row)],
+  );
+  const bar = { ...panel.box, left: area.right + 10, right: area.right + 22 };
+  const barScale = createScale(colorAxis, [bar.bottom, bar.top]);
+  const barShapes = [
+    paintImage(bar, Number, barScale.toValue, (_, value) => getColor(value)),
+    ...drawVerticalAxis(listTicks(colorAxis, (bar.bottom - bar.top) / 36), barScale, bar.right, 1),
+  ];
+  const describePoint = (x, y) => {
+    const [column, row] = [findBin(xEdges, x), findBin(yEdges, y)];
+    if (getIndex(column, row) < 0) return "";
+    return `${formatBin(slice.x, column)} × ${formatBin(slice.y, row)}: ${formatValue(values[getIndex(column, row)])}`;
   };
+  const shapes = [map, ...barShapes, ...frame.shapes, ...annotations.shapes];
+  return { ...size, shapes, legendBoxes: [], panel, describePoint, zoomsY: true };
 }

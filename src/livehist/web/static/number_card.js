@@ -1,7 +1,8 @@
 // The numbers of one dict, with a column per data set. A non-increasing column is shown as a cut flow.
 
-import { createBar, createCard, createElement, createNotice, createTable } from "./dom.js";
+import { createBar, createCard, createElement, createNotice, createTable, patchChildren } from "./dom.js";
 import { formatPercent } from "./format.js";
+import { describeCoverage } from "./query_summary.js";
 
 function isCutFlow(values) {
   const isNonIncreasing = values.every((value, index) => value >= 0 && (index === 0 || value <= values[index - 1]));
@@ -18,10 +19,11 @@ function createNumberCells({ values, texts }, hasEfficiencies) {
 
 export class NumberCard {
   #container = createElement("div.lh-scroll");
+  #caption = createElement("small");
   #plot;
 
   constructor(plot) {
-    this.element = createCard(plot.title, this.#container);
+    this.element = createCard(plot.title, this.#container, this.#caption);
   }
 
   getRequest() {
@@ -32,11 +34,13 @@ export class NumberCard {
     this.#plot = plot;
   }
 
-  setSlice({ error, rows, columns }) {
-    if (error) return this.#container.replaceChildren(createNotice("info", error));
+  render({ slice, summary, isExact }) {
+    if (slice.error) return patchChildren(this.#container, [createNotice("info", slice.error)]);
+    const columns = slice.columns.map((column) => ({ ...column, ...(isExact ? {} : column.scaled) }));
+    this.#caption.textContent = describeCoverage(summary, slice.columns, isExact);
     const hasEfficiencies = !this.#plot.is_top_level && columns.every(({ values }) => isCutFlow(values));
     const cellsByColumn = columns.map((column) => createNumberCells(column, hasEfficiencies));
-    const tableRows = rows.map((label, index) => [label, ...cellsByColumn.map((cells) => cells[index])]);
-    this.#container.replaceChildren(createTable(["", ...columns.map(({ label }) => label)], tableRows));
+    const tableRows = slice.rows.map((label, index) => [label, ...cellsByColumn.map((cells) => cells[index])]);
+    patchChildren(this.#container, [createTable(["", ...columns.map(({ label }) => label)], tableRows)]);
   }
 }

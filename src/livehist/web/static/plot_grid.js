@@ -1,94 +1,114 @@
-// The cards of a query's plots. Only the cards in the viewport are subscribed to.
+// The cards of a query's plots. Only the cards in the viewport are drawn and subscribed to.
 
-import { areEqual, createElement } from "./dom.js";
+import { createElement } from "./dom.js";
+import { matchesSearch } from "./format.js";
 import { HistogramCard } from "./histogram_card.js";
 import { NumberCard } from "./number_card.js";
 
+function indexSlices(view) {
+  return view && { ...view, sliceByRequest: new Map(view.slices.map((item) => [JSON.stringify(item.request), item])) };
+}
+
 export class PlotGrid {
   element = createElement("div.lh-grid");
-  #cardsById = new Map();
-  #visibilityByElement = new WeakMap();
-  #observer = new IntersectionObserver((entries) => this.#updateVisibility(entries));
-  #view = { summary: {}, slices: [] };
-  #contentKeyByCard = new WeakMap();
-  #subscribedRequests;
+  #entriesById = new Map(); // Each has `card`, `plot`, `isVisible`, the last `contents` and their `renderedKey`.
+  #visibilityObserver = new IntersectionObserver((changes) => this.#updateVisibility(changes));
+  #sizeObserver = new ResizeObserver(() => requestAnimationFrame(() => this.updateCards()));
+  #view;
+  #earlierView;
+  #settings;
   #subscribe;
+  #exportPdf;
 
-  constructor(subscribe) {
+  constructor(settings, subscribe, exportPdf) {
+    this.#settings = settings;
     this.#subscribe = subscribe;
+    this.#exportPdf = exportPdf;
+    this.#sizeObserver.observe(this.element);
   }
 
   setPlots(plots) {
     const ids = new Set(plots.map((plot) => plot.id));
-    for (const id of this.#cardsById.keys()) if (!ids.has(id)) this.#removeCard(id);
+    for (const id of this.#entriesById.keys()) if (!ids.has(id)) this.#removeCard(id);
     plots.forEach((plot, index) => {
-      const card = this.#cardsById.get(plot.id) ?? this.#addCard(plot);
+      const { card } = Object.assign(this.#entriesById.get(plot.id) ?? this.#addCard(plot), { plot });
       card.setPlot(plot);
       const currentElement = this.element.children[index] ?? null;
       if (currentElement !== card.element) this.element.insertBefore(card.element, currentElement);
     });
-    this.#updateCards();
+    this.updateCards();
   }
 
   setView(view) {
-    this.#view = view;
-    this.#updateCards();
+    this.#view = indexSlices(view);
+    this.updateCards();
+  }
+
+  setEarlierView(view) {
+    this.#earlierView = indexSlices(view);
+    this.updateCards();
   }
 
   destroy() {
-    for (const id of this.#cardsById.keys()) this.#removeCard(id);
+    this.#visibilityObserver.disconnect();
+    this.#sizeObserver.disconnect();
   }
 
-  #addCard(plot) {
-    const onRequestChange = () => this.#updateCards();
-    const card = plot.kind === "histogram" ? new HistogramCard(plot, onRequestChange) : new NumberCard(plot);
-    this.#cardsById.set(plot.id, card);
-    this.#observer.observe(card.element);
-    return card;
-  }
-
-  #removeCard(id) {
-    const card = this.#cardsById.get(id);
-    this.#cardsById.delete(id);
-    this.#observer.unobserve(card.element);
-    card.element.remove();
-    card.destroy?.();
-  }
-
-  #getContentKey(card) {
-    return JSON.stringify([this.#view.summary.sequence, card.getRequest()]);
-  }
-
-  #isCurrent(card) {
-    return this.#contentKeyByCard.get(card) === this.#getContentKey(card);
+  updateCards() {
+    const { search, large } = this.#settings.values;
+    const entries = [...this.#entriesById.values()];
+    const isLarge = this.element.classList.toggle("lh-large", this.#entriesById.has(large));
+    for (const { card, plot } of entries) {
+      const texts = [plot.title, ...plot.axes.map((axis) => axis.label)];
+      card.element.toggleAttribute("hidden", isLarge ? plot.id !== large : !matchesSearch(texts, search));
+    }
+    for (const entry of entries) this.#updateCard(entry);
+    const listRequests = (isListed) => entries.filter(isListed).map(({ card }) => card.getRequest());
+    this.#subscribe(
+      listRequests((entry) => entry.isVisible),
+      listRequests((entry) => entry.plot.id in this.#settings.values),
+    );
   }
 
   /** A card is dimmed unless its contents match its controls and the view in the header. */
-  #updateCards() {
-    for (const card of this.#cardsById.values()) {
-      const slice = this.#view.slices.find(({ request }) => areEqual(request, card.getRequest()));
-      if (slice && !this.#isCurrent(card)) {
-        card.setSlice(slice);
-        this.#contentKeyByCard.set(card, this.#getContentKey(card));
-      }
-      card.element.ariaBusy = !this.#isCurrent(card);
+  #updateCard(entry) {
+    const { card, plot } = entry;
+    const { isExact, compare, large, [plot.id]: plotSettings } = this.#settings.values;
+    const request = JSON.stringify(card.getRequest());
+    const slice = this.#view?.sliceByRequest.get(request);
+    if (slice) entry.contents = { slice, summary: this.#view.summary, request };
+    const { summary, request: shownRequest } = entry.contents ?? {};
+    if (entry.isVisible && summary) {
+      const earlierView = compare && this.#earlierView?.summary.id === compare ? this.#earlierView : null;
+      const earlier = earlierView && { summary: earlierView.summary, slice: earlierView.sliceByRequest.get(request) };
+      const earlierKey = earlier && [compare, earlier.summary.sequence, Boolean(earlier.slice)];
+      const layout = [large, card.element.clientWidth];
+      const key = JSON.stringify([summary.sequence, shownRequest, earlierKey, isExact, plotSettings, layout]);
+      if (key !== entry.renderedKey) card.render({ ...entry.contents, earlier, isExact });
+      entry.renderedKey = key;
     }
-    this.#updateSubscription();
+    const isCurrent = entry.isVisible && shownRequest === request && summary.sequence === this.#view.summary.sequence;
+    if (card.element.ariaBusy !== String(!isCurrent)) card.element.ariaBusy = !isCurrent;
   }
 
-  #updateVisibility(entries) {
-    for (const entry of entries) this.#visibilityByElement.set(entry.target, entry.isIntersecting);
-    this.#updateSubscription();
+  #addCard(plot) {
+    const card = new (plot.kind === "histogram" ? HistogramCard : NumberCard)(plot, this.#settings, this.#exportPdf);
+    card.element.dataset.key = plot.id;
+    this.#visibilityObserver.observe(card.element);
+    return this.#entriesById.set(plot.id, { card }).get(plot.id);
   }
 
-  #updateSubscription() {
-    const cards = [...this.#cardsById.values()];
-    if (!cards.some((card) => this.#visibilityByElement.has(card.element))) return;
-    const requests = cards
-      .filter((card) => this.#visibilityByElement.get(card.element))
-      .filter((card) => !(this.#view.summary.is_final && this.#isCurrent(card)))
-      .map((card) => card.getRequest());
-    if (!areEqual(requests, this.#subscribedRequests)) this.#subscribe(requests);
-    this.#subscribedRequests = requests;
+  #removeCard(id) {
+    const { element } = this.#entriesById.get(id).card;
+    this.#entriesById.delete(id);
+    this.#visibilityObserver.unobserve(element);
+    element.remove();
+  }
+
+  #updateVisibility(changes) {
+    for (const { target, isIntersecting } of changes) {
+      Object.assign(this.#entriesById.get(target.dataset.key) ?? {}, { isVisible: isIntersecting });
+    }
+    this.updateCards();
   }
 }

@@ -1,62 +1,76 @@
 // The live page of one query, in a browser tab or a notebook cell.
 
 import {
+  areEqual,
   createBadge,
   createBar,
   createCard,
+  createCheckbox,
   createElement,
   createNotice,
-  createRenderer,
-  downloadJson,
+  createSearchInput,
+  createSelect,
+  downloadFile,
+  patchChildren,
 } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { formatDuration, formatTime } from "./format.js";
 import { PlotGrid } from "./plot_grid.js";
 import { buildDatasetTable, buildSiteTable, buildStatistics, buildStatusNotices } from "./query_summary.js";
 
 export class QueryPage {
   #viewerId = Math.random().toString(36).slice(2);
-  #grid = new PlotGrid((requests) => this.#subscribe(requests));
+  #title = createElement("div.lh-title", {}, "Connecting…");
   #progressBar = createBar(0);
   #statistics = createElement("div.lh-statistics");
-  #stallNotice = createNotice("warning");
   #errorNotice = createNotice("error");
-  #unplottedNote = createElement("p.lh-note");
-  #timer = setInterval(() => this.#renderProgress(), 1000);
+  #notices = createElement("div.lh-notices");
+  #supersededText = createElement("span");
+  #supersededNotice = createNotice(
+    "warning",
+    this.#supersededText,
+    this.#createControlButton("Stop earlier runs", "stop_superseded", "End them and keep their partial results"),
+  );
   #controlButtons = [
     this.#createControlButton("Stop", "stop", "End the query and keep the partial result"),
     this.#createControlButton("Cancel", "cancel", "End the query and discard its result"),
   ];
+  #comparison = createElement("span");
+  #unplottedNote = createElement("p.lh-note");
+  #datasetTable = createElement("div.lh-scroll");
+  #siteTable = createElement("div.lh-scroll");
   #send;
-  #renderers;
+  #settings;
+  #grid;
+  #subscription;
   #summary;
+  #diagnostics;
+  #ranges;
   #committedAt;
+  #outage = "";
 
   /** `send(command)` delivers a command to the Python back end, whose messages go to `receive`. */
-  constructor(root, send) {
-    this.#send = send;
-    const tags = ["div.lh-title", "div.lh-notices", "div.lh-scroll", "div.lh-scroll"];
-    const [title, notices, datasets, sites] = tags.map((tag) => createElement(tag));
-    this.#renderers = {
-      title: createRenderer(title, ([name, status, details]) => [
-        createElement("h1", {}, name),
-        createBadge(status),
-        createElement("small", {}, details),
-      ]),
-      notices: createRenderer(notices, buildStatusNotices),
-      datasets: createRenderer(datasets, buildDatasetTable),
-      sites: createRenderer(sites, buildSiteTable),
-    };
-    title.append("Connecting…");
-    const requestRanges = () => send({ type: "get_ranges", viewer_id: this.#viewerId });
-    const downloadButton = createElement("button", { onclick: requestRanges }, "Download ranges");
-    const header = createElement("header", {}, title, downloadButton, this.#controlButtons);
-    const coverage = [createCard("Coverage by data set", datasets), createCard("Coverage by site", sites)];
+  constructor(root, send, settings) {
+    this.#send = (command) => send({ ...command, viewer_id: this.#viewerId });
+    this.#settings = settings;
+    const exportPdf = (name, scene) => this.#send({ type: "export_pdf", name, scene });
+    this.#grid = new PlotGrid(settings, (...requests) => this.#subscribe(...requests), exportPdf);
+    settings.onChange = () => this.#grid.updateCards();
+    for (const element of [this.#supersededNotice, ...this.#controlButtons]) element.hidden = true;
+    const downloadButton = createElement("button", { onclick: () => this.#downloadRanges() }, "Download ranges");
+    const header = createElement("header", {}, this.#title, downloadButton, this.#controlButtons);
+    const setScaled = (isScaled) => settings.update({ isExact: !isScaled || undefined });
+    const scaleToggle = createCheckbox("scale to whole data sets", !settings.values.isExact, setScaled);
+    const coverage = [
+      createCard("Coverage by data set", this.#datasetTable),
+      createCard("Coverage by site", this.#siteTable),
+    ];
     root.classList.add("livehist");
     root.append(
       createElement("section.lh-card.lh-summary", {}, header, this.#progressBar, this.#statistics),
       this.#errorNotice,
-      this.#stallNotice,
-      notices,
+      this.#notices,
+      this.#supersededNotice,
+      createElement("div.lh-toolbar", {}, createSearchInput("Search plots", settings), scaleToggle, this.#comparison),
       this.#grid.element,
       this.#unplottedNote,
       createElement("div.lh-grid", {}, coverage),
@@ -64,59 +78,96 @@ export class QueryPage {
   }
 
   receive(topic, message) {
-    if (topic === "error") {
-      this.#errorNotice.textContent = message;
-    } else if (topic === "catalog") {
+    if (topic === "error") this.#errorNotice.textContent = message;
+    if (topic === "heartbeat") this.#outage = message;
+    if (topic === "diagnostics") this.#diagnostics = message;
+    if (topic === "ranges") this.#ranges = message;
+    if (topic === "queries") this.#renderComparison(message);
+    if (topic === "overlay") this.#grid.setEarlierView(message);
+    if (topic === "view") this.#setView(message);
+    if (topic === "catalog") {
       this.#grid.setPlots(message.plots);
       this.#unplottedNote.textContent = message.note;
-    } else if (topic === "view") {
-      this.#setSummary(message.summary);
-      this.#grid.setView(message);
-    } else if (topic === "ranges" && message.viewer_id === this.#viewerId) {
-      downloadJson(`${message.ranges.query_id}-view-${message.ranges.sequence}-ranges.json`, message.ranges);
     }
+    if (topic === "download" && message.viewer_id === this.#viewerId) this.#saveFile(message);
+    if (this.#summary) this.#renderSummary();
+    else if (topic === "heartbeat") patchChildren(this.#notices, [createNotice("error", this.#outage)]);
   }
 
   destroy() {
-    clearInterval(this.#timer);
     this.#grid.destroy();
-    this.#subscribe([]);
+    this.#subscribe([], []);
   }
 
-  #subscribe(requests) {
-    this.#send({ type: "subscribe", viewer_id: this.#viewerId, requests });
+  #subscribe(requests, changedRequests) {
+    const overlayId = this.#settings.values.compare ?? null;
+    const command = { type: "subscribe", requests, changed_requests: changedRequests, overlay_id: overlayId };
+    if (!areEqual(command, this.#subscription)) this.#send(command);
+    this.#subscription = command;
+  }
+
+  #saveFile({ name, content }) {
+    downloadFile(
+      name,
+      Uint8Array.from(atob(content), (character) => character.charCodeAt(0)),
+    );
+  }
+
+  #downloadRanges() {
+    if (this.#ranges) this.#saveFile(this.#ranges);
+    else this.#send({ type: "get_ranges" });
   }
 
   #createControlButton(text, action, title) {
     const onclick = () => {
-      if (action === "stop" || confirm(`${title}?`)) this.#send({ type: "control", action });
+      if (action !== "cancel" || confirm(`${title}?`)) this.#send({ type: "control", action });
     };
-    return createElement(`button.lh-${action}`, { title, onclick, hidden: true }, text);
+    return createElement(`button.lh-${action}`, { title, onclick }, text);
   }
 
-  #setSummary(summary) {
+  #setView(view) {
     // Only the first view's age depends on the master's clock; later views are timed from their arrival.
-    if (summary.sequence !== this.#summary?.sequence || summary.status !== this.#summary.status) {
-      this.#committedAt = performance.now() - (this.#summary ? 0 : 1000 * summary.age_seconds);
+    if (view.summary.sequence !== this.#summary?.sequence) {
+      this.#committedAt = performance.now() - (this.#summary ? 0 : 1000 * view.summary.age_seconds);
     }
-    this.#summary = summary;
-    const { id, name, user, status, error, queue_position, missing } = summary;
-    this.#renderers.title([name || id, status, `${id} · ${user}`]);
-    this.#renderers.notices({ status, error, queue_position, missing });
-    this.#renderers.datasets(summary.datasets);
-    this.#renderers.sites(summary.sites);
-    for (const button of this.#controlButtons) button.hidden = summary.is_final;
-    this.#progressBar.value = summary.total_event_count ? summary.event_count / summary.total_event_count : 1;
-    this.#renderProgress();
+    this.#summary = view.summary;
+    this.#grid.setView(view);
   }
 
-  #renderProgress() {
+  #renderComparison(queries) {
+    const { compare } = this.#settings.values;
+    const describe = (query) => [query.name, query.source, formatTime(query.submitted_at), query.id].filter(Boolean);
+    const options = [[null, "none"], ...queries.map((query) => [query.id, describe(query).join(" · ")])];
+    if (compare && !queries.some((query) => query.id === compare)) options.push([compare, compare]);
+    const onChange = (id) => this.#settings.update({ compare: id ?? undefined });
+    this.#comparison.replaceChildren(createSelect("compare with", options, compare ?? null, onChange));
+  }
+
+  #renderSummary() {
     const summary = this.#summary;
-    if (!summary) return;
+    const isLive = !summary.is_final && !this.#outage;
+    const diagnostics = isLive ? this.#diagnostics : null;
     const ageSeconds = (performance.now() - this.#committedAt) / 1000;
-    const isStalled = summary.status === "running" && ageSeconds > summary.stall_timeout;
+    const isBlocked = diagnostics?.unreadable.range_count > 0;
+    const isStalled = summary.status === "running" && (!isLive || ageSeconds > summary.stall_timeout);
     const stallText = `Updates have stalled: no new view for ${formatDuration(ageSeconds)}.`;
-    this.#stallNotice.textContent = isStalled ? `${stallText} The plots remain exact for the covered events.` : "";
-    this.#statistics.replaceChildren(...buildStatistics(summary, isStalled));
+    patchChildren(this.#title, [
+      createElement("h1", {}, summary.name || summary.id),
+      createBadge(isLive || summary.is_final ? summary.status : "disconnected"),
+      createElement("small", {}, [summary.id, summary.user, summary.source].filter(Boolean).join(" · ")),
+    ]);
+    patchChildren(this.#notices, [
+      createNotice(summary.is_final ? "info" : "error", this.#outage),
+      createNotice("warning", isLive && isStalled ? stallText : ""),
+      ...buildStatusNotices(summary, diagnostics),
+    ]);
+    patchChildren(this.#statistics, buildStatistics(summary, isStalled, isBlocked));
+    patchChildren(this.#datasetTable, [buildDatasetTable(summary.datasets)]);
+    patchChildren(this.#siteTable, [buildSiteTable(summary.sites)]);
+    const supersededIds = diagnostics?.superseded_ids ?? [];
+    this.#supersededNotice.hidden = !supersededIds.length;
+    this.#supersededText.textContent = `Earlier runs of this analysis share your slots: ${supersededIds.join(", ")}. `;
+    for (const button of this.#controlButtons) button.hidden = !isLive;
+    this.#progressBar.value = summary.total_event_count ? summary.event_count / summary.total_event_count : 1;
   }
 }

@@ -3,7 +3,19 @@
 import { createBar, createElement, createNotice, createTable } from "./dom.js";
 import { formatCompact, formatCount, formatDuration, formatPercent } from "./format.js";
 
-export function buildStatistics(summary, isStalled) {
+/** Return the caption of a plot or table whose series or columns are `parts`. */
+export function describeCoverage(summary, parts, isExact) {
+  const totalCount = summary.datasets.reduce((sum, [, , size]) => sum + size, 0);
+  if (summary.event_count === totalCount) return `All ${formatCount(totalCount)} events.`;
+  const coverage = `${formatPercent(summary.event_count, totalCount)} of ${formatCount(totalCount)} events`;
+  const absentNames = summary.datasets.filter(([, count, size]) => size && !count).map(([name]) => name);
+  const absence = absentNames.length ? ` No events of ${absentNames.join(", ")}.` : "";
+  const isScaled = !isExact && parts.some((part) => part.scaled);
+  return (isScaled ? `Estimate: scaled to the whole data sets from ${coverage}.` : `Unscaled: ${coverage}.`) + absence;
+}
+
+/** The time left is unknown while the query is stalled, or `isBlocked` by unreadable events. */
+export function buildStatistics(summary, isStalled, isBlocked) {
   const { event_count: eventCount, total_event_count: totalCount } = summary;
   const rate = isStalled ? null : summary.events_per_second;
   const statistics = [
@@ -12,34 +24,41 @@ export function buildStatistics(summary, isStalled) {
     ["Rate", rate ? `${formatCompact(rate)} events/s` : "–"],
     ["Elapsed", formatDuration(summary.elapsed_seconds)],
   ];
-  if (!summary.is_final) statistics.push(["Time left", rate ? formatDuration((totalCount - eventCount) / rate) : "–"]);
+  const timeLeft = rate && !isBlocked ? formatDuration((totalCount - eventCount) / rate) : "–";
+  if (!summary.is_final) statistics.push(["Time left", timeLeft]);
   return statistics.map(([name, text]) =>
     createElement("div", {}, createElement("small", {}, name), createElement("strong", {}, text)),
   );
 }
 
-export function buildStatusNotices({ status, error, queue_position: queuePosition, missing }) {
+/** `diagnostics` describes a query that has not ended. */
+export function buildStatusNotices({ status, error, missing, unavailable_timeout: timeout }, diagnostics) {
   const notices = [];
   if (status === "queued") {
-    notices.push(createNotice("info", queuePosition ? `Queued at position ${queuePosition}.` : "Queued."));
+    const position = diagnostics?.queue_position;
+    notices.push(createNotice("info", position ? `Queued at position ${position}.` : "Queued."));
   } else if (status === "cancelled") {
     notices.push(createNotice("info", "The query was cancelled, so it has no result."));
   }
-  if (error) notices.push(createNotice("error", "The query failed.", createElement("pre", {}, error)));
-  if (missing.range_count) notices.push(createMissingNotice(missing, status === "incomplete"));
+  if (error) notices.push(createNotice("error", `The query is ${status}.`, createElement("pre", {}, error)));
+  if (missing.range_count) notices.push(createRangesNotice(missing, "are missing from this view."));
+  if (diagnostics?.unreadable.range_count) {
+    const text = `cannot be read. The query waits for them for ${formatDuration(timeout)}, and then ends incomplete.`;
+    notices.push(createRangesNotice(diagnostics.unreadable, text));
+  }
   return notices;
 }
 
-function createMissingNotice({ event_count: eventCount, range_count: rangeCount, ranges }, open) {
+function createRangesNotice({ event_count: eventCount, range_count: rangeCount, ranges }, predicate) {
   const rows = ranges.map(([dataset, file, start, stop, reason]) => [dataset, file, `[${start}, ${stop})`, reason]);
-  const caption = rangeCount > rows.length ? `: the first ${rows.length}; the download lists all` : "";
+  const caption = rangeCount > rows.length ? `: the first ${rows.length}` : "";
   return createNotice(
     "warning",
-    createElement("strong", {}, `${formatCount(eventCount)} events are missing from this view.`),
+    createElement("strong", {}, `${formatCount(eventCount)} events ${predicate}`),
     createElement(
       "details",
-      { open },
-      createElement("summary", {}, `Missing ranges (${formatCount(rangeCount)})${caption}`),
+      { open: true },
+      createElement("summary", {}, `Ranges (${formatCount(rangeCount)})${caption}`),
       createElement("div.lh-scroll", {}, createTable(["Data set", "File", "Entries", "Reason"], rows)),
     ),
   );

@@ -1,149 +1,156 @@
-// 1D histograms with errors, overlaid or stacked.
+// The scene of a 1D histogram, with an optional ratio panel.
 
-import { AXIS_STYLE, buildAxisOptions, createChart, findBin, getEdges } from "./chart.js";
-import { createElement } from "./dom.js";
-import { formatBin, formatCompact, formatValue } from "./format.js";
+import { formatBin, formatValue } from "./format.js";
+import { drawAnnotations, drawPanels } from "./frame.js";
+import { assignMarks, buildLayers, selectContents } from "./layers.js";
+import { computeExtent, findBin, getEdges, getFullDomain } from "./scales.js";
+import { TEXT_COLOR, createPath, listCorners } from "./scene.js";
 
-// Petroff's ten colours, which remain distinct under colour-vision deficiency.
-const SERIES_COLORS = "#3f90da #ffa90e #bd1f01 #94a4a2 #832db6 #a96b59 #e76300 #b9ac70 #717581 #92dadd".split(" ");
-const DATA_COLOR = "#111827";
-const ERROR_BAND_COLOR = "#11182738";
+const MAX_RATIO_DEVIATION = 1.5;
+const STYLE_BY_MARK = {
+  area: (color) => ({ fill: color }),
+  band: (color) => ({ fill: color, opacity: 0.22 }),
+  points: (color) => ({ fill: color }),
+  steps: (color) => ({ stroke: color, width: 1.5 }),
+  dashes: (color) => ({ stroke: color, width: 1.5, dash: 4 }),
+};
 
-function getSeriesColor(allSeries, series, isStacked) {
-  const isDataBlack = isStacked || allSeries.filter((other) => other.is_data).length === 1;
-  const index = allSeries.filter((other) => !(other.is_data && isDataBlack)).indexOf(series);
-  return index < 0 ? DATA_COLOR : SERIES_COLORS[index % SERIES_COLORS.length];
+function listCirclePoints(x, y) {
+  return Array.from({ length: 13 }, (_, index) => (index * Math.PI) / 6).map((angle) => [
+    x + 2.6 * Math.cos(angle),
+    y + 2.6 * Math.sin(angle),
+  ]);
 }
 
-/** Return the running sums of `layers`, the total first. Errors add in quadrature. */
-function accumulateLayers(layers) {
-  const sums = [];
-  for (const layer of layers) {
-    const [previous] = sums;
-    const values = layer.values.map((value, index) => {
-      const base = previous ? previous.values[index] : 0;
-      return value === null || base === null ? null : value + base;
-    });
-    const errors = previous
-      ? previous.errors && layer.errors?.map((error, index) => Math.hypot(error, previous.errors[index]))
-      : layer.errors;
-    sums.unshift({ ...layer, values, errors });
-  }
-  return sums;
-}
-
-/** Return the layers in drawing order. A stack excludes measured data, whose sum is drawn as points. */
-function buildLayers(allSeries, { isStacked, hiddenLabels }) {
-  const layers = allSeries
-    .filter((series) => !hiddenLabels.includes(series.label))
-    .map((series) => ({ ...series, color: getSeriesColor(allSeries, series, isStacked) }));
-  if (!isStacked) return layers;
-  const stack = accumulateLayers(layers.filter((layer) => !layer.is_data));
-  return [
-    ...stack.map((layer, index) => ({ ...layer, isStacked, errors: index === 0 ? layer.errors : null })),
-    ...accumulateLayers(layers.filter((layer) => layer.is_data)).slice(0, 1),
-  ];
-}
-
-function computeValueRange(layers, [firstEdgeIndex, lastEdgeIndex], isLog) {
-  let minimum = Infinity;
-  let maximum = -Infinity;
-  for (const { values, errors } of layers) {
-    values.forEach((value, index) => {
-      if (value === null || (isLog && value <= 0)) return;
-      if (index < firstEdgeIndex - 1 || index > lastEdgeIndex) return;
-      const error = errors?.[index] ?? 0;
-      minimum = Math.min(minimum, isLog ? value : value - error);
-      maximum = Math.max(maximum, value + error);
-    });
-  }
-  if (isLog) return maximum > 0 ? [Math.max(minimum / 3, maximum * 1e-15), maximum * 4] : [0.1, 10];
-  return [Math.min(0, minimum * 1.08), maximum > 0 ? maximum * 1.08 : 1];
-}
-
-function buildValueAxisOptions(isLog) {
-  const options = { ...AXIS_STYLE, size: 52, values: (chart, ticks) => ticks.map(formatCompact) };
-  const listDecades = (chart, axisIndex, minimum, maximum) => {
-    const [lower, upper] = [Math.ceil(Math.log10(minimum)), Math.floor(Math.log10(maximum))];
-    return Array.from({ length: upper - lower + 1 }, (_, index) => 10 ** (lower + index));
+function createLegendEntry({ label, color, mark }, isHidden) {
+  const drawSymbol = (x, y) => {
+    const style = STYLE_BY_MARK[mark](color);
+    const square = listCorners({ left: x - 6, right: x + 6, top: y - 5, bottom: y + 5 });
+    return createPath(
+      [
+        mark === "points"
+          ? listCirclePoints(x, y)
+          : style.fill
+            ? square
+            : [
+                [x - 6, y],
+                [x + 6, y],
+              ],
+      ],
+      style,
+    );
   };
-  return isLog ? { ...options, splits: listDecades, filter: (chart, ticks) => ticks } : options;
+  return { label, isHidden, drawSymbol };
 }
 
-function drawErrors(chart, edges, layer) {
-  const context = chart.ctx;
-  const pixelRatio = uPlot.pxRatio;
-  const { min: minimum, distr: distribution } = chart.scales.y;
-  const getY = (value) => chart.valToPos(distribution === 3 ? Math.max(value, minimum / 10) : value, "y", true);
-  context.fillStyle = layer.isStacked ? ERROR_BAND_COLOR : layer.color;
-  layer.values.forEach((value, index) => {
-    const error = layer.errors?.[index] ?? 0;
-    if (value === null || (value === 0 && error === 0)) return;
-    const [left, right] = [edges[index], edges[index + 1]].map((edge) => chart.valToPos(edge, "x", true));
-    const center = (left + right) / 2;
-    const width = layer.isStacked ? right - left : 1.2 * pixelRatio;
-    context.fillRect(center - width / 2, getY(value + error), width, getY(value - error) - getY(value + error));
-    if (layer.is_data) {
-      context.beginPath();
-      context.arc(center, getY(value), 2.5 * pixelRatio, 0, 2 * Math.PI);
-      context.fill();
-    }
+function drawLayer({ values, errors, mark, color }, edges, indexes, { box, x, y }) {
+  const bins = indexes
+    .filter((index) => Number.isFinite(values[index]))
+    .map((index) => {
+      const [value, error] = [values[index], errors?.[index] || 0];
+      const [left, right] = [edges[index], edges[index + 1]].map(x.toPixel);
+      const [level, top, bottom] = [value, value + error, value - error].map(y.toPixel);
+      return { index, left, right, level, top, bottom, center: (left + right) / 2 };
+    });
+  const style = { ...STYLE_BY_MARK[mark](color), clip: box };
+  if (mark === "band") return [createPath(bins.map(listCorners), style)];
+  const barLines = bins.map(({ center, top, bottom }) => [
+    [center, top],
+    [center, bottom],
+  ]);
+  const errorBars = createPath(barLines, { stroke: color, clip: box });
+  if (mark === "points")
+    return [
+      errorBars,
+      createPath(
+        bins.map((bin) => listCirclePoints(bin.center, bin.level)),
+        style,
+      ),
+    ];
+  const lines = [];
+  bins.forEach(({ index, left, right, level }, position) => {
+    if (bins[position - 1]?.index !== index - 1) lines.push([]);
+    lines.at(-1).push([left, level], [right, level]);
   });
+  const closeLine = (line) => [[line[0][0], y.toPixel(0)], ...line, [line.at(-1)[0], y.toPixel(0)]];
+  return [createPath(mark === "area" ? lines.map(closeLine) : lines, style), ...(mark === "steps" ? [errorBars] : [])];
 }
 
-function buildSeriesOptions(layer, layerCount) {
-  return {
-    stroke: layer.color,
-    width: layer.isStacked ? 0 : 1.5,
-    fill: layer.isStacked ? layer.color : layerCount === 1 ? `${layer.color}26` : undefined,
-    points: { show: false },
-    paths: layer.is_data ? () => null : uPlot.paths.stepped({ align: 1, alignGaps: 1 }),
+function listValues(layers, indexes, errorFactor) {
+  return layers.flatMap(({ values, errors }) =>
+    indexes.map((index) => values[index] + errorFactor * (errors?.[index] || 0)),
+  );
+}
+
+function computeValueDomain(layers, indexes, { isLog, isProfile }) {
+  const limits = [isLog ? 0 : -1, 1].flatMap((errorFactor) => listValues(layers, indexes, errorFactor));
+  const [lower, upper] = computeExtent(isProfile ? limits : [0, ...limits], isLog);
+  if (isLog) return [Math.max(lower / 3, upper * 1e-15), upper * 3];
+  const margin = 0.06 * (upper - lower);
+  return [lower && lower - margin, upper && upper + margin];
+}
+
+function computeRatioDomain(layers, indexes) {
+  const [lower, upper] = computeExtent([0.95, 1.05, ...listValues(layers, indexes, 0)]);
+  const deviation = 1.15 * Math.min(MAX_RATIO_DEVIATION, Math.max(1 - lower, upper - 1));
+  return [Math.max(0, 1 - deviation), 1 + deviation];
+}
+
+function describeFlow(allSeries) {
+  const describeGroup = (name, group) => {
+    const sums = [0, 1].map((side) => group.reduce((sum, series) => sum + (series.flow?.[side] ?? 0), 0));
+    return sums.some(Boolean) ? [`${name} ${formatValue(sums[0], 4)}, overflow ${formatValue(sums[1], 4)}.`] : [];
   };
+  const data = allSeries.filter((series) => series.is_data);
+  const others = allSeries.filter((series) => !series.is_data);
+  return [...describeGroup("Underflow", others), ...describeGroup("Data: underflow", data)];
 }
 
-function createLegendItem(allSeries, series, { isStacked, hiddenLabels }, toggleSeries) {
-  const swatch = createElement(series.is_data ? "i.lh-point" : "i");
-  swatch.style.background = getSeriesColor(allSeries, series, isStacked);
-  const properties = { ariaPressed: !hiddenLabels.includes(series.label), onclick: () => toggleSeries(series.label) };
-  return createElement("button", properties, swatch, series.label);
+function describeBin(axis, allSeries, index) {
+  const contents = allSeries.map(({ label, values, errors }) =>
+    `${label} ${formatValue(values[index])}${errors ? ` ± ${formatValue(errors[index])}` : ""}`.trim(),
+  );
+  return `${formatBin(axis, index)}: ${contents.join(", ")}`;
 }
 
-function describeBin(slice, index) {
-  const contents = slice.series.map(({ label, values, errors }) => {
-    const error = errors ? ` ± ${formatValue(errors[index])}` : "";
-    return `${label} ${formatValue(values[index])}${error}`.trim();
-  });
-  return `${formatBin(slice.x, index)}: ${contents.join(", ")}`;
-}
-
-/** `update` accepts slices that have the axis and the series labels of `slice`. */
-export function createStepChart(elements, slice, style, toggleSeries) {
+export function buildStepScene(size, slice, earlierSlice, style, captions) {
   const edges = getEdges(slice.x);
-  let layers = buildLayers(slice.series, style);
-  const buildData = () => [edges, ...layers.map(({ values }) => [...values, values.at(-1)])];
-  // While uPlot computes the y range, `idxs` already has the visible edges but `scales.x` is stale.
-  const getRange = (chart) => computeValueRange(layers, chart.series[0].idxs, style.isLog);
-  const chart = createChart(
-    {
-      ...elements,
-      scales: { x: { time: false }, y: { distr: style.isLog ? 3 : 1, range: getRange } },
-      axes: [buildAxisOptions(slice.x, { isHorizontal: true }), buildValueAxisOptions(style.isLog)],
-      series: [{}, ...layers.map((layer) => buildSeriesOptions(layer, layers.length))],
-      draw: (chart) => layers.forEach((layer) => drawErrors(chart, edges, layer)),
-      describePoint: (x) => (findBin(edges, x) < 0 ? "" : describeBin(slice, findBin(edges, x))),
-    },
-    buildData(),
+  const binWidths = edges.slice(1).map((edge, index) => edge - edges[index]);
+  const getSeries = (item) => (item ? assignMarks(selectContents(item, style, binWidths), style) : []);
+  const allSeries = getSeries(slice);
+  const { layers, ratio } = buildLayers(allSeries, getSeries(earlierSlice), style);
+  const isHidden = (series) => style.hiddenLabels.includes(series.label);
+  const legend = allSeries
+    .filter((series) => series.label)
+    .map((series) => createLegendEntry(series, isHidden(series)));
+  for (const [mark, label] of [
+    ["band", "uncertainty"],
+    ["dashes", "earlier query"],
+  ]) {
+    if (layers.some((layer) => layer.mark === mark)) legend.push(createLegendEntry({ label, mark, color: TEXT_COLOR }));
+  }
+  const flowCaptions = describeFlow(allSeries.filter((series) => !isHidden(series)));
+  const annotations = drawAnnotations(size, legend, [...captions, ...flowCaptions]);
+
+  const isLog = style.isLogX && edges.at(-2) > 0;
+  const domain = style.zoom?.x && !(isLog && style.zoom.x[0] <= 0) ? style.zoom.x : getFullDomain(edges, isLog);
+  const indexes = [...binWidths.keys()].filter((index) => edges[index + 1] > domain[0] && edges[index] < domain[1]);
+  const hasRatio = style.hasRatio && ratio;
+  const label = style.isProfile ? "Mean" : style.isPerWidth ? "Events / unit" : "Events / bin";
+  const yAxes = [
+    { label, domain: computeValueDomain(layers, indexes, style), isLog: style.isLog, share: hasRatio ? 0.7 : 1 },
+  ];
+  if (hasRatio) yAxes.push({ label: ratio.label, domain: computeRatioDomain(ratio.layers, indexes), share: 0.3 });
+  const frame = drawPanels({ ...annotations, right: size.width - 16 }, { ...slice.x, domain, isLog }, yAxes);
+  const unity = { values: binWidths.map(() => 1), mark: "dashes", color: "#98a2b3" };
+  const contents = frame.panels.flatMap((panel, index) =>
+    (index ? [unity, ...ratio.layers] : layers).flatMap((layer) => drawLayer(layer, edges, indexes, panel)),
   );
   return {
-    legendItems: slice.series
-      .filter((series) => series.label)
-      .map((series) => createLegendItem(slice.series, series, style, toggleSeries)),
-    update(newSlice) {
-      slice = newSlice;
-      layers = buildLayers(slice.series, style);
-      chart.setData(buildData(), false);
-      chart.redraw();
-    },
-    destroy: () => chart.destroy(),
+    ...size,
+    shapes: [...contents, ...frame.shapes, ...annotations.shapes],
+    legendBoxes: annotations.legendBoxes,
+    panel: frame.panels[0],
+    describePoint: (x) => (findBin(edges, x) < 0 ? "" : describeBin(slice.x, allSeries, findBin(edges, x))),
   };
 }

@@ -1,16 +1,36 @@
 // Entry point in Jupyter: connects a page to the anywidget model, which has one JSON trait per retained topic.
 
+import { createElement } from "./dom.js";
 import { QueryPage } from "./query_page.js";
+import { Settings } from "./settings.js";
+
+const HEARTBEAT_TIMEOUT_MS = 4000;
 
 function render({ model, el: root }) {
-  const page = new QueryPage(root, (command) => model.send(JSON.stringify(command)));
-  for (const topic of ["error", "catalog", "view"]) {
+  const settings = new Settings(model.get("settings"), (text) => {
+    model.set("settings", text);
+    model.save_changes();
+  });
+  const page = new QueryPage(root, (command) => model.send(JSON.stringify(command)), settings);
+  for (const topic of ["error", "catalog", "view", "overlay", "queries", "diagnostics"]) {
     const deliverMessage = () => model.get(topic) && page.receive(topic, JSON.parse(model.get(topic)));
     model.on(`change:${topic}`, deliverMessage);
     deliverMessage();
   }
-  model.on("msg:custom", ({ topic, message }) => page.receive(topic, JSON.parse(message)));
-  return () => page.destroy();
+  const outage = `No kernel updates this view. To attach again: livehist.show(client.get_query("${model.get("query_id")}"))`;
+  const startTimer = () => setTimeout(() => page.receive("heartbeat", outage), HEARTBEAT_TIMEOUT_MS);
+  let timer = startTimer();
+  model.on("msg:custom", ({ topic, message }) => {
+    clearTimeout(timer);
+    timer = startTimer();
+    page.receive(topic, JSON.parse(message));
+  });
+  // The image in the cell's next output is for readers who cannot run the widget.
+  root.append(createElement("style", {}, `.${CSS.escape(model.get("image_class"))} { display: none; }`));
+  return () => {
+    clearTimeout(timer);
+    page.destroy();
+  };
 }
 
 export default { render };

@@ -1,0 +1,80 @@
+// What a 1D chart draws for the series of a slice: stacks, points, an earlier query and their ratios.
+// A layer has `values`, `errors`, `color` and a `mark`: "area", "band", "steps", "dashes" or "points".
+
+import { TEXT_COLOR } from "./scene.js";
+
+// Petroff's ten colours, which remain distinct under colour-vision deficiency.
+const SERIES_COLORS = "#3f90da #ffa90e #bd1f01 #94a4a2 #832db6 #a96b59 #e76300 #b9ac70 #717581 #92dadd".split(" ");
+
+/** Return the series of `slice` with the contents that `style` selects. Absent values become NaN. */
+export function selectContents(slice, style, binSizes) {
+  const divide = (values) => values?.map((value, index) => (value ?? NaN) / (style.isPerWidth ? binSizes[index] : 1));
+  return slice.series.map((series) => {
+    const contents = style.isExact ? series : (series.scaled ?? series);
+    return { ...series, values: divide(contents.values), errors: divide(contents.errors), flow: contents.flow };
+  });
+}
+
+/** Errors add in quadrature. */
+function addLayers(left, right) {
+  const errors = left.errors && right.errors?.map((error, index) => Math.hypot(error, left.errors[index]));
+  return { ...right, values: right.values.map((value, index) => value + left.values[index]), errors };
+}
+
+function divideLayers(layer, { values }) {
+  const divide = (value, index) => value / (values[index] || NaN);
+  return { ...layer, values: layer.values.map(divide), errors: layer.errors?.map(divide).map(Math.abs) };
+}
+
+export function assignMarks(allSeries, { isStacked, isProfile }) {
+  const isDataPlain = isStacked || allSeries.filter((series) => series.is_data).length === 1;
+  const coloredSeries = allSeries.filter((series) => !(series.is_data && isDataPlain));
+  return allSeries.map((series) => ({
+    ...series,
+    color: SERIES_COLORS[coloredSeries.indexOf(series) % SERIES_COLORS.length] ?? TEXT_COLOR,
+    mark: series.is_data || isProfile ? "points" : isStacked ? "area" : "steps",
+  }));
+}
+
+/** Return the layers in drawing order: the stack from its top, the total's error band, and the sum of measured data. */
+function stackLayers(allSeries) {
+  const sums = [];
+  for (const series of allSeries.filter((item) => !item.is_data))
+    sums.unshift(sums[0] ? addLayers(sums[0], series) : series);
+  const data = allSeries.filter((series) => series.is_data);
+  return [
+    ...sums.map((layer) => ({ ...layer, label: null })),
+    ...sums.slice(0, 1).map((total) => ({ ...total, label: "total", mark: "band", color: TEXT_COLOR })),
+    ...(data.length ? [{ ...data.reduce(addLayers), label: "data" }] : []),
+  ];
+}
+
+/** The ratio compares with the earlier query if there is one, else data with simulation, else with the first series. */
+function buildRatio(layers, earlierLayers) {
+  const compared = layers.filter((layer) => layer.mark !== "area");
+  const reference = compared.find((layer) => !layer.is_data) ?? compared[0];
+  const findEarlier = (layer) => earlierLayers.find((other) => other.label === layer.label);
+  const pairs = compared
+    .map((layer) => [layer, earlierLayers.length ? findEarlier(layer) : reference])
+    .filter(([layer, other]) => other && layer !== other);
+  if (!pairs.length) return null;
+  const isDataRatio = pairs.every(([layer, other]) => layer.is_data && !other.is_data);
+  return {
+    label: earlierLayers.length ? "This / earlier" : isDataRatio ? "Data / sim." : "Ratio to first",
+    layers: [
+      { ...divideLayers(pairs[0][1], pairs[0][1]), mark: "band", color: TEXT_COLOR },
+      ...pairs.map(([layer, other]) => ({ ...divideLayers(layer, other), mark: layer.mark.replace("band", "steps") })),
+    ],
+  };
+}
+
+/** `earlierSeries` are those of the compared query, or empty. Both have marks. */
+export function buildLayers(allSeries, earlierSeries, { isStacked, hiddenLabels }) {
+  const combine = (items) =>
+    (isStacked ? stackLayers : Array.from)(items.filter(({ label }) => !hiddenLabels.includes(label)));
+  const layers = combine(allSeries);
+  const earlierLayers = combine(earlierSeries)
+    .filter((layer) => layer.mark !== "area")
+    .map((layer) => ({ ...layer, mark: "dashes", color: layer.is_data && isStacked ? "#98a2b3" : layer.color }));
+  return { layers: [...layers, ...earlierLayers], ratio: buildRatio(layers, earlierLayers) };
+}

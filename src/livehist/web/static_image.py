@@ -1,0 +1,87 @@
+"""An image of a page's plots that needs no browser, for notebooks that are read without their kernel."""
+
+import io
+import math
+from typing import Any
+
+import numpy as np
+from matplotlib.figure import Figure
+
+from livehist.export.png_file import escape_text, format_axis
+
+MAX_PANEL_COUNT = 24
+COLUMN_COUNT = 2
+MAX_LEGEND_LENGTH = 12
+MAX_TABLE_ROW_COUNT = 16
+
+Message = dict[str, Any]
+
+
+def _format_axis(plot_axis: Any, axis: Message) -> Any:
+    if axis.get("is_log"):
+        plot_axis.axes.set(**{f"{plot_axis.axis_name}scale": "log"})
+    edges = np.array(axis.get("edges", range(axis["size"] + 1)), float)
+    edges[np.abs(edges) == np.finfo(float).max] *= np.inf
+    return format_axis(plot_axis, axis["label"], edges, axis.get("categories", []))
+
+
+def _draw_series(panel: Any, edges: Any, all_series: list[Message], plot: Message) -> None:
+    baseline = np.zeros(len(edges) - 1)
+    for series in all_series:
+        values, label = np.array(series["values"], float), escape_text(series["label"])
+        errors = series["errors"] and np.array(series["errors"], float)
+        if series["is_data"] or not plot["is_additive"]:
+            panel.errorbar(
+                (edges[:-1] + edges[1:]) / 2, values, errors, fmt=".k" if series["is_data"] else ".", label=label
+            )
+        elif plot["is_stacked"]:
+            panel.stairs(baseline + values, edges, baseline=baseline, fill=True, label=label)
+            baseline = baseline + values
+        else:
+            color = panel.stairs(values, edges, label=label).get_edgecolor()
+            panel.errorbar((edges[:-1] + edges[1:]) / 2, values, errors, fmt="none", color=color, linewidth=0.7)
+    if all_series[0]["label"] and len(all_series) <= MAX_LEGEND_LENGTH:
+        panel.legend(fontsize="small")
+
+
+def _draw_slice(panel: Any, plot: Message, contents: Message, is_partial: bool) -> None:
+    parts = contents.get("series") or contents["columns"]
+    note = (" (scaled estimate)" if "scaled" in parts[0] else " (unscaled)") * is_partial
+    request = contents["request"]
+    selected = [request["dataset"], *(role["category"] for role in request["roles"] if isinstance(role, dict))]
+    panel.set_title(escape_text(", ".join(filter(None, [plot["title"], *selected])) + note), fontsize="medium")
+    parts = [part.get("scaled", part) for part in parts]
+    if "rows" in contents:
+        columns = [["", *contents["rows"]], *([part["label"], *part["texts"]] for part in parts)]
+        rows = [list(map(escape_text, row)) for row in zip(*columns, strict=True)]
+        panel.table(rows[:MAX_TABLE_ROW_COUNT], loc="upper center", edges="horizontal")
+        panel.set_axis_off()
+    elif "y" in contents:
+        edges = [_format_axis(panel.xaxis, contents["x"]), _format_axis(panel.yaxis, contents["y"])]
+        values = np.array(parts[0]["values"], float).reshape(len(edges[0]) - 1, -1)
+        panel.figure.colorbar(panel.pcolormesh(*edges, values.T))
+    else:
+        has_default_series = [role == "series" for role in request["roles"]] == [
+            role == "series" for role in plot["default_roles"]
+        ]
+        style = plot | {"is_stacked": plot["is_stacked"] and has_default_series}
+        _draw_series(panel, _format_axis(panel.xaxis, contents["x"]), parts, style)
+
+
+def describe_view(view: Message) -> str:
+    return "{name} ({id}), {status}: {event_count:,} of {total_event_count:,} events".format(**view["summary"])
+
+
+def encode_image(catalog: Message, view: Message) -> bytes:
+    """Return a PNG image of the first plots of the messages `catalog` and `view`."""
+    slices = {item["request"]["plot_id"]: item for item in view["slices"] if "error" not in item}
+    plots = [plot for plot in catalog["plots"] if plot["id"] in slices][:MAX_PANEL_COUNT]
+    row_count = math.ceil(len(plots) / COLUMN_COUNT)
+    figure = Figure(figsize=(5.5 * COLUMN_COUNT, 0.5 + 3.5 * row_count), layout="constrained")
+    omission = f"; {len(plots)} of {len(catalog['plots'])} plots" * (len(plots) < len(catalog["plots"]))
+    figure.suptitle(escape_text(describe_view(view) + omission))
+    is_partial = any(count < size for _, count, size in view["summary"]["datasets"])
+    for number, plot in enumerate(plots, start=1):
+        _draw_slice(figure.add_subplot(row_count, COLUMN_COUNT, number), plot, slices[plot["id"]], is_partial)
+    figure.savefig(file := io.BytesIO(), format="png", dpi=90)
+    return file.getvalue()

@@ -1,0 +1,120 @@
+"""Publishes the views of one query, with the slices that its viewers show."""
+
+import functools
+import itertools
+import threading
+from typing import Any
+
+from livehist.client.client import Client
+from livehist.model.client_messages import OutputSelection
+from livehist.model.queries import Status
+from livehist.model.view import View
+from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
+from livehist.web.plots import PlotCatalog
+from livehist.web.protocol import Publish, SliceRequest, Subscribe
+from livehist.web.slices import Slice, flatten_outputs
+from livehist.web.summaries import RateEstimator, summarize_view
+
+MAX_VIEWER_COUNT = 4
+MAX_UNREQUESTED_PLOT_COUNT = 100
+MAX_UNREQUESTED_BIN_COUNT = 100_000
+LAST_VIEW_TIMEOUT_SECONDS = 5.0
+
+
+class ViewFeed(Feed):
+    """Publishes views in ascending sequence. The summary and the slices in a message belong to the same view.
+
+    With `includes_hidden_plots`, a message also has the plots outside the viewport, for a page that may be unable to
+    ask for them later.
+    """
+
+    def __init__(self, client: Client, query_id: str, publish: Publish, includes_hidden_plots: bool = False) -> None:
+        super().__init__(publish)
+        self.query_id = query_id
+        self._get_query = functools.cache(lambda: client.get_query(query_id))
+        self._includes_hidden_plots = includes_hidden_plots
+        self._subscriptions: dict[str, Subscribe] = {}  # By viewer ID, the newest last.
+        self._published_requests: set[SliceRequest] = set()
+        self._description: list[dict[str, Any]] = []
+        self._catalog = PlotCatalog()
+        self._rate_estimator = RateEstimator()
+        self._view: View | None = None
+
+    def update_subscription(self, subscription: Subscribe) -> None:
+        with self._lock:
+            self._subscriptions.pop(subscription.viewer_id, None)
+            self._subscriptions[subscription.viewer_id] = subscription
+            if len(self._subscriptions) > MAX_VIEWER_COUNT:
+                del self._subscriptions[next(iter(self._subscriptions))]
+            if not self._published_requests.issuperset(subscription.requests):
+                self._run_in_background("slice request", self._refresh_view)
+
+    def publish_last_view(self) -> None:
+        """Fetch and publish the latest view with its hidden plots, before the page loses its back end."""
+        self._includes_hidden_plots = True
+        thread = threading.Thread(target=self._run_action, args=("update", self._refresh_view), daemon=True)
+        thread.start()
+        thread.join(LAST_VIEW_TIMEOUT_SECONDS)
+
+    def _can_change(self) -> bool:
+        return self._view is None or self._view.status not in (Status.COMPLETE, Status.CANCELLED, Status.FAILED)
+
+    def _poll_cluster(self) -> None:
+        self._refresh_view(self._view.sequence if self._view else -1)
+
+    def _resolve_slices(self, catalog: PlotCatalog) -> list[Slice]:
+        """A view holds one slice per output, so the viewer that subscribed last decides each plot's slice."""
+        with self._lock:
+            visible = {item.plot_id: item for viewer in self._subscriptions.values() for item in viewer.requests}
+            changed = {
+                item.plot_id: item for viewer in self._subscriptions.values() for item in viewer.changed_requests
+            }
+        slices = [Slice(catalog, request) for plot_id, request in visible.items() if plot_id in catalog.plots_by_id]
+        hidden_plots = (plot for plot in catalog.plots_by_id.values() if plot.id not in visible)
+        remaining_bin_count = MAX_UNREQUESTED_BIN_COUNT
+        for plot in itertools.islice(hidden_plots, MAX_UNREQUESTED_PLOT_COUNT * self._includes_hidden_plots):
+            dataset = plot.default_map_dataset if "y" in plot.default_roles else None
+            item = Slice(catalog, changed.get(plot.id) or SliceRequest(plot.id, plot.default_roles, dataset))
+            if item.count_bins() <= remaining_bin_count:
+                remaining_bin_count -= item.count_bins()
+                slices.append(item)
+        return slices
+
+    def _refresh_view(self, after_sequence: int = -1) -> None:
+        """Fetch and publish a view. Repeat if the subscription or a growing axis invalidated the selections."""
+        description, catalog = self._description, self._catalog
+        while not self._closed.is_set():
+            selections = _list_selections(self._resolve_slices(catalog))
+            if (
+                described := self._get_query().get_described_view(after_sequence, POLL_INTERVAL_SECONDS, selections)
+            ) is None:
+                return
+            view, after_sequence = described.view, -1
+            if view.status == Status.CANCELLED:
+                catalog = PlotCatalog()
+            elif described.description != description:
+                description, catalog = described.description, PlotCatalog(described.description, view.info.datasets)
+            with self._lock:
+                slices = self._resolve_slices(catalog)
+                is_latest = self._view is None or view.sequence >= self._view.sequence
+                if is_latest and _list_selections(slices) == selections:
+                    if catalog is not self._catalog:
+                        self._publish_message("catalog", catalog.build_message())
+                    self._description, self._catalog = description, catalog
+                    self._publish_view(view, slices)
+                    return
+
+    def _publish_view(self, view: View, slices: list[Slice]) -> None:
+        outputs = flatten_outputs(view.outputs)
+        scaled = {
+            path: item for path, item in flatten_outputs(view.scaled_outputs).items() if item is not outputs[path]
+        }
+        summary = summarize_view(view, self._rate_estimator.update_rate(view.info))
+        self._view, self._published_requests = view, {item.request for item in slices}
+        self._publish_message(
+            "view", {"summary": summary, "slices": [item.build_message(outputs, scaled) for item in slices]}
+        )
+
+
+def _list_selections(slices: list[Slice]) -> list[OutputSelection]:
+    return [selection for item in slices for selection in item.selections]
