@@ -24,6 +24,7 @@ from livehist.system import access_rules, isolation
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc, set_parent_death_signal
 from livehist.system.mapping_limit import limit_mapping_size
+from livehist.system.memory import collapse_into_huge_pages
 
 _MAX_DESCRIPTOR_COUNT = 16
 _REAP_INTERVAL_SECONDS = 0.002
@@ -106,6 +107,7 @@ class Template:
         gc.collect()
         gc.freeze()
         libc.malloc_trim(0)
+        collapse_into_huge_pages()
 
     def _fork_executor(self, request: protocol.ForkExecutor, descriptors: Sequence[int]) -> int:
         module_count = len(sys.modules)
