@@ -16,6 +16,9 @@ from livehist.worker.executors.interface import PacketResult
 Splits = defaultdict[int, list[int]]  # The ascending entries at which each chunk is split, by chunk index.
 RunRanges = Callable[[list[Chunk], int], Awaitable[PacketResult]]  # Takes whole chunks, or one part and its index.
 
+# If even a quarter does not fit, one entry is tried: an analysis with a huge table then fails without 15 more halvings.
+_PROBE_DEPTH = 2
+
 
 async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: RunRanges) -> PacketResult:
     """Run whole chunks, or else only the first one that needs splits. New splits are added to `splits`."""
@@ -39,16 +42,26 @@ def _halve_range(part: Chunk, entries: list[int]) -> bool:
 
 async def _run_parts(chunk: Chunk, entries: list[int], run_ranges: RunRanges, total: PacketResult) -> PacketResult:
     """Add the usage and text of the parts to `total`, and give it their partial if all of them succeed."""
+
+    async def run_part(part: Chunk) -> PacketResult:
+        result = await run_ranges([part], part_index)
+        total.usage.add(replace(result.usage, chunk_count=0))
+        total.printed_text += result.printed_text
+        total.failures = result.failures
+        return result
+
     partial, part_index = None, 0
     total.usage.chunk_count += 1
     while part_index <= len(entries):
         start, stop = [chunk.start, *entries, chunk.stop][part_index : part_index + 2]
-        result = await run_ranges([part := replace(chunk, start=start, stop=stop)], part_index)
-        total.usage.add(replace(result.usage, chunk_count=0))
-        total.printed_text += result.printed_text
-        total.failures = result.failures
-        if result.is_oversized and _halve_range(part, entries):
-            continue
+        result = await run_part(part := replace(chunk, start=start, stop=stop))
+        if result.is_oversized:
+            needs_probe = part_index == 0 and len(entries) == _PROBE_DEPTH
+            if needs_probe and (await run_part(replace(part, stop=start + 1))).is_oversized:
+                return total
+            total.failures = result.failures
+            if _halve_range(part, entries):
+                continue
         if result.partial is None:
             return total
         if partial is None:
