@@ -37,15 +37,19 @@ def add_cluster_arguments(parser):
     parser.add_argument("--metrics", nargs="*", default=[], metavar="HOST:PORT", help="nodes whose load to report")
 
 
+def start_local_cluster(directory, layout):
+    indexes = np.arange(layout.worker_count).reshape(SITE_COUNT, -1)
+    roots = {f"site{site}": [get_worker_root(directory, index) for index in row] for site, row in enumerate(indexes)}
+    return livehist.LocalCluster(dict.fromkeys(roots), layout.workers_per_site, worker_roots=roots)
+
+
 @contextlib.contextmanager
 def open_cluster(directory, layout):
     """Yield the administrator's arguments for `connect`. Without `directory`, LIVEHIST_CONFIG has them."""
     if directory is None:
         yield {}
         return
-    indexes = np.arange(layout.worker_count).reshape(SITE_COUNT, -1)
-    roots = {f"site{site}": [get_worker_root(directory, index) for index in row] for site, row in enumerate(indexes)}
-    with livehist.LocalCluster(dict.fromkeys(roots), layout.workers_per_site, worker_roots=roots) as cluster:
+    with start_local_cluster(directory, layout) as cluster:
         yield {"url": cluster.url, "token": cluster.token}
 
 

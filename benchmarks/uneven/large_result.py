@@ -1,0 +1,90 @@
+"""Time one query with a large result on a local cluster, with each daemon's memory and another user's latency.
+
+python -m benchmarks.uneven.large_result variations_2gb DIRECTORY --checksums FILE --workers 6 --query-files 40
+"""
+
+import argparse
+import contextlib
+import re
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import livehist
+from benchmarks.uneven.checksums import Checksums
+from benchmarks.uneven.edits import PROGRESS_KEY, build_edited_analysis
+from benchmarks.uneven.layout import Layout, add_layout_arguments, format_file_name
+from benchmarks.uneven.queries import describe_usage, register_files, start_local_cluster, watch_query
+
+TRIAL_FILE_COUNT = 5
+TRIAL_INTERVAL_SECONDS = 0.5
+IDLE_SECONDS = 10
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("analysis")
+    parser.add_argument("directory", type=Path, help="has the workers' storage roots")
+    add_layout_arguments(parser)
+    parser.add_argument("--checksums", type=Path, required=True, help="written by benchmarks.uneven.reference")
+    parser.add_argument("--query-files", type=int, required=True)
+    parser.add_argument("--progress-only", action="store_true", help="do not transfer the histograms of live views")
+    return parser.parse_args()
+
+
+def read_megabytes(node, field):
+    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) * 1024 / 1e6
+
+
+@contextlib.contextmanager
+def report_trial_latency(client, checksums, label):
+    """Submit a small scan at a fixed interval while the block runs."""
+    is_done, outcomes = threading.Event(), []
+
+    def run_trials():
+        while not is_done.wait(TRIAL_INTERVAL_SECONDS):
+            outcomes.append(watch_query(client, "scan", "trial", 300))
+
+    (thread := threading.Thread(target=run_trials)).start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        thread.join()
+    for _, view in outcomes:
+        checksums.check_view("scan", view)
+    median, p95 = np.percentile([run.seconds for run, _ in outcomes], [50, 95])
+    print(f"{len(outcomes)} trials {label}: median {median:.2f} s, p95 {p95:.2f} s")
+
+
+def main():
+    arguments = parse_arguments()
+    layout = Layout.from_arguments(arguments)
+    checksums = Checksums(arguments.checksums, layout)
+    with start_local_cluster(arguments.directory, layout) as cluster:
+        client, other_client = cluster.connect(), cluster.connect("other")
+        register_files(client, "large", range(arguments.query_files))
+        register_files(other_client, "trial", range(TRIAL_FILE_COUNT))
+        with report_trial_latency(other_client, checksums, "on the idle cluster"):
+            time.sleep(IDLE_SECONDS)
+        idle_sizes = [read_megabytes(node, "VmRSS") for node in cluster.nodes]
+        with report_trial_latency(other_client, checksums, "beside the large query"):
+            outputs = [PROGRESS_KEY] if arguments.progress_only else None
+            run, view = watch_query(client, arguments.analysis, "large", 600, outputs)
+        growths = [
+            (node.role, read_megabytes(node, "VmHWM") - size)
+            for node, size in zip(cluster.nodes, idle_sizes, strict=True)
+        ]
+    print(f"{run.status} in {run.seconds:.1f} s, longest gap {run.max_gap:.1f} s")
+    print(describe_usage([run.usage], layout.worker_count))
+    print("timeline:", "; ".join(f"{seconds:.2f} {event}" for seconds, event in run.timeline))
+    print("peak MB above idle:", {role: round(growth) for role, growth in sorted(growths)}, flush=True)
+    paths = [next(arguments.directory.rglob(format_file_name(index))) for index in range(arguments.query_files)]
+    assert view.outputs == livehist.run_local(build_edited_analysis(arguments.analysis), paths).outputs
+    print("the result equals that of run_local")
+
+
+if __name__ == "__main__":
+    main()
