@@ -39,6 +39,7 @@ from livehist.transport.interface import Reply
 from livehist.transport.tcp import TcpNetwork
 from livehist.worker.executors.interface import PacketResult
 from livehist.worker.server import WorkerServer
+from tests.simulation.timed_executors import TimedExecutors
 
 EVENTS_PER_FILE = 40_000
 CLUSTER_BOUNDARIES = tuple(range(0, EVENTS_PER_FILE + 1, 4_000))
@@ -122,43 +123,24 @@ class SyntheticFileService:
         return Reply()
 
 
-class SleepingExecutors:
+class SleepingExecutors(TimedExecutors):
     def __init__(self, settings, samples):
+        super().__init__()
         self._chunk_seconds = settings.chunk_seconds
         self._large_result_datasets = settings.large_result_datasets
         self._samples = samples
-        self._should_shorten = False
 
-    def set_lease_deadline(self, deadline):
-        """Every chunk counts as started when its packet starts, which the worker allows only under a lease."""
-
-    def shorten_packet(self):
-        self._should_shorten = True
-
-    def list_job_ids(self):
-        return []
-
-    def end_jobs(self, job_ids):
-        pass
-
-    def release_chunks(self, job_id, chunks):
-        return BitMap()
-
-    async def run_packet(self, job, chunks, servers):
-        started_at = time.monotonic()
-        self._samples.packet_start_times.append(started_at)
-        self._should_shorten = False
-        for count, chunk in enumerate(chunks, start=1):
-            await asyncio.sleep(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255))
-            if self._should_shorten:
-                self._should_shorten, chunks = False, chunks[:count]
-                break
+    async def execute_run(self, job, run, servers):
+        self._samples.packet_start_times.append(time.monotonic())
+        while chunk := await self.start_next_chunk(run):
+            await run.spend_seconds(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255), cpu_fraction=1.0)
+        if not (chunks := run.chunks[: run.started_count]):
+            return PacketResult()
         checksum = sum(_compute_checksum(chunk.file.name) for chunk in chunks)
         partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
         if chunks[0].dataset in self._large_result_datasets:
             await asyncio.to_thread(partial.outputs.merge, _build_large_outputs())
-        seconds, byte_count = time.monotonic() - started_at, len(chunks) * BYTES_READ_PER_CHUNK
-        return PacketResult(partial, usage=Usage(len(chunks), slot_seconds=seconds, node_bytes=byte_count))
+        return PacketResult(partial, usage=Usage(len(chunks), node_bytes=len(chunks) * BYTES_READ_PER_CHUNK))
 
 
 class TimedNetwork(TcpNetwork):

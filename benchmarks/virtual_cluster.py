@@ -1,10 +1,12 @@
-"""One query on the production servers in virtual time, with a cost model for packets, disks and links."""
+"""Queries on the production servers in virtual time, with a cost model for executors, disks and links."""
 
 import asyncio
 import contextlib
 import functools
 import hashlib
-from collections import defaultdict
+import itertools
+import math
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple
@@ -14,8 +16,9 @@ from pyroaring import BitMap
 
 from benchmarks.fault_injection import SLOWDOWN_FACTOR
 from livehist.deploy.topology import order_submaster_addresses
+from livehist.errors import InvalidRequestError
 from livehist.model.chunks import ChunkPlan
-from livehist.model.client_messages import GetView, Submit
+from livehist.model.client_messages import ControlQuery, CreateToken, GetView, Submit
 from livehist.model.codec import encode
 from livehist.model.files import FileRecord
 from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
@@ -26,6 +29,7 @@ from tests.simulation.analysis import compute_checksum, decode_partial, get_nomi
 from tests.simulation.cluster import ADMIN_TOKEN, PROFILE, Cluster
 from tests.simulation.kernel import Clock
 from tests.simulation.network import SimulatedNetwork
+from tests.simulation.timed_executors import TimedExecutors
 from tests.simulation.world import Host, World
 
 SITE_COUNT = 6
@@ -34,13 +38,14 @@ WAN_LATENCY = 0.02
 LAN_LATENCY = 0.0005
 LINK_BYTES_PER_SECOND = 125e6
 DISK_BYTES_PER_SECOND = 200e6
-FILE_SERVICE_BYTES_PER_SECOND = 80e6
+FILE_SERVICE_BYTES_PER_SECOND = 80e6  # A transfer occupies the cores of both its workers.
 REMOTE_ROUND_TRIP_COUNT = 2  # The basket index, then one vectored read.
 PACKET_SECONDS = 0.001
 HANDOVER_SECONDS_PER_BYTE = 2e-9  # From the executor to its worker, and the merge there.
+EXECUTOR_START_SECONDS = 0.07
+CHUNK_OVERHEAD_SECONDS = 0.001
 STARTUP_SECONDS = 5.0
 QUERY_TIMEOUT_SECONDS = 3600.0
-QUERY_ID = "0" * 16
 
 
 @dataclass(frozen=True)
@@ -67,14 +72,31 @@ class Workload:
     is_round_robin: bool = False
 
 
+class Analysis(NamedTuple):
+    """With `has_file_factors`, the time also depends on `Model.factor_by_file`."""
+
+    seconds_per_event: float
+    bytes_per_event: float
+    result_bytes: int = 0
+    has_file_factors: bool = False
+
+
 class Outcome(NamedTuple):
     """`ideal_seconds` is the cost of all files divided by the speed of all workers."""
 
     seconds: float
     ideal_seconds: float
     first_view_seconds: float
-    packet_count: int
-    remote_fraction: float
+    max_gap: float
+    usage: Usage
+
+    @property
+    def byte_count(self):
+        return self.usage.node_bytes + self.usage.site_bytes + self.usage.remote_bytes
+
+    @property
+    def remote_fraction(self):
+        return self.usage.remote_bytes / self.byte_count
 
 
 class Model:
@@ -83,16 +105,14 @@ class Model:
     wan_latency = WAN_LATENCY
     memory_limit_bytes = 10**10
 
-    def __init__(self, workload, seed):
-        rng = Random(seed)
-        self.workload = workload
+    def __init__(self, workers_per_site, seed):
         self.seed = seed
         self.fault_rates = defaultdict(float)
         self.sites = [f"s{index}" for index in range(SITE_COUNT)]
         self.workers = {
             name: Host(name, "worker", site, Clock(), [name], slot_count=1)
             for site in self.sites
-            for name in (f"{site}w{index}" for index in range(workload.workers_per_site))
+            for name in (f"{site}w{index}" for index in range(workers_per_site))
         }
         self.hosts = [
             *(Host(f"m{index}", "master", self.sites[index], Clock()) for index in range(3)),
@@ -100,51 +120,65 @@ class Model:
             *self.workers.values(),
             Host("client", "client", "outside", Clock()),
         ]
-        self.files = self._place_files(rng)
-        self.cost_by_file = {
-            file.name: workload.chunk_seconds * _draw_factor(rng, workload.cost_sigma) for file in self.files
-        }
-        self.speed_by_worker = {
-            name: _draw_factor(rng, workload.speed_sigma)
-            / (SLOWDOWN_FACTOR if index < workload.slow_worker_count else 1)
-            for index, name in enumerate(reversed(self.workers))
-        }
-        self.packet_count = 0
-        self._disk_rates = dict.fromkeys(self.workers, DISK_BYTES_PER_SECOND)
-        if workload.has_slow_disk:
-            self._disk_rates[max(self.workers)] = workload.bytes_per_chunk / workload.chunk_seconds / SLOWDOWN_FACTOR
+        self.files = []
+        self.factor_by_file = {}
+        self.speed_by_worker = dict.fromkeys(self.workers, 1.0)
+        self.disk_rates = dict.fromkeys(self.workers, DISK_BYTES_PER_SECOND)
+        self.analysis_by_query = {}
+        self.transfer_seconds_by_worker = Counter()
+        self.slot_seconds_by_user = Counter()
         self._free_times = defaultdict(float)
 
-    async def read_chunk(self, reader, root):
+    def compute_cpu_seconds(self, analysis, chunk):
+        factor = self.factor_by_file[chunk.file.name] if analysis.has_file_factors else 1.0
+        return (chunk.stop - chunk.start) * analysis.seconds_per_event * factor
+
+    def start_read(self, reader, root, byte_count):
+        """Return the time at which the bytes arrive."""
         source = self.workers[root]
-        await self._occupy_resource(("disk", root), self._disk_rates[root])
-        if source is not reader:
-            await self._occupy_resource(("file service", root), FILE_SERVICE_BYTES_PER_SECOND)
-            if is_cross_site := source.site != reader.site:
-                await self._occupy_resource(("link", source.site, reader.site), LINK_BYTES_PER_SECOND)
-            await asyncio.sleep(2 * REMOTE_ROUND_TRIP_COUNT * (WAN_LATENCY if is_cross_site else LAN_LATENCY))
+        time = self._occupy_resource(("disk", root), reader.process.time(), byte_count / self.disk_rates[root])
+        if source is reader:
+            return time
+        seconds = byte_count / FILE_SERVICE_BYTES_PER_SECOND
+        self.transfer_seconds_by_worker.update({root: seconds, reader.name: seconds})
+        time = self._occupy_resource(("file service", root), time, seconds)
+        if is_cross_site := source.site != reader.site:
+            time = self._occupy_resource(("link", source.site, reader.site), time, byte_count / LINK_BYTES_PER_SECOND)
+        return time + 2 * REMOTE_ROUND_TRIP_COUNT * (WAN_LATENCY if is_cross_site else LAN_LATENCY)
 
-    async def _occupy_resource(self, key, bytes_per_second):
-        """Wait until one chunk has passed through a first-in, first-out resource."""
-        now = asyncio.get_running_loop().time()
-        self._free_times[key] = max(now, self._free_times[key]) + self.workload.bytes_per_chunk / bytes_per_second
-        await asyncio.sleep(self._free_times[key] - now)
+    def _occupy_resource(self, key, time, seconds):
+        """Return when a request that arrives at `time` has passed through a first-in, first-out resource."""
+        self._free_times[key] = max(time, self._free_times[key]) + seconds
+        return self._free_times[key]
 
-    def _place_files(self, rng):
-        workload, workers = self.workload, list(self.workers.values())
-        weights = [
-            site_rank**-workload.site_skew * disk_rank**-workload.disk_skew
-            for site_rank in range(1, SITE_COUNT + 1)
-            for disk_rank in range(1, workload.workers_per_site + 1)
-        ]
-        files = []
-        for index, drawn_worker in enumerate(rng.choices(workers, weights, k=workload.file_count)):
-            worker = workers[index % len(workers)] if workload.is_round_robin else drawn_worker
-            replicas = (worker.name,)
-            if rng.random() < workload.replica_fraction:
-                replicas += (rng.choice([other.name for other in workers if other.site != worker.site]),)
-            files.append(FileRecord(f"{index}.root", "Events", 1, EVENTS_PER_FILE, b"", (0, EVENTS_PER_FILE), replicas))
-        return files
+
+def _build_model(workload, seed):
+    model, rng = Model(workload.workers_per_site, seed), Random(seed)
+    model.files = _place_files(workload, list(model.workers.values()), rng)
+    model.factor_by_file = {file.name: _draw_factor(rng, workload.cost_sigma) for file in model.files}
+    model.speed_by_worker = {
+        name: _draw_factor(rng, workload.speed_sigma) / (SLOWDOWN_FACTOR if index < workload.slow_worker_count else 1)
+        for index, name in enumerate(reversed(model.workers))
+    }
+    if workload.has_slow_disk:
+        model.disk_rates[max(model.workers)] = workload.bytes_per_chunk / workload.chunk_seconds / SLOWDOWN_FACTOR
+    return model
+
+
+def _place_files(workload, workers, rng):
+    weights = [
+        site_rank**-workload.site_skew * disk_rank**-workload.disk_skew
+        for site_rank in range(1, SITE_COUNT + 1)
+        for disk_rank in range(1, workload.workers_per_site + 1)
+    ]
+    files = []
+    for index, drawn_worker in enumerate(rng.choices(workers, weights, k=workload.file_count)):
+        worker = workers[index % len(workers)] if workload.is_round_robin else drawn_worker
+        replicas = (worker.name,)
+        if rng.random() < workload.replica_fraction:
+            replicas += (rng.choice([other.name for other in workers if other.site != worker.site]),)
+        files.append(FileRecord(f"{index}.root", "Events", 1, EVENTS_PER_FILE, b"", (0, EVENTS_PER_FILE), replicas))
+    return files
 
 
 def _draw_factor(rng, sigma):
@@ -152,51 +186,67 @@ def _draw_factor(rng, sigma):
     return rng.lognormvariate(-(sigma**2) / 2, sigma)
 
 
-def _sum_checksums(chunks):
-    return sum(compute_checksum(QUERY_ID, chunk.file.name, chunk.start, chunk.stop) for chunk in chunks)
+def _sum_checksums(query_id, chunks):
+    return sum(compute_checksum(query_id, chunk.file.name, chunk.start, chunk.stop) for chunk in chunks)
 
 
-class ModelledExecutors:
-    """Like a real executor, it reads the next chunk of a packet while it processes the current one."""
+class ModelledExecutors(TimedExecutors):
+    """Like a real executor, it reads the next chunk of a run while it processes the current one."""
 
     def __init__(self, world, host, *_):
+        super().__init__()
         self._model = world.scenario
         self._host = host
+        self._started_job_ids = set()
+        self._arrival_times = {}
 
-    def set_lease_deadline(self, deadline):
-        """Every chunk counts as started when its packet starts, which the worker allows only under a lease."""
+    async def prefetch_chunk(self, job, chunk, servers):
+        if job.id in self._started_job_ids:  # Otherwise the columns are unknown.
+            await asyncio.sleep(self._start_read(job, chunk))
 
-    def shorten_packet(self):
-        """Packets always run to their end in this model."""
+    async def execute_run(self, job, run, servers):
+        try:
+            return await self._run_chunks(job, run)
+        finally:
+            self._model.slot_seconds_by_user[job.user] += run.measure_active_seconds()
 
-    def list_job_ids(self):
-        return []
-
-    def end_jobs(self, job_ids):
-        pass
-
-    def release_chunks(self, job_id, chunks):
-        return BitMap()
-
-    async def run_packet(self, job, chunks, servers):
-        model, host, workload = self._model, self._host, self._model.workload
-        model.packet_count += 1
-        started_at = busy_until = host.process.time()
-        read_seconds = 0.0
-        for chunk in chunks:
+    async def _run_chunks(self, job, run):
+        model, usage, analysis = self._model, Usage(), self._model.analysis_by_query[job.query_id]
+        if job.id not in self._started_job_ids:
+            await self._use_core(run, EXECUTOR_START_SECONDS)
+            self._started_job_ids.add(job.id)
+            usage.startup_seconds = run.measure_active_seconds()
+        while chunk := await self.start_next_chunk(run):
             [root] = chunk.file.replicas
             if not model.workers[root].process.is_alive:
                 return PacketResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
-            await model.read_chunk(host, root)
-            read_seconds += max(0.0, host.process.time() - busy_until)
-            await asyncio.sleep(busy_until - host.process.time())
-            busy_until = host.process.time() + model.cost_by_file[chunk.file.name] / model.speed_by_worker[host.name]
-        busy_until += PACKET_SECONDS + workload.result_bytes * HANDOVER_SECONDS_PER_BYTE
-        await asyncio.sleep(busy_until - host.process.time())
-        outputs = Outputs.from_user({"checksum": _sum_checksums(chunks), workload.result_bytes: 0}, 0)
-        seconds, byte_count = host.process.time() - started_at, len(chunks) * workload.bytes_per_chunk
-        usage = Usage(len(chunks), slot_seconds=seconds, read_seconds=read_seconds, node_bytes=byte_count)
+            read_seconds = self._start_read(job, chunk)
+            await run.spend_seconds(read_seconds)
+            usage.read_seconds += read_seconds
+            for following in run.chunks[run.started_count :][:1]:
+                self._start_read(job, following)
+            await self._use_core(run, CHUNK_OVERHEAD_SECONDS + model.compute_cpu_seconds(analysis, chunk))
+        if not (chunks := run.chunks[: run.started_count]):
+            return PacketResult()
+        await self._use_core(run, PACKET_SECONDS + analysis.result_bytes * HANDOVER_SECONDS_PER_BYTE)
+        usage.chunk_count = len(chunks)
+        usage.node_bytes = round(sum(chunk.stop - chunk.start for chunk in chunks) * analysis.bytes_per_event)
+        outputs = Outputs.from_user({"checksum": _sum_checksums(job.query_id, chunks), analysis.result_bytes: 0}, 0)
         return PacketResult(Partial(BitMap(chunk.index for chunk in chunks), outputs), usage=usage)
+
+    def _start_read(self, job, chunk):
+        """Return the time until the bytes of `chunk` arrive."""
+        if (key := (job.id, chunk.index, chunk.file.replicas[0])) not in self._arrival_times:
+            byte_count = (chunk.stop - chunk.start) * self._model.analysis_by_query[job.query_id].bytes_per_event
+            self._arrival_times[key] = self._model.start_read(self._host, key[-1], byte_count)
+        return max(0.0, self._arrival_times[key] - self._host.process.time())
+
+    async def _use_core(self, run, cpu_seconds):
+        """The transfers of the worker's daemon meanwhile take the core from `run`."""
+        name, transfer_seconds = self._host.name, self._model.transfer_seconds_by_worker
+        speed, transfer_seconds[name] = self._model.speed_by_worker[name], 0.0
+        await run.spend_seconds(cpu_seconds / speed, cpu_fraction=min(1.0, speed))
+        await run.spend_seconds(transfer_seconds.pop(name, 0.0))
 
 
 class ModelledCluster(Cluster):
@@ -205,56 +255,82 @@ class ModelledCluster(Cluster):
         return order_submaster_addresses(sites, host.site, int(host.name.partition("w")[2]))
 
 
-async def _run_query(world, options, inject_fault):
-    model, cluster = world.scenario, ModelledCluster(world, checker=Mock())
-    for host in model.hosts:
+class VirtualClient:
+    def __init__(self, world, address, files_by_dataset):
+        self.model = world.scenario
+        self._world = world
+        self._address = address
+        self._plans = {name: ChunkPlan({name: files}) for name, files in files_by_dataset.items()}
+
+    async def run_query(self, analysis, dataset, user="user", cancel_after=math.inf, speculation=True):
+        model, kernel, digest = self.model, self._world.kernel, hashlib.sha256(b"").hexdigest()
+        await self._connect(ADMIN_TOKEN)(CreateToken(user, token := f"{user:_<40}"))
+        call = self._connect(token)
+        model.analysis_by_query[query_id := f"{len(model.analysis_by_query):016}"] = analysis
+        submitted_at, sequence, times_by_event_count = kernel.now, 0, {0: 0.0}
+        options = QueryOptions(speculation=speculation)
+        await call(Submit(query_id, "process", Code(digest), {dataset: {}}, options, PROFILE), [encode({digest: b""})])
+        while True:
+            if (remaining_seconds := submitted_at + cancel_after - kernel.now) <= 0:
+                with contextlib.suppress(InvalidRequestError):  # The query may have just ended.
+                    await call(ControlQuery(query_id, "cancel"))
+            response = await call(GetView(query_id, sequence, min(2.0, max(0.0, remaining_seconds))))
+            if info := getattr(response.message, "info", None):
+                sequence, seconds = info.sequence, kernel.now - submitted_at
+                times_by_event_count.setdefault(info.event_count, seconds)
+                if info.status.is_final:
+                    break
+        chunks, times = self._plans[dataset].chunks, [*times_by_event_count.values(), seconds]
+        if cancel_after == math.inf:
+            checksum = decode_partial(response.payload).outputs.to_user().get("checksum")
+            if checksum != (expected := _sum_checksums(query_id, chunks)):
+                raise AssertionError(f"the query ended as {info.status} with checksum {checksum}, expected {expected}")
+        cpu_seconds = sum(model.compute_cpu_seconds(analysis, chunk) for chunk in chunks)
+        max_gap = max(later - earlier for earlier, later in itertools.pairwise(times))
+        return Outcome(seconds, cpu_seconds / sum(model.speed_by_worker.values()), times[1], max_gap, info.usage)
+
+    def _connect(self, token):
+        network = SimulatedNetwork(self._world, self._world.hosts["client"], token)
+        return functools.partial(network.call, self._address, timeout=10)
+
+
+async def _run_cluster(world, files_by_dataset, run_client, inject_fault):
+    cluster = ModelledCluster(world, checker=Mock())
+    for host in world.scenario.hosts:
         cluster.start_host(host)
     await asyncio.sleep(STARTUP_SECONDS)
     [leader] = cluster.list_leaders()
-    leader.process.create_task(_add_dataset(leader.server, model.files))
-    await asyncio.sleep(1.0)
+    for name, files in files_by_dataset.items():
+        leader.process.create_task(leader.server.leader.catalog.add_dataset(name, "admin", files))
+    await asyncio.sleep(STARTUP_SECONDS)
     if inject_fault is not None:
         await inject_fault(world, cluster)
-    task = world.hosts["client"].process.create_task(_watch_query(world, leader.name, options))
+    task = world.hosts["client"].process.create_task(run_client(VirtualClient(world, leader.name, files_by_dataset)))
     while not task.done():
         if world.kernel.now > QUERY_TIMEOUT_SECONDS:
-            raise TimeoutError(f"the query has not ended after {QUERY_TIMEOUT_SECONDS} s")
+            raise TimeoutError(f"the queries have not ended after {QUERY_TIMEOUT_SECONDS} s")
         await asyncio.sleep(0.1)
     return task.result()
 
 
-async def _add_dataset(server, files):
-    await server.leader.catalog.add_dataset("events", "admin", files)
-
-
-async def _watch_query(world, address, options):
-    model, digest = world.scenario, hashlib.sha256(b"").hexdigest()
-    call = functools.partial(SimulatedNetwork(world, world.hosts["client"], ADMIN_TOKEN).call, address, timeout=10)
-    submitted_at, sequence, view_times = world.kernel.now, 0, []
-    await call(Submit(QUERY_ID, "benchmark", Code(digest), {"events": {}}, options, PROFILE), [encode({digest: b""})])
-    while True:
-        response = await call(GetView(QUERY_ID, sequence, 2.0))
-        if info := getattr(response.message, "info", None):
-            sequence = info.sequence
-            view_times.append(world.kernel.now - submitted_at)
-            if info.status.is_final:
-                break
-    checksum = decode_partial(response.payload).outputs.to_user().get("checksum")
-    if checksum != (expected := _sum_checksums(ChunkPlan({"events": model.files}).chunks)):
-        raise AssertionError(f"the query ended as {info.status} with checksum {checksum}, expected {expected}")
-    ideal_seconds = sum(model.cost_by_file.values()) / sum(model.speed_by_worker.values())
-    remote_fraction = info.usage.remote_bytes / (len(model.files) * model.workload.bytes_per_chunk)
-    return Outcome(view_times[-1], ideal_seconds, view_times[0], model.packet_count, remote_fraction)
-
-
-def simulate_query(workload, seed, speculation=True, inject_fault=None):
-    """The query is submitted when the coroutine `inject_fault(world, cluster)` returns."""
+def run_scenario(model, files_by_dataset, run_client, inject_fault=None):
+    """Return the result of the coroutine `run_client(client)`, which starts after `inject_fault(world, cluster)`."""
     warm_up()
-    world = World(Model(workload, seed))
+    world = World(model)
     with (
         patch.object(Partial, "byte_count", property(get_nominal_size)),
         patch("tests.simulation.cluster.SimulatedExecutors", ModelledExecutors),
         contextlib.closing(world.kernel),
     ):
-        task = world.loop.create_task(_run_query(world, QueryOptions(speculation=speculation), inject_fault))
+        task = world.loop.create_task(_run_cluster(world, files_by_dataset, run_client, inject_fault))
         return world.kernel.run_until_complete(task)
+
+
+def simulate_query(workload, seed, speculation=True, inject_fault=None):
+    model = _build_model(workload, seed)
+    rates = (workload.chunk_seconds / EVENTS_PER_FILE, workload.bytes_per_chunk / EVENTS_PER_FILE)
+    analysis = Analysis(*rates, workload.result_bytes, has_file_factors=True)
+    run_client = functools.partial(
+        VirtualClient.run_query, analysis=analysis, dataset="events", speculation=speculation
+    )
+    return run_scenario(model, {"events": model.files}, run_client, inject_fault)

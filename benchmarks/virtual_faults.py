@@ -1,6 +1,6 @@
-"""The cost of a slow link and of a recovery from failures, in virtual time: `python -m benchmarks.virtual_faults`.
+"""One query on uneven, slow or failing nodes, in virtual time: `python -m benchmarks.virtual_faults`.
 
-Every result's checksum is checked. journal/packet-policies.md has the cost model.
+Every result's checksum is checked. journal/scheduling-model.md has the cost model.
 """
 
 import argparse
@@ -14,6 +14,7 @@ from benchmarks.faults import format_range
 from benchmarks.virtual_cluster import QUERY_TIMEOUT_SECONDS, Workload, simulate_query
 
 OUTAGE_SECONDS = 6.0  # Before the submission. It is long enough for workers to attach to another site.
+PAUSE_DELAY_SECONDS = 8.0  # After the submission, near the end of the query.
 LARGE_RESULT = Workload(
     workers_per_site=4,
     file_count=1200,
@@ -32,12 +33,32 @@ HEAVY = Workload(
     speed_sigma=0.2,
     is_round_robin=True,
 )
+UNEVEN = {"site_skew": 0.5, "disk_skew": 0.5, "cost_sigma": 0.7, "speed_sigma": 0.4}
+WORKLOADS = {
+    "even": Workload(),
+    "uneven-disks": Workload(disk_skew=1.0),
+    "uneven-sites": Workload(site_skew=1.0),
+    "uneven-cost": Workload(cost_sigma=1.0),
+    "uneven-speed": Workload(speed_sigma=0.4, slow_worker_count=2),
+    "slow-site": Workload(slow_worker_count=10, replica_fraction=1.0),
+    "slow-site-large-result": Workload(slow_worker_count=10, replica_fraction=1.0, result_bytes=20_000_000),
+    "slow-disk": Workload(has_slow_disk=True, replica_fraction=1.0),
+    "mixed": Workload(**UNEVEN),
+    "mixed-light": Workload(**UNEVEN, file_count=2000, chunk_seconds=0.03),
+    "mixed-heavy": Workload(**UNEVEN, file_count=2000, chunk_seconds=2.0),
+    "mixed-large-result": Workload(**UNEVEN, result_bytes=20_000_000),
+    "mixed-large-reads": Workload(**UNEVEN, bytes_per_chunk=10_000_000),
+}
 
 
 async def throttle_link(world, cluster):
     """Limit the link from the last site to the leader to 50 Mbit/s."""
     [leader] = cluster.list_leaders()
     world.set_condition(("slow link", world.list_hosts("submaster")[-1], leader), QUERY_TIMEOUT_SECONDS)
+
+
+async def pause_worker(world, cluster):
+    world.loop.call_later(PAUSE_DELAY_SECONDS, world.list_hosts("worker")[-1].process.pause)
 
 
 async def restart_nodes(worker_stride, delay_seconds, world, cluster):
@@ -51,6 +72,8 @@ async def restart_nodes(worker_stride, delay_seconds, world, cluster):
 
 
 CASES = {
+    **{name: (workload, None) for name, workload in WORKLOADS.items()},
+    "large-result-paused-worker": (LARGE_RESULT, pause_worker),
     "large-result": (LARGE_RESULT, None),
     "large-result-slow-link": (LARGE_RESULT, throttle_link),
     "heavy-60": (dataclasses.replace(HEAVY, workers_per_site=10, file_count=2000), None),

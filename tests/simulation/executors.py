@@ -1,8 +1,7 @@
 """In-memory `Executors` and file service. They report failures as `ExecutorPool` does."""
 
 import asyncio
-import math
-from collections import deque
+from contextlib import suppress
 
 from pyroaring import BitMap
 
@@ -15,6 +14,7 @@ from livehist.transport.interface import Reply
 from livehist.worker.executors.interface import PacketResult
 from tests.simulation.analysis import analyze_chunk
 from tests.simulation.kernel import Violation
+from tests.simulation.timed_executors import TimedExecutors
 
 SLOW_WORKER_FACTOR = 20
 STARTUP_RETRY_SECONDS = 0.5
@@ -31,68 +31,38 @@ class SimulatedFileService:
         return Reply(payload=[b"\0"])
 
 
-class SimulatedExecutors:
+class SimulatedExecutors(TimedExecutors):
     def __init__(self, world, host, network, checker, fetch_artifacts):
+        super().__init__()
         self._world = world
         self._host = host
-        self._process = host.process
         self._network = network
         self._checker = checker
         self._fetch_artifacts = fetch_artifacts
-        self._lease_deadline = math.inf
         self._fetched_digests = set()
-        self._unstarted_by_packet = {}
 
-    def set_lease_deadline(self, deadline):
-        self._lease_deadline = deadline
-
-    def shorten_packet(self):
-        unstarted = max(self._unstarted_by_packet.values(), key=len, default=[])
-        while len(unstarted) > 1:
-            unstarted.pop()
-
-    def list_job_ids(self):
-        return []
-
-    def end_jobs(self, job_ids):
-        pass
-
-    def release_chunks(self, job_id, chunks):
-        candidates = (
-            unstarted
-            for (packet_job_id, _), unstarted in self._unstarted_by_packet.items()
-            if packet_job_id == job_id and unstarted and unstarted[0].index in chunks
-        )
-        unstarted = max(candidates, key=len, default=deque())
-        released = BitMap(chunk.index for chunk in unstarted)
-        # For every third chunk index, the executor has already passed its check of the limit.
-        while len(unstarted) > (bool(unstarted) and unstarted[0].index % 3 == 0):
-            unstarted.pop()
+    def truncate_run(self, run_id):
+        chunks = list(self._runs[run_id].chunks) if run_id in self._runs else []
+        if (released := super().truncate_run(run_id)) and released.min() % 7 == 0:
+            self._runs[run_id].chunks.append(chunks[-len(released)])  # The executor has already begun that chunk.
         return released
 
-    async def run_packet(self, job, chunks, servers):
-        unstarted = self._unstarted_by_packet[key := (job.id, object())] = deque(chunks)
-        try:
-            return await self._run_chunks(job, unstarted, servers)
-        finally:
-            del self._unstarted_by_packet[key]
+    async def prefetch_chunk(self, job, chunk, servers):
+        with suppress(ReadError):
+            await self._read_chunk(job, chunk, chunk.file.replicas[0], servers)
 
-    async def _run_chunks(self, job, unstarted, servers):
-        started_at = self._process.time()
+    async def execute_run(self, job, run, servers):
         try:
             await self._fetch_code(job)
         except (LivehistError, OSError) as error:
             await asyncio.sleep(STARTUP_RETRY_SECONDS)
             return PacketResult(printed_text=f"cannot start an executor: {error}\n")
         result, partial = PacketResult(), Partial()
-        result.usage.startup_seconds = self._process.time() - started_at
-        while unstarted:
-            chunk = unstarted.popleft()
-            if self._process.time() > self._lease_deadline:
-                break
+        result.usage.startup_seconds = run.measure_active_seconds()
+        while chunk := await self.start_next_chunk(run):
             self._checker.check_chunk_start(self._host, job, chunk)
             result.usage.chunk_count += 1
-            if failure := await self._run_chunk(job, chunk, servers, partial):
+            if failure := await self._run_chunk(job, run, chunk, servers, partial):
                 self._checker.record_failure(job, failure)
                 if failure.kind is FailureKind.CRASH:
                     result.failures, partial = [], Partial()
@@ -101,7 +71,6 @@ class SimulatedExecutors:
                     break
         result.partial = partial if partial.coverage else None
         result.usage.node_bytes = len(partial.coverage) * BYTES_READ_PER_CHUNK
-        result.usage.slot_seconds = self._process.time() - started_at
         return result
 
     async def _fetch_code(self, job):
@@ -113,17 +82,20 @@ class SimulatedExecutors:
                 raise Violation("P4", f"{self._host} received the wrong code for job {job.id}")
             self._fetched_digests.add(digest)
 
-    async def _run_chunk(self, job, chunk, servers, partial):
+    async def _run_chunk(self, job, run, chunk, servers, partial):
         world = self._world
         query, replica = world.scenario.queries[job.query_id], chunk.file.replicas[0]
         try:
             await self._read_chunk(job, chunk, replica, servers)
         except ReadError as error:
             return ChunkFailure(chunk.index, FailureKind.READ, str(error), replica)
-        seconds = query.chunk_seconds[chunk.index]
+        seconds = cpu_seconds = query.chunk_seconds[chunk.index]
         if world.has_condition("slow worker", self._host):
             seconds += min(seconds * SLOW_WORKER_FACTOR, world.faults_end_at - world.kernel.now)
-        await asyncio.sleep(seconds)
+        # Chunks with an odd index wait instead of computing, so long ones are duplicated.
+        await run.spend_seconds(seconds, cpu_fraction=0.0 if chunk.index % 2 else cpu_seconds / max(seconds, 1e-9))
+        if sum(not item.is_suspended for item in self._runs.values()) > self._host.slot_count:
+            raise Violation("invariant", f"{self._host} has more unsuspended runs than slots")
         defect = query.defects.get(chunk.index)
         if defect == "crash" or world.draw_fault("executor crash"):
             return ChunkFailure(chunk.index, FailureKind.CRASH, "the executor crashed")

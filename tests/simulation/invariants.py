@@ -63,6 +63,7 @@ def _list_resources(host):
     resources, server = {}, host.server
     if parent := get_parent(host):
         credits = parent.credits
+        resources["plans"] = [*parent._planner._due_times, *parent._planner._loads_by_job]
         resources["jobs"] = [*parent.jobs, *(job_id for child in parent.children.values() for job_id in child.job_ids)]
         resources["credits"] = [*credits._queues, *credits._in_flight, *credits._small_final, *credits._large_final]
     if host.role == "master" and parent:
@@ -74,12 +75,12 @@ def _list_resources(host):
         resources["outboxes"] = list(server._machine._outboxes)
         resources["deliveries"] = len(server._deliveries)
         resources["merging bytes"] = server._machine._merging_bytes
-        resources["packets"] = sum(map(len, parent._slots._packets.values()))
+        resources["packets"] = sum(map(len, parent._packets._unfinished.values()))
         resources["busy slots"] = parent.count_busy_slots()
-        resources["readers"] = any(parent.locality._reader_counts.values())
+        resources["ordered jobs"] = list(parent._packets.order)
         resources["collections"] = list(parent._merge_tree._deadlines)
     elif host.role == "worker":
-        resources["jobs"] = list(server._machine._jobs)
-        resources["work"] = len(server._work_tasks) + server._machine.busy_slot_count
-        resources["queued packets"] = len(server._machine._queued)
+        resources["jobs"] = list(server._machine._queues)
+        resources["work"] = len(server._run_tasks) + len(server._machine.slots.active_runs)
+        resources["queued packets"] = list(server._machine.slots._order)
     return resources

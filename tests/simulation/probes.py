@@ -5,12 +5,15 @@ from unittest.mock import patch
 
 from livehist.control.ledger import Ledger
 from livehist.control.merge_buffer import MergeBuffer
-from livehist.master import grant_policy
 from livehist.master.machine import MasterMachine
+from livehist.scheduling.chunk_queue import ChunkQueue
+from livehist.scheduling.deliveries import DeliveryTimes
+from livehist.scheduling.placement import Placement
+from livehist.scheduling.planner import Planner
+from livehist.scheduling.slots import SlotScheduler
 from livehist.storage.blobs import replica_reads
 from livehist.storage.blobs.maintenance import BlobMaintenance
 from livehist.storage.metadata.election import Election
-from livehist.submaster.locality import Locality
 from livehist.submaster.machine import SubmasterMachine
 from livehist.submaster.packetizer import Packetizer
 from livehist.worker.machine import WorkerMachine
@@ -38,10 +41,12 @@ PROBES = {
     "claims yielded": (Ledger, "yield_claims", bool),
     "partial handed over in the merge tree": (OutputMachine, "hand_over_partial", bool),
     "worker returned from another site": (WorkerMachine, "receive_probe_reply", _accept_any),
-    "packet duplicated within a site": (Packetizer, "_duplicate_packet", bool),
-    "chunks duplicated across sites": (grant_policy, "select_duplicates", bool),
-    "chunks recalled for another site": (grant_policy, "reserve_chunks", bool),
-    "chunks read from another worker": (Locality, "select_stolen_chunks", bool),
+    "overdue chunks duplicated": (Planner, "plan_job", lambda stragglers: bool(stragglers.duplicates)),
+    "stalled outputs recomputed": (DeliveryTimes, "find_stalled_outputs", bool),
+    "chunks moved to another child": (Placement, "_move_chunks", bool),
+    "chunks removed from a worker's queue": (ChunkQueue, "remove_queued_chunks", bool),
+    "run truncated": (ChunkQueue, "return_chunks", _accept_any),
+    "run suspended": (SlotScheduler, "_suspend_run", _accept_any),
     "new leader term": (Election, "_begin_term", lambda store: store.term > 1),
     "blob read from another master": (replica_reads, "_fetch_blob", _accept_any),
     "blob copied again": (BlobMaintenance, "_copy_blob", _accept_any),

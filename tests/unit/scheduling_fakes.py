@@ -5,18 +5,25 @@ from pyroaring import BitMap
 from livehist.control.commands import Send
 from livehist.control.uplink import Uplink
 from livehist.model.chunks import ChunkPlan
-from livehist.model.control_messages import Capacity, Directive, JobDirective
+from livehist.model.control_messages import Capacity, Directive, Estimate, JobDirective
 from livehist.model.files import FileRecord
 from livehist.model.queries import Code, Job, QueryOptions
+from livehist.scheduling.constants import CHUNK_OVERHEAD_EVENTS
+
+CHUNK_WEIGHT = 10 + CHUNK_OVERHEAD_EVENTS
 
 
 def build_job(replicas_by_file):
     """Return a job with the ID "job" and its plan, which has one chunk per file."""
     files = [
-        FileRecord(f"{index}.root", "Events", 1, 10, b"", (0, 10), tuple(replicas))
+        FileRecord(f"{index}.root", "Events", 1, 10, str(index).encode(), (0, 10), tuple(replicas))
         for index, replicas in enumerate(replicas_by_file)
     ]
     return Job("job", "query", "user", Code(""), QueryOptions(), {}, len(files)), ChunkPlan({"data": files})
+
+
+def build_estimate(chunk_seconds):
+    return Estimate(chunk_seconds / CHUNK_WEIGHT, 0.0, is_measured=True)
 
 
 class FakeChild:
@@ -30,7 +37,7 @@ class FakeChild:
             self.send_report(None, now=0.0)
 
     def send_report(self, job_report, now, partials=()):
-        """Return the orders of the directive that answers."""
+        """Return the job directive in the answer."""
         report = self.uplink.build_report({} if job_report is None else {"job": job_report}, 0, now)
         report.partials = dict(partials)
         self._machine.receive_report(report, now)

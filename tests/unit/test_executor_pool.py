@@ -276,9 +276,8 @@ def test_lease_is_checked_before_every_chunk(node):
     assert (expired_result.partial, expired_result.usage.chunk_count) == (None, 0)
 
 
-@pytest.mark.parametrize("releases_chunks", [False, True])
-def test_shortened_packet_returns_its_current_chunk(node, releases_chunks):
-    marker_name = f"started-{releases_chunks}"
+def test_truncated_run_returns_its_current_chunk(node):
+    marker_name = "started"
 
     def analysis(events):
         if not os.path.islink(marker_name):
@@ -289,22 +288,17 @@ def test_shortened_packet_returns_its_current_chunk(node, releases_chunks):
 
     async def run_packets():
         job, chunks = node.build_job(analysis), node.build_chunks()
-        task = asyncio.create_task(node.pool.run_packet(job, chunks, {}))
+        task = asyncio.create_task(node.pool.run_packet(job, chunks, {}, run_id=1))
         while not (links := list(node.directory.glob(f"state/scratch/code/*/tmp/*/work/{marker_name}*"))):
             assert not task.done()
             await asyncio.sleep(0.01)
-        if releases_chunks:
-            indexes = BitMap(chunk.index for chunk in chunks)
-            assert not node.pool.release_chunks("another job", indexes)
-            assert not node.pool.release_chunks(job.id, BitMap([len(chunks)]))
-            assert node.pool.release_chunks(job.id, indexes) == indexes[1:]
-        else:
-            node.pool.shorten_packet()
+        assert not node.pool.truncate_run(2)
+        assert node.pool.truncate_run(1) == BitMap(chunk.index for chunk in chunks)[1:]
         links[0].with_name("released").symlink_to(".")
         return await task, await node.pool.run_packet(job, chunks, {})
 
-    shortened, following = node.runner.run(run_packets())
-    assert (list(shortened.partial.coverage), shortened.failures) == ([0], [])
+    truncated, following = node.runner.run(run_packets())
+    assert (list(truncated.partial.coverage), truncated.failures) == ([0], [])
     assert len(following.partial.coverage) == len(node.build_chunks()) > 1
 
 

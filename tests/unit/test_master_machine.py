@@ -3,9 +3,9 @@ from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
-from livehist.model.control_messages import Backlog, JobReport
+from livehist.model.control_messages import Backlog, JobEvents, JobReport
 from livehist.model.queries import Usage
-from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
+from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
 
 
 def start_job(replicas_by_file, slot_count=1):
@@ -19,37 +19,55 @@ def start_job(replicas_by_file, slot_count=1):
     return machine, job, sites
 
 
-def report_queue(site, now):
-    return site.send_report(JobReport(site.assigned.copy(), backlog=Backlog(site.assigned.copy(), BitMap(), 1.0)), now)
+def report_queue(site, now, chunk_seconds=1.0, chunk_bytes=0, cost_factors=()):
+    usage = Usage(1, slot_seconds=chunk_seconds, node_bytes=chunk_bytes)
+    site.uplink.add_events(JobEvents("job", usage=usage, weight=CHUNK_WEIGHT, cost_factors=dict(cost_factors)))
+    return site.send_report(JobReport(site.assigned.copy(), backlog=Backlog(site.assigned.copy())), now)
 
 
-@pytest.mark.parametrize(("own_chunk_count", "expected_count"), [(950, 0), (500, 3)])
-def test_site_reads_remotely_before_its_queue_is_empty_only_if_it_has_much_time_to_spare(
-    own_chunk_count, expected_count
-):
-    _, job, (helper, victim) = start_job(["a"] * own_chunk_count + ["b"] * 1000, slot_count=10)
-    report_queue(victim, now=0.1)
-    job.usage.add(Usage(100, slot_seconds=100.0, node_bytes=100 * 20_000_000))
-    report_queue(helper, now=0.1)
-    assert len(report_queue(victim, now=0.1).recalled or ()) == expected_count
+def take_recalled_chunks(machine, job, site, now):
+    machine.review_job(job, now)
+    return site.receive_job_directive(machine.take_commands(now), now).recalled or BitMap()
+
+
+@pytest.mark.parametrize(("own_chunk_count", "expected_count"), [(950, 0), (500, 20)])
+def test_site_with_much_time_to_spare_reads_remotely_as_far_as_its_link_allows(own_chunk_count, expected_count):
+    machine, job, (target, source) = start_job(["a"] * own_chunk_count + ["b"] * 1000, slot_count=10)
+    for site in (source, target):
+        report_queue(site, now=0.1, chunk_bytes=5_010_000)
+    source.assigned -= take_recalled_chunks(machine, job, source, now=0.1)
+    report_queue(source, now=0.2)
+    assert len(job.compute_unfinished("a")) == own_chunk_count + expected_count
 
 
 @pytest.mark.parametrize(
-    ("delivery_seconds", "pending_count", "expects_grant", "expects_credit"),
-    [(0.0, 100, True, True), (3.0, 900, True, True), (3.0, 300, True, False), (3.0, 100, False, False)],
+    ("delivery_seconds", "chunk_seconds", "expects_recall", "expects_credit"),
+    [(0.0, 0.01, False, True), (3.0, 1.0, False, True), (3.0, 0.005, True, False)],
 )
-def test_site_with_a_slow_link_finishes_early(delivery_seconds, pending_count, expects_grant, expects_credit):
+def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, expects_recall, expects_credit):
     machine, job, (fast, slow) = start_job(["ab"] * 1000)
     assert machine.accept_delivery("job", "a", fast.assigned[:1])
-    batch, buffered = slow.assigned[:1], slow.assigned[1:]
+    batch, buffered, slow.assigned = slow.assigned[:1], slow.assigned[1:2], slow.assigned[2:]
     for now in (1.0, 1.0 + delivery_seconds):
-        slow.send_report(JobReport(buffered, batch, is_sending=True, backlog=Backlog(buffered)), now)
+        slow.send_report(JobReport(buffered | slow.assigned, batch, is_sending=True), now)
     assert machine.accept_delivery("job", "b", batch)
-    machine.remove_chunks("job", job.ledger.pending[pending_count:])
-
-    job_report = JobReport(finished=buffered, ready_bytes=20_000_000)
-    assert bool(slow.send_report(job_report, now=10.0).assignments) == expects_grant
+    for site in (fast, slow):
+        report_queue(site, 10.0, chunk_seconds)
+    assert bool(take_recalled_chunks(machine, job, slow, now=10.0)) == expects_recall
+    slow.send_report(JobReport(slow.assigned, buffered, ready_bytes=20_000_000), now=10.0)
     assert bool(machine.credits.grant_periodic(0, 1e9, now=11.0)) == expects_credit
+
+
+def test_edit_starts_with_the_costs_of_the_previous_query():
+    machine, job, (site, _) = start_job(["a"])
+    report_queue(site, now=0.1, cost_factors={"0.root": 30.0})
+    machine.end_job("job")
+    edit = ClusterJob(job.spec, BitMap(), Usage())
+    edit.set_plan(job.plan)
+    machine.start_job(edit, now=0.2)
+    job_directive = site.receive_job_directive(machine.take_commands(0.2), now=0.2)
+    assert job_directive.assignments[0].cost_factors == {"0.root": 30.0}
+    assert job_directive.estimate.seconds_per_weight * CHUNK_WEIGHT == pytest.approx(1.0)
 
 
 def test_contested_chunk_is_confirmed_after_its_site_has_yielded_its_claims():
@@ -69,13 +87,14 @@ def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
     job_directive = site.send_report(JobReport(BitMap([0, 1]), BitMap([2]), ready_bytes=100, is_final=True), now=0.1)
     assert (job_directive.revoked, job_directive.assignments, job_directive.has_credit) == (BitMap([0]), [], False)
     job.set_plan(plan)
+    machine.review_job(job, now=0.2)
     site.send_report(JobReport(BitMap([1]), BitMap([2])), now=0.2)
     assert (site.assigned, job.spec.chunk_count) == (BitMap([3]), 3)
 
 
 @pytest.mark.parametrize(("chunk_seconds", "expects_recall"), [(1.0, True), (5.0, False)])
 def test_idle_site_recalls_only_chunks_that_it_would_finish_sooner(chunk_seconds, expects_recall):
-    _, _, (helper, victim) = start_job(["b"] * 20, slot_count=10)
-    report_queue(victim, now=0.1)
-    helper.send_report(JobReport(backlog=Backlog(chunk_seconds=chunk_seconds)), now=0.1)
-    assert bool(report_queue(victim, now=0.1).recalled) == expects_recall
+    machine, job, (target, source) = start_job(["b"] * 20, slot_count=10)
+    report_queue(source, now=0.1)
+    report_queue(target, now=0.1, chunk_seconds=chunk_seconds)
+    assert bool(take_recalled_chunks(machine, job, source, now=0.1)) == expects_recall

@@ -4,11 +4,11 @@ import pytest
 from prometheus_client import REGISTRY
 from pyroaring import BitMap
 
-from livehist.model.control_messages import Assignment, Capacity, JobReport
+from livehist.model.control_messages import Assignment, Backlog, Capacity, JobDirective, JobReport
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.submaster.machine import SubmasterMachine
-from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
+from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job, deliver_directives
 
 
 def start_site(worker_names, slot_count=1):
@@ -17,8 +17,10 @@ def start_site(worker_names, slot_count=1):
     return machine, [FakeChild(machine, name, slot_count) for name in worker_names]
 
 
-def grant_chunks(machine, workers, spec, chunks, now):
-    machine.packetizer.add_grants([(spec, [Assignment(chunks)])], now)
+def grant_chunks(machine, workers, spec, chunks, now, chunk_seconds=1.0, cost_factors=()):
+    grants = [Assignment(chunks, cost_factors=dict(cost_factors))]
+    job_directive = JobDirective(spec, grants, estimate=build_estimate(chunk_seconds), priority=1.0)
+    machine.packetizer.apply_job_directive(spec.id, job_directive, now)
     deliver_directives(machine, workers, now)
     return machine.packetizer.jobs[spec.id]
 
@@ -26,7 +28,8 @@ def grant_chunks(machine, workers, spec, chunks, now):
 def tick_without_progress(machine, workers, times):
     for now in times:
         for worker in workers:
-            worker.send_report(JobReport(worker.assigned.copy()), now)
+            backlog = Backlog(overdue=worker.assigned.copy(), started_seconds=now)
+            worker.send_report(JobReport(worker.assigned.copy(), backlog=backlog), now)
         machine.tick(now)
         deliver_directives(machine, workers, now)
 
@@ -34,7 +37,7 @@ def tick_without_progress(machine, workers, times):
 def test_packet_of_an_ended_job_is_not_duplicated_when_the_job_is_granted_again():
     machine, workers = start_site("ab")
     spec, plan = build_job("aa")
-    grant_chunks(machine, workers, spec, plan.chunks[:1], now=0.0).times.add_sample("b", 0.01)
+    grant_chunks(machine, workers, spec, plan.chunks[:1], now=0.0)
     machine.packetizer.end_job(spec.id)
     grant_chunks(machine, workers, spec, [], now=0.0)
     tick_without_progress(machine, workers, [0.4, 0.8])
@@ -50,42 +53,36 @@ def test_repeated_grants_do_not_starve_the_chunks_of_a_busy_worker():
     assert workers[1].assigned
 
 
-@pytest.mark.parametrize(
-    ("worker_names", "chunk_seconds", "expected_count"), [("a", 0.1, 8), ("a", 1.0, 4), ("ab", 0.1, 4)]
-)
-def test_short_packets_of_the_tail_wait_at_a_sites_only_worker(worker_names, chunk_seconds, expected_count):
-    machine, workers = start_site(worker_names, slot_count=4)
-    spec, plan = build_job("a" * 20)
-    grant_chunks(machine, workers, spec, plan.chunks[:10], now=0.0).times.add_sample("a", chunk_seconds)
-    assert len(workers[0].assigned) == 4
-    tick_without_progress(machine, workers, [0.01])
-    assert machine.packetizer.jobs[spec.id].packet_count == expected_count
+@pytest.mark.parametrize(("chunk_seconds", "expected_count"), [(0.0501, 40), (10.0, 4)])
+def test_packet_fills_the_slots_for_half_a_second(chunk_seconds, expected_count):
+    machine, [worker] = start_site("a", slot_count=4)
+    spec, plan = build_job("a" * 100)
+    grant_chunks(machine, [worker], spec, plan.chunks, 0.0, chunk_seconds)
+    assert len(worker.assigned) == expected_count
 
 
-@pytest.mark.parametrize(
-    ("worker_names", "chunk_count", "granted_count", "expected_count"),
-    [("a", 10, 10, 10), ("a", 11, 10, 4), ("ab", 10, 10, 4), ("a", 1000, 1000, 4)],
-)
-def test_small_job_of_one_worker_is_issued_at_once(worker_names, chunk_count, granted_count, expected_count):
-    machine, workers = start_site(worker_names, slot_count=4)
-    spec, plan = build_job("a" * chunk_count)
-    job = grant_chunks(machine, workers, spec, plan.chunks[:granted_count], now=0.0)
-    assert (len(workers[0].assigned), job.packet_count) == (expected_count, 4)
+def test_file_that_was_costly_in_the_previous_query_starts_first():
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("a" * 100)
+    grant_chunks(machine, [worker], spec, plan.chunks, now=0.0, cost_factors={plan.chunks[70].file.name: 30.0})
+    assert list(worker.assigned) == [70]
 
 
-def test_provisional_packet_keeps_its_slot_after_releasing_chunks():
-    machine, [worker] = start_site("a", slot_count=2)
-    spec, plan = build_job("a" * 6)
-    job = grant_chunks(machine, [worker], spec, plan.chunks, now=0.0)
-    assert not worker.send_report(JobReport(working=BitMap([0, 3])), now=0.3).assignments
-    assert (list(job.ledger.pending), job.packet_count) == ([1, 2, 4, 5], 2)
+def test_master_recalls_chunks_from_the_queue_of_a_worker():
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("aaa")
+    job = grant_chunks(machine, [worker], spec, plan.chunks, now=0.0, chunk_seconds=0.1)
+    worker.send_report(JobReport(BitMap([0, 1, 2]), backlog=Backlog(BitMap([1, 2]))), now=0.1)
+    machine.packetizer.apply_job_directive("job", JobDirective(recalled=BitMap([0, 2])), now=0.2)
+    assert worker.receive_job_directive(machine.take_commands(0.2), now=0.2).recalled == BitMap([2])
+    assert not worker.send_report(JobReport(BitMap([0, 1])), now=0.3).assignments
+    assert list(job.ledger.owned) == [0, 1]
 
 
 def test_root_is_slow_if_it_stalls_its_own_worker_and_another():
     machine, workers = start_site("ab")
     spec, plan = build_job([("a", "remote")] * 100)
     job = grant_chunks(machine, workers, spec, plan.chunks, now=0.0)
-    job.fastest_site_chunk_seconds = 0.01
     tick_without_progress(machine, workers, [0.4, 0.8, 1.2])
     assert list(job.slow_roots) == ["a"]
     assert not job.ledger.pending

@@ -1,54 +1,68 @@
+import itertools
 import math
 
 import hist
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.model.control_messages import Assignment, Capacity, Directive, JobDirective, JobReport
+from livehist.model.control_messages import Assignment, Capacity, Directive, JobDirective, JobEvents
+from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
-from livehist.worker.machine import PROVISIONAL_PACKET_SECONDS, ReleaseChunks, Work, WorkerMachine
-from tests.unit.scheduling_fakes import build_job
+from livehist.scheduling.slots import ResumeRun, StartRun, SuspendRun, TruncateRun
+from livehist.worker.machine import WorkerMachine
+from tests.unit.scheduling_fakes import build_estimate, build_job
+
+SEQUENCES = itertools.count(1)
 
 
-def take_commands(machine, command_type):
-    return [command for command in machine.take_commands(now=0.0) if isinstance(command, command_type)]
+def take_commands(machine, command_type, now=0.0):
+    return [command for command in machine.take_commands(now) if isinstance(command, command_type)]
 
 
 def take_job_reports(machine):
     return [command.message.job_reports["job"] for command in take_commands(machine, Send)]
 
 
-def assign_packets(machine, packets, sequence, is_provisional=False):
-    spec, plan = build_job("a" * 12)
-    assignments = [Assignment(plan.build_chunks(BitMap(packet)), is_provisional=is_provisional) for packet in packets]
-    job_directive = {"job": JobDirective(spec, assignments)}
-    machine.receive_directive(Directive("site", "site", sequence, "first", 1, math.inf, job_directive), now=0.0)
+def build_packet(indexes, chunk_seconds=0.1, user="user", priority=0.0, servers=()):
+    spec, plan = build_job("a" * 100)
+    spec = replace(spec, id="job" if user == "user" else user, user=user)
+    assignment = Assignment(plan.build_chunks(BitMap(indexes)), dict(servers))
+    return {spec.id: JobDirective(spec, [assignment], estimate=build_estimate(chunk_seconds), priority=priority)}
 
 
-def start_packets(packets, is_provisional=False, slot_count=None):
-    """Return a worker that has sent its heartbeat, and the `Work` that it has started."""
-    machine = WorkerMachine("a", "a", "first", ["site"], Capacity("site", {"a": slot_count or len(packets)}, {}))
-    assign_packets(machine, packets, sequence=1, is_provisional=is_provisional)
+def send_directive(machine, job_directives, lease_deadline=math.inf):
+    directive = Directive("site", "site", next(SEQUENCES), "first", 1, lease_deadline, job_directives)
+    machine.receive_directive(directive, now=0.0)
+
+
+def start_worker(job_directives, slot_count=1):
+    """Return a worker that has sent its heartbeat, and the runs that it has started."""
+    machine = WorkerMachine("a", "a", "first", ["site"], Capacity("site", {"a": slot_count}, {}))
+    send_directive(machine, job_directives)
     machine.tick(0.0, is_stalled=False)
-    return machine, take_commands(machine, Work)
+    return machine, [command.run for command in take_commands(machine, StartRun)]
 
 
-def finish_work(machine, work, coverage=None, value=1):
-    machine.finish_work(work, Partial(coverage or work.chunks, Outputs.from_user(value, 0)), None)
+def finish_run(machine, run, coverage=None, value=1):
+    partial = Partial(coverage or run.indexes, Outputs.from_user(value, 0))
+    machine.finish_run(
+        run, partial, JobEvents(run.queue.spec.id, usage=Usage(slot_seconds=run.estimate_seconds())), 0.0
+    )
 
 
-def finish_packet(machine, work, value):
+def finish_packet(machine, run, value):
     """Return the reports that follow."""
-    finish_work(machine, work, value=value)
+    finish_run(machine, run, value=value)
     return [command.message for command in take_commands(machine, Send)]
 
 
 def test_only_packet_of_a_job_travels_in_its_report():
-    machine, [work] = start_packets([[0]])
-    [report] = finish_packet(machine, work, 7)
+    machine, [run] = start_worker(build_packet([0]))
+    [report] = finish_packet(machine, run, 7)
     assert Partial.decode(report.partials["job"]).outputs.to_user() == 7
 
 
@@ -58,79 +72,82 @@ def test_only_packet_of_a_job_travels_in_its_report():
     ids=["bins", "edges"],
 )
 def test_large_partial_waits_for_a_credit(value):
-    machine, [work] = start_packets([[0]])
-    [report] = finish_packet(machine, work, value)
+    machine, [run] = start_worker(build_packet([0]))
+    [report] = finish_packet(machine, run, value)
     assert not report.partials
     assert report.job_reports["job"].ready_bytes
 
 
-def test_packets_share_a_report_until_the_queue_runs_low():
-    machine, running = start_packets([[index] for index in range(12)], slot_count=8)
-    first, second, [report] = (finish_packet(machine, work, 1) for work in running[:3])
-    assert first == second == []
-    assert list(report.job_reports["job"].finished) == [0, 1, 2]
+def test_slots_share_a_packet_in_shrinking_runs():
+    _, runs = start_worker(build_packet(range(16), chunk_seconds=0.01), slot_count=4)
+    assert [len(run.chunks) for run in runs] == [4, 3, 3, 2]
 
 
-def test_drained_worker_returns_to_its_own_site_although_it_is_offered_packets():
+def test_runs_share_a_report_while_the_queue_is_long():
+    machine, runs = start_worker(build_packet(range(100)), slot_count=4)
+    assert finish_packet(machine, runs[0], 1) == finish_packet(machine, runs[1], 1) == []
+    machine.tick(0.0, is_stalled=False)
+    assert [job_report.finished for job_report in take_job_reports(machine)] == [runs[0].indexes | runs[1].indexes]
+
+
+def test_worker_that_returns_to_its_own_site_first_withdraws_its_slots():
     machine = WorkerMachine("worker", "worker:1", "first", ["own:1", "other:1"], Capacity("site", {"worker": 1}, {}))
     for now in (0.0, 30.0):
         machine.tick(now, is_stalled=False)
-    assert machine.take_commands(30.0)[-1].address == "other:1"
     machine.receive_probe_reply(30.0)
-    spec, plan = build_job("a")
-    job_directive = {"job": JobDirective(spec, [Assignment(plan.chunks)])}
-    machine.receive_directive(Directive("other:1", "parent", 1, "first", 1, 40.0, job_directive), 30.0)
+    send = machine.take_commands(30.0)[-1]
+    assert (send.address, send.message.capacity.slots_by_worker) == ("other:1", {"worker": 0})
     machine.tick(30.1, is_stalled=False)
-    assert [command.address for command in machine.take_commands(30.1)] == ["own:1"]
+    [send] = machine.take_commands(30.1)
+    assert (send.address, send.message.capacity.slots_by_worker) == ("own:1", {"worker": 1})
 
 
-def test_packets_share_a_report_while_the_submaster_knows_of_an_idle_slot():
-    machine, running = start_packets([[0], [1], [2], [3]])
-    finish_work(machine, running[0])
-    assert [list(job_report.finished) for job_report in take_job_reports(machine)] == [[0]]
-    finish_work(machine, running[1])
-    finish_work(machine, running[2])
-    assert take_job_reports(machine) == []
-    machine.tick(0.1, is_stalled=False)
-    assert [list(job_report.finished) for job_report in take_job_reports(machine)] == [[0, 1, 2]]
-    finish_work(machine, running[3])
-    assert [job_report.is_final for job_report in take_job_reports(machine)] == [True]
+def test_late_run_returns_its_unstarted_chunks_which_can_then_be_recalled():
+    machine, [run] = start_worker(build_packet([0, 1, 2]))
+    for now, expected in ((0.2, []), (0.5, [TruncateRun(run)])):
+        machine.tick(now, is_stalled=False)
+        assert take_commands(machine, TruncateRun) == expected
+    machine.finish_truncation(run, BitMap([1, 2]))
+    send_directive(machine, {"job": JobDirective(recalled=BitMap([0, 2]))})
+    [job_report] = take_job_reports(machine)
+    assert (list(job_report.working), list(job_report.backlog.queued)) == ([0, 1], [1])
 
 
-def test_new_packet_ends_the_deferral_of_a_report():
-    machine, running = start_packets([[0], [1], [2]])
-    for work in running[:2]:
-        finish_work(machine, work)
-        take_job_reports(machine)
-    assign_packets(machine, [[3]], sequence=2)
-    assert [list(job_report.working) for job_report in take_job_reports(machine)] == [[2, 3]]
+def test_partial_with_a_returned_chunk_is_dropped():
+    machine, [run] = start_worker(build_packet([0, 1]))
+    machine.finish_truncation(run, BitMap([1]))
+    finish_run(machine, run, coverage=BitMap([0, 1]))
+    [job_report] = take_job_reports(machine)
+    assert (list(job_report.working), list(job_report.finished)) == ([1], [])
 
 
-def test_idle_slot_releases_the_unstarted_chunks_of_a_provisional_packet():
-    machine, running = start_packets([[0, 1], [2, 3, 4]], is_provisional=True)
-    finish_work(machine, running[0])
-    assert take_commands(machine, ReleaseChunks) == [ReleaseChunks("job", BitMap([2, 3, 4]))]
-    machine.finish_release("job", BitMap([3, 4]))
-    assert [list(job_report.working) for job_report in take_job_reports(machine)] == [[2]]
+def test_short_job_suspends_a_long_chunk_which_resumes_only_under_a_lease():
+    machine, [long_run] = start_worker(build_packet([0], chunk_seconds=100.0))
+    send_directive(machine, build_packet([0], user="other", priority=2.0), lease_deadline=1.0)
+    suspension, start = take_commands(machine, SuspendRun | StartRun)
+    assert suspension == SuspendRun(long_run)
+    finish_run(machine, start.run)
+    assert take_commands(machine, ResumeRun, now=2.0) == []
+    send_directive(machine, {})
+    assert take_commands(machine, ResumeRun, now=2.0) == [ResumeRun(long_run)]
 
 
-def test_provisional_packet_is_released_after_its_time_limit():
-    machine, _ = start_packets([[0, 1]], is_provisional=True)
-    machine.tick(PROVISIONAL_PACKET_SECONDS / 2, is_stalled=False)
-    assert take_commands(machine, ReleaseChunks) == []
-    machine.tick(PROVISIONAL_PACKET_SECONDS, is_stalled=False)
-    assert take_commands(machine, ReleaseChunks) == [ReleaseChunks("job", BitMap([0, 1]))]
+def test_long_chunks_of_two_users_share_a_slot_equally():
+    machine, [run] = start_worker(build_packet([0]) | build_packet([0], user="other"))
+    for step in range(100):
+        machine.take_commands(now=step / 10)
+    assert run.active_seconds == pytest.approx(5.0, abs=0.5)
 
 
-def test_measured_packet_is_not_released():
-    machine, running = start_packets([[0, 1], [2, 3]])
-    finish_work(machine, running[0])
-    machine.tick(PROVISIONAL_PACKET_SECONDS, is_stalled=False)
-    assert take_commands(machine, ReleaseChunks) == []
+def test_local_chunks_run_while_the_bytes_of_others_are_fetched():
+    remote = build_packet([0], user="other", priority=2.0, servers={"a": "b:1"})
+    _, [run] = start_worker(remote | build_packet([0]))
+    assert run.queue.spec.user == "user"
 
 
-def test_partial_with_a_released_chunk_is_dropped():
-    machine, running = start_packets([[0, 1], [2]], is_provisional=True)
-    machine.finish_release("job", BitMap([1]))
-    finish_work(machine, running[0], coverage=BitMap([0, 1]))
-    assert take_job_reports(machine) == [JobReport(working=BitMap([2]))]
+@pytest.mark.parametrize(("cpu_seconds", "expected"), [(0.1, True), (9.0, False)])
+def test_run_is_overdue_only_if_a_duplicate_could_be_faster(cpu_seconds, expected):
+    machine, [run] = start_worker(build_packet([0]))
+    machine.take_commands(now=10.0)
+    run.cpu_seconds = cpu_seconds
+    assert run.is_overdue(now=10.0) == expected

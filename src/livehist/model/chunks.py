@@ -147,6 +147,10 @@ class ChunkPlan:
         datasets, files = map(self._datasets.__getitem__, positions), map(self._files.__getitem__, positions)
         return list(map(Chunk, indexes, self._ranks[selection].tolist(), datasets, files, starts, stops))
 
+    def compute_event_counts(self) -> NDArray[np.int64]:
+        """Return the event count of each chunk, by index."""
+        return self._rows[:, 2] - self._rows[:, 1]
+
     def count_events(self, coverage: BitMap) -> int:
         selection = np.asarray(coverage.to_array())
         return int(self._rows[selection, 2].sum() - self._rows[selection, 1].sum())

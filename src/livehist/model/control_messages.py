@@ -24,15 +24,15 @@ class Capacity(Struct):
 
 
 class Backlog(Struct, array_like=True):
-    """What the master needs to balance a job between sites. The bitmaps are subsets of `JobReport.working`.
+    """What a parent needs to balance a job between its children. The bitmaps are subsets of `JobReport.working`.
 
+    `queued` chunks are unstarted. The others need about `started_seconds` more slot time.
     `startup_error` is set once no worker of the site has been able to start the job's code for its timeout.
     """
 
     queued: BitMap = field(default_factory=BitMap)
     overdue: BitMap = field(default_factory=BitMap)
-    chunk_seconds: float | None = None
-    remote_chunk_seconds: float | None = None
+    started_seconds: float = 0.0
     startup_error: str | None = None
     slow_roots: list[str] = []
     unconfirmed_claims: BitMap | None = None  # Finished chunks that wait for `JobDirective.claimed`.
@@ -53,7 +53,11 @@ class JobReport(Struct, array_like=True):
 
 
 class JobEvents(Struct, array_like=True):
-    """What happened to a job before report `sequence`. It is repeated until a directive acknowledges that report."""
+    """What happened to a job before report `sequence`. It is repeated until a directive acknowledges that report.
+
+    `weight` is that of the finished chunks. `active_seconds` is slot time, that of unfinished runs included.
+    `cost_factors` has, by file name, the multiple of its estimate that a costly chunk took.
+    """
 
     job_id: str
     sequence: int = 0
@@ -61,11 +65,19 @@ class JobEvents(Struct, array_like=True):
     failures: list[ChunkFailure] = []
     logs: list[LogRecord] = []
     startup_error: str | None = None
+    weight: int = 0
+    active_seconds: float = 0.0
+    cost_factors: dict[str, float] = {}
+    is_slow_by_root: dict[str, bool] = {}
 
     def add(self, other: "JobEvents") -> None:
         """Append the later events `other`."""
         self.usage.add(other.usage)
-        self.startup_error = other.startup_error
+        self.startup_error = other.startup_error or (None if other.usage.chunk_count else self.startup_error)
+        self.weight += other.weight
+        self.active_seconds += other.active_seconds
+        self.cost_factors |= other.cost_factors
+        self.is_slow_by_root |= other.is_slow_by_root
         self.failures += other.failures
         self.logs += other.logs[: MAX_LOG_RECORDS_PER_JOB - len(self.logs)]
 
@@ -102,8 +114,15 @@ class Assignment(Struct, array_like=True):
     servers: dict[str, str] = {}
     is_cross_site: bool = False
     is_speculative: bool = False
-    is_urgent: bool = False  # Shortens a running packet, and overtakes those that wait for a slot.
-    is_provisional: bool = False  # Sized without a measurement, so the worker may give up its unstarted chunks.
+    cost_factors: dict[str, float] = {}  # See `JobEvents`.
+
+
+class Estimate(Struct, frozen=True, array_like=True):
+    """The slot time to process one unit of a chunk's weight, and the time to transfer the bytes that it reads."""
+
+    seconds_per_weight: float
+    transfer_seconds_per_weight: float
+    is_measured: bool = False
 
 
 class Collection(Struct, array_like=True):
@@ -118,7 +137,7 @@ class JobDirective(Struct, omit_defaults=True):
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
     that it has not started. It may merge what `claimed` contains. With `has_credit` it delivers its partial.
-    The parent has the outputs of `accepted`. `chunk_seconds` is the time per chunk at the fastest site.
+    The parent has the outputs of `accepted`. `priority` is valid only with `estimate`.
     """
 
     job: Job | None = None
@@ -129,7 +148,8 @@ class JobDirective(Struct, omit_defaults=True):
     revoked: BitMap | None = None
     recalled: BitMap | None = None
     has_credit: bool = False
-    chunk_seconds: float | None = None
+    estimate: Estimate | None = None
+    priority: float = 0.0
 
 
 class Directive(Message):

@@ -1,1 +1,1 @@
-"""Scheduling policies and bookkeeping. No module here performs I/O or reads a clock."""
+"""The scheduling policy of masters, sub-masters and workers. No module here performs I/O or reads a clock."""

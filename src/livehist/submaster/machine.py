@@ -12,7 +12,7 @@ from livehist import metrics
 from livehist.control.commands import Merge, Send
 from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.uplink import Uplink
-from livehist.model.control_messages import Backlog, Capacity, Directive, JobDirective, JobEvents, JobReport, Report
+from livehist.model.control_messages import Capacity, Directive, JobDirective, JobEvents, JobReport, Report
 from livehist.model.node_messages import Receipt
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
@@ -84,7 +84,7 @@ class SubmasterMachine:
         for events in self.packetizer.receive_report(report, now):
             self.uplink.add_events(events)
             job = self.packetizer.jobs[events.job_id]
-            queue_length = len(job.ledger.pending)
+            queue_length = len(job.ledger.owned) - len(job.ledger.claimed) - len(job.ledger.received)
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
             is_contested = job.contested.intersect(job.ledger.claimed)
             if is_contested or events.failures or 2 * queue_length < self._reported_queue_lengths.get(job.spec.id, 0):
@@ -109,15 +109,11 @@ class SubmasterMachine:
             self._apply_job_directive(job_id, job_directive)
         # The lease is renewed only now that the saved chunks are gone.
         self.packetizer.lease_deadline = directive.lease_deadline
-        if grants := [
-            (job_directive.job, job_directive.assignments)
-            for job_directive in directive.job_directives.values()
-            if job_directive.job
-        ]:
-            for spec, _ in grants:
-                self._get_outbox(spec.id)
-                self._report_job(spec.id)
-            self.packetizer.add_grants(grants, now)
+        for job_id, job_directive in directive.job_directives.items():
+            if job_directive.job is not None:
+                self._get_outbox(job_id)
+                self._report_job(job_id)
+            self.packetizer.apply_job_directive(job_id, job_directive, now)
         self._is_report_due |= directive.needs_capacity
 
     def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
@@ -181,6 +177,8 @@ class SubmasterMachine:
             self._changed_job_ids = {}
         commands, self._commands = self._commands, []
         commands += self.packetizer.take_commands(self._merging_bytes.total(), now)
+        for job_id in self.packetizer.take_job_ids_to_report():
+            self._report_job(job_id)
         if self._is_report_due:
             report = self._build_report(now)
             is_attached = now - self.uplink.last_received_at < LEADER_SEARCH_SECONDS
@@ -208,13 +206,8 @@ class SubmasterMachine:
         if job_directive.has_credit:
             self._get_outbox(job_id).buffer.grant_credit()
             self._report_job(job_id, is_urgent=False)
-        if job := self.packetizer.jobs.get(job_id):
-            job.fastest_site_chunk_seconds = job_directive.chunk_seconds
-            if job_directive.claimed:
-                self.packetizer.confirm_claims(job, job_directive.claimed)
-            if job_directive.recalled and (recalled := job_directive.recalled & job.ledger.pending):
-                self.packetizer.remove_chunks(job_id, recalled)
-                self._report_job(job_id)
+        if job_directive.claimed and (job := self.packetizer.jobs.get(job_id)):
+            self.packetizer.confirm_claims(job, job_directive.claimed)
 
     def _discard_chunks(self, job_id: str, chunks: BitMap) -> None:
         """Give up `chunks` and all that is merged with them. The master grants again whatever it still needs."""
@@ -266,7 +259,7 @@ class SubmasterMachine:
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id])
             self._reported_queue_lengths.pop(job_id, None)
-            self._reported_queue_lengths[job_id] = len(job_report.backlog.queued) if job_report.backlog else 0
+            self._reported_queue_lengths[job_id] = len(job_report.working)
         self._unreported_job_ids = {}
         other_job_ids = self._outboxes.keys() - job_reports.keys()
         return self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now, other_job_ids)
@@ -288,10 +281,8 @@ class SubmasterMachine:
         if job := self.packetizer.jobs.get(job_id):
             job_report.finished |= job.ledger.claimed
             job_report.working = job.ledger.owned - job_report.finished
-            overdue = job.overdue & job_report.working
-            job_report.backlog = Backlog(job.ledger.pending.copy(), overdue, job.times.median, job.remote_times.median)
+            job_report.backlog = job.build_backlog()
             job_report.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children)
-            job.contested |= overdue
+            job.contested |= job_report.backlog.overdue
             job_report.backlog.unconfirmed_claims = job.contested & job.ledger.claimed or None
-            job_report.backlog.slow_roots = list(job.slow_roots)
         return job_report

@@ -1,30 +1,20 @@
-"""The half of a sub-master that faces its workers: packets, speculation and flush credits."""
+"""The part of a sub-master that assigns packets to its workers."""
 
-import itertools
 import math
+from collections.abc import Iterable
 
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
+from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.parent import Child
-from livehist.model.control_messages import Assignment, Capacity, JobEvents
-from livehist.model.queries import Job
-from livehist.scheduling.packet_size import compute_packet_size
-from livehist.submaster import speculation
-from livehist.submaster.job_order import JobOrder
+from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport
+from livehist.scheduling import constants
+from livehist.scheduling.packets import PacketScheduler, select_packet
+from livehist.scheduling.planner import Planner, build_candidate
 from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
-from livehist.submaster.site_job import Packet, SiteJob
-from livehist.submaster.slot_table import SlotTable
-
-FIRST_PACKET_SECONDS = 0.5  # Charged for a chunk of an unmeasured job until its packet ends.
-MAX_PROVISIONAL_CHUNKS_PER_SLOT = 32  # Issuing more at once would delay the first chunk.
-MAX_WAITING_PER_SLOT = 3  # Packets, urgent ones included.
-SHORT_PACKET_SECONDS = 0.25  # For longer packets, the round trip of a pull is negligible.
-SLOW_ROOT_RETRY_SECONDS = 60.0
-# Intervals of the scan for overdue packets, which delays pulls. With idle slots it takes 1% of the sub-master's time.
-IDLE_SCAN_SECONDS_PER_SLOT = 3e-4
-BUSY_SCAN_SECONDS_PER_SLOT = 2e-3
+from livehist.submaster.site_job import SiteJob
 
 
 class Packetizer(OutputCollector):
@@ -33,25 +23,37 @@ class Packetizer(OutputCollector):
         self.locality = locality
         self.lease_deadline = -math.inf
         self.capacity_version = 0
-        self._job_order = JobOrder()
-        self._slots = SlotTable()
-        self._speculated_at = -math.inf
+        self._packets: PacketScheduler[SiteJob] = PacketScheduler()
+        self._planner: Planner[SiteJob] = Planner(constants.WORKER_MOVE_SECONDS, max_copy_count=2)
+        self._job_ids_to_report: dict[str, None] = {}
+        self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
 
-    def add_grants(self, grants_of_jobs: list[tuple[Job, list[Assignment]]], now: float) -> None:
-        for spec, grants in grants_of_jobs:
-            if spec.id not in self.jobs:
-                self.jobs[spec.id] = SiteJob(spec)
-                self.credits.add_job(spec.id, spec.options)
-            for grant in grants:
-                self.jobs[spec.id].add_grant(grant, now)
-        self._job_order.update_jobs(self.jobs.values(), self.slot_count, now)
-        self._fill_idle_slots(now)
-        for spec, _ in grants_of_jobs:
-            self._issue_urgent_packets(self.jobs[spec.id], now)
+    def apply_job_directive(self, job_id: str, job_directive: JobDirective, now: float) -> None:
+        """Apply the master's grants, estimate and recall."""
+        if job_directive.job is not None and job_id not in self.jobs:
+            self.jobs[job_id] = SiteJob(job_directive.job)
+            self.credits.add_job(job_id, job_directive.job.options)
+            self._packets.order.add_job(self.jobs[job_id])
+        if (job := self.jobs.get(job_id)) is None:
+            return
+        if job_directive.estimate is not None:
+            job.estimator.set_prior(job_directive.estimate)
+            self._packets.order.set_priority(job, job_directive.priority)
+        if job_directive.recalled:
+            self._return_chunks(job, job_directive.recalled)
+        for grant in job_directive.assignments:
+            self._plan_exclusive_roots(job, job.add_grant(grant))
+        if job_directive.assignments:
+            self._planner.request_plan(job, now)
+            if self._planner.take_budget(len(self.children)):
+                self._plan_job(job, now)
+            else:
+                self._offer_job(job, now)
 
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.get(job_id):
-            self._job_order.remove_job(job)
+            self._packets.remove_job(job)
+            self._planner.remove_job(job)
         super().end_job(job_id)
 
     def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
@@ -60,20 +62,18 @@ class Packetizer(OutputCollector):
         super().remove_chunks(job_id, chunks)
 
     def count_busy_slots(self) -> int:
-        return self.slot_count - sum(
-            self._slots.count_free_slots(worker) for worker in self._slots.idle_workers.values()
-        )
+        return sum(worker.report.busy_slot_count for worker in self.children.values())
+
+    def take_job_ids_to_report(self) -> list[str]:
+        """Return the jobs that have returned chunks or found overdue ones since the last call."""
+        job_ids, self._job_ids_to_report = list(self._job_ids_to_report), {}
+        return job_ids
 
     def tick(self, backlog_bytes: int, now: float) -> None:
         self._remove_silent_children(now)
-        self._job_order.update_jobs(self.jobs.values(), self.slot_count, now)
-        if self.jobs:
-            self._return_unreadable_chunks()
-            self._fill_idle_slots(now)
-            interval = IDLE_SCAN_SECONDS_PER_SLOT if self._slots.idle_workers else BUSY_SCAN_SECONDS_PER_SLOT
-            if now >= self._speculated_at + self.slot_count * interval:
-                self._speculated_at = now
-                self._speculate(now)
+        self._packets.order.sort_jobs()
+        for job in self._planner.iter_due_jobs(len(self.children), now):
+            self._plan_job(job, now)
         self._start_periodic_flushes(backlog_bytes, now)
 
     def take_commands(self, backlog_bytes: int, now: float) -> list[Send]:
@@ -81,194 +81,137 @@ class Packetizer(OutputCollector):
         return self.take_directives(self.lease_deadline - now, now)
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
-        ended_packets = self._slots.remove_ended_packets(child)
-        for packet in ended_packets:
-            self._end_packet(packet)
         for events in job_events:
-            job, usage = self.jobs[events.job_id], events.usage
-            self._job_order.shares.charge_user(job.spec.user, usage.slot_seconds)
+            job = self.jobs[events.job_id]
+            self._packets.order.charge_job(job, events.active_seconds / max(1, self.slot_count))
+            job.estimator.add_sample(child.name, child.slot_count, events)
             if events.startup_error:
                 job.startup_failures.record_failure(child.name, events.startup_error, now)
-            if usage.chunk_count:
+                job.planned.pop(child.name, None)
+                self._planner.request_plan(job, now)
+            elif events.usage.chunk_count:
                 job.startup_failures.clear_worker(child.name)
-                packets = [packet for packet in ended_packets if packet.job is job]
-                is_cross_site = any(packet.assignment.is_cross_site for packet in packets)
-                for times in (job.times, job.remote_times) if is_cross_site else (job.times,):
-                    times.add_sample(child.name, (usage.slot_seconds - usage.startup_seconds) / usage.chunk_count)
-                is_slow = speculation.is_slow_read(job, usage)
-                if (is_slow or job.slow_roots) and (root := speculation.find_local_root(packets)):
-                    self._classify_root(job, root, is_slow, now)
+            for root, is_slow in events.is_slow_by_root.items():
+                self._classify_root(job, root, is_slow, now)
             if events.failures:  # The master decides what happens to a failed chunk.
                 failed = BitMap(failure.chunk_index for failure in events.failures)
                 self.remove_chunks(events.job_id, failed & job.ledger.pending)
-        while self._issue_packet(child, now):
-            pass
-        self._slots.update_slots(child, now)
+        while self._requeued_jobs:
+            self._return_chunks(job := self._requeued_jobs.pop(), BitMap())
+            self._offer_job(job, now)
+        self._issue_packets(child, now)
+
+    def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
+        pending_count = len(job.ledger.pending)
+        super()._reconcile(child, job, job_report, now)
+        self._packets.update_unfinished(job, child, self.slot_count)
+        if len(job.ledger.pending) > pending_count:
+            self._requeued_jobs.append(job)
 
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
         self.locality.remove_worker(child)
         super()._set_capacity(child, capacity)
         self.locality.add_worker(child)
-        self._slots.add_worker(child)
         self.capacity_version += 1
 
     def _remove_child(self, child: Child) -> None:
         super()._remove_child(child)
-        for job in self.jobs.values():
-            job.startup_failures.clear_worker(child.name)
-        for packet in self._slots.remove_worker(child):
-            self._end_packet(packet)
+        self._packets.remove_worker(child.name)
+
+    def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
+        super()._complete_job_directive(child, job, job_directive)
+        job.complete_job_directive(child.name, job_directive)
 
     def _expects_more_packets(self, job: SiteJob, worker: Child) -> bool:
-        return self._job_order.is_contended and job.is_confined and bool(job.ledger.pending)
+        return job.partial_bytes >= SMALL_PARTIAL_BYTES and bool(job.compute_assignable(worker.name))
 
-    def _end_packet(self, packet: Packet) -> None:
-        """The estimated charge is refunded, because the worker's report has the measured time."""
-        packet.job.packet_count -= 1
-        self.locality.add_readers(packet.assignment, -1)
-        self._job_order.shares.charge_user(packet.job.spec.user, -packet.charged_seconds)
+    def _plan_exclusive_roots(self, job: SiteJob, indexes_by_root: dict[str, list[int]]) -> None:
+        """Let the chunks on a single worker's disk start before the job is next planned."""
+        for root, indexes in indexes_by_root.items():
+            if len(workers := self.locality.workers_by_root.get(root, {})) == 1:
+                job.planned[next(iter(workers))].update(indexes)
 
-    def _return_unreadable_chunks(self) -> None:
-        """Give up chunks whose granted replicas have left the site. Only the master knows their other replicas."""
-        for job_id, job in self.jobs.items():
-            if job.checked_capacity_version != self.capacity_version:
-                job.checked_capacity_version = self.capacity_version
-                job.unreadable = self.locality.find_unreadable_chunks(job)
-            if chunks := job.unreadable & job.ledger.pending:
-                self.remove_chunks(job_id, chunks)
+    def _plan_job(self, job: SiteJob, now: float) -> None:
+        # Only the master knows the other replicas of a chunk whose granted ones have left the site.
+        self._return_chunks(job, job.ledger.pending - self.locality.compute_readable_chunks(job))
+        overdue_by_worker = {
+            name: job.get_backlog(name).overdue
+            if self.children[name].is_responsive(now)
+            else job.compute_unfinished(name)
+            for name in job.ledger.holders
+        }
+        for root in self._find_stalled_roots(job, overdue_by_worker):
+            self._classify_root(job, root, True, now)
+        common = self.locality.compute_common_chunks(job)
+        candidates = [
+            build_candidate(worker, common | self.locality.compute_stored_chunks(job, worker), now)
+            for name, worker in self.children.items()
+            if worker.slot_count and not job.startup_failures.is_in_backoff(name, now)
+        ]
+        readable = job.ledger.owned - job.returning
+        overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
+        for name, chunks in duplicates:
+            if chunks := chunks & self.locality.compute_healthy_chunks(job, now):
+                self._send_packet(self.children[name], job, chunks, is_speculative=True)
+                overdue -= chunks
+        if not overdue.issubset(job.overdue):
+            self._job_ids_to_report[job.spec.id] = None
+        job.overdue = overdue
+        for name in job.recalled:
+            self._notify_child(name, job.spec.id)
+        self._offer_job(job, now)
+
+    def _find_stalled_roots(self, job: SiteJob, overdue_by_worker: dict[str, BitMap]) -> list[str]:
+        """Return the roots that delay their own worker and another. A slow CPU delays only one of them."""
+        stalled = {name: chunks for name, chunks in overdue_by_worker.items() if chunks}
+        return [
+            root
+            for name, chunks in stalled.items()
+            for root in self.children[name].capacity.servers_by_root
+            if (stored := job.chunks_by_root.get(root)) and chunks.intersect(stored)
+            if sum(map(stored.intersect, stalled.values())) > len(self.locality.workers_by_root[root]) // 2 + 1
+        ]
 
     def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:
-        """Give up the pending chunks of a slow root that have other replicas. The master grants them without it."""
+        """Return the chunks of a slow root that have other replicas. The master grants them without it."""
         if not is_slow:
             job.slow_roots.pop(root, None)
         elif root not in job.slow_roots:
-            job.slow_roots[root] = now + SLOW_ROOT_RETRY_SECONDS
-            pending = job.chunks_by_root[root] & job.ledger.pending
-            self.remove_chunks(job.spec.id, BitMap(item for item in pending if len(job.chunks[item].file.replicas) > 1))
+            job.slow_roots[root] = now + constants.SLOW_ROOT_RETRY_SECONDS
+            stored = job.chunks_by_root[root]
+            self._return_chunks(job, BitMap(index for index in stored if len(job.chunks[index].file.replicas) > 1))
 
-    def _fill_idle_slots(self, now: float) -> None:
-        """Issue one packet per worker and round, so that a small job spreads over the site."""
-        workers = list(self._slots.idle_workers.values())
-        while workers and any(job.ledger.pending for job in self.jobs.values()):
-            workers = [
-                item for item in workers if item.name in self._slots.idle_workers and self._issue_packet(item, now)
-            ]
+    def _return_chunks(self, job: SiteJob, chunks: BitMap) -> None:
+        """Give the unstarted `chunks` back to the master, after recalling them from the workers' queues."""
+        if added := (chunks & job.ledger.owned) - job.returning:
+            job.returning |= added
+            for name in job.ledger.holders:
+                if recalled := job.compute_queued(name) & added:
+                    job.recalled[name] = recalled.union(job.recalled.get(name, recalled))
+                    self._notify_child(name, job.spec.id)
+        if returned := job.returning & job.ledger.pending:
+            self.remove_chunks(job.spec.id, returned)
+            self._job_ids_to_report[job.spec.id] = None
 
-    def _issue_packet(self, worker: Child, now: float) -> bool:
-        free_slot_count = self._slots.count_free_slots(worker)
-        if not self._is_eligible(worker, now):
-            return False
-        if free_slot_count <= 0 and not self._should_prefetch(worker, -free_slot_count):
-            return False
-        is_contended = self._job_order.is_contended
-        for job, may_read_remotely in self._job_order.iter_offers(worker):
-            if not job.can_use_worker(worker.name, now):
-                continue
-            chunks = self.locality.select_local_chunks(job, worker, now)
-            if not (chunks or may_read_remotely):
-                continue
-            provisional_size = self._compute_provisional_size(job, worker)
-            size = provisional_size or self._compute_size(job, worker)
-            if not chunks and is_contended and job.is_confined:
-                chunks = self.locality.select_served_chunks(job, size)
-            elif not chunks and (free_slot_count > 0 or is_contended):
-                chunks = self.locality.select_stolen_chunks(job, worker, now)
-            if (chunks := chunks[:size]) and (assignment := self.locality.build_assignment(job, worker, chunks)):
-                assignment.is_provisional = provisional_size > 1
-                self._add_packet(worker, job, chunks, assignment, now)
-                return True
-        return False
+    def _offer_job(self, job: SiteJob, now: float) -> None:
+        for name, planned in list(job.planned.items()):
+            if name in self.children and planned.intersect(job.ledger.pending):
+                self._packets.offer_job(job, name)
+                self._issue_packets(self.children[name], now)
 
-    def _compute_size(self, job: SiteJob, worker: Child) -> int:
-        """Packets shrink as the backlog of the whole site runs out. Those of a short job shrink with its own."""
-        if job.is_starved and self._job_order.is_contended:
-            return 1
-        slot_count = self.slot_count * (1.0 if job.is_short else self._job_order.compute_backlog_fraction(job))
-        return compute_packet_size(
-            job.times, worker.name, len(job.ledger.pending), slot_count, job.partial_bytes, self._is_dedicated(worker)
-        )
-
-    def _compute_provisional_size(self, job: SiteJob, worker: Child) -> int:
-        """Divide a small, unmeasured job among the slots of a worker that runs all of it. Otherwise return 0."""
-        chunk_count, free_slot_count = job.spec.chunk_count, self._slots.count_free_slots(worker)
-        if job.times.median is not None or free_slot_count <= 0 or not self._is_dedicated(worker):
-            return 0
-        if len(job.ledger.owned) < chunk_count or chunk_count > MAX_PROVISIONAL_CHUNKS_PER_SLOT * self.slot_count:
-            return 0
-        return math.ceil(min(len(job.ledger.pending) / free_slot_count, chunk_count / self.slot_count))
-
-    def _is_dedicated(self, worker: Child) -> bool:
-        return 1 < worker.slot_count == self.slot_count and len(self.jobs) == 1
-
-    def _is_eligible(self, worker: Child, now: float) -> bool:
-        return now < self.lease_deadline and worker.is_responsive(now)
-
-    def _should_prefetch(self, worker: Child, waiting_count: int) -> bool:
-        """A packet that waits at its worker hides the round trip, but would lengthen the tail of the only job."""
-        jobs = self._job_order.waiting_jobs
-        is_only_worker = worker.slot_count == self.slot_count  # All slots of the site then share its queue.
-        if is_only_worker and len(jobs) == 1 and jobs[0].ledger.pending and self._has_short_packets(jobs[0], worker):
-            return waiting_count < worker.slot_count and self._slots.frees_slot_soon(worker)
-        if 2 * waiting_count >= worker.slot_count:
-            return False
-        pending_counts = itertools.accumulate(len(job.ledger.pending) for job in self._job_order.waiting_jobs)
-        has_backlog = any(count > 2 * self.slot_count for count in pending_counts)
-        return has_backlog and self._slots.frees_slot_soon(worker)
-
-    def _has_short_packets(self, job: SiteJob, worker: Child) -> bool:
-        return self._compute_size(job, worker) * (job.times.median or math.inf) < SHORT_PACKET_SECONDS
-
-    def _issue_urgent_packets(self, job: SiteJob, now: float) -> None:
-        """Put a short job's chunks at the head of the queues of the workers that store them and run other jobs."""
-        if not self._job_order.is_urgent(job):
+    def _issue_packets(self, worker: Child, now: float) -> None:
+        if now >= self.lease_deadline or not worker.is_responsive(now) or not worker.slot_count:
             return
-        for root in list(job.chunks_by_root):
-            for worker in self.locality.workers_by_root.get(root, {}).values():
-                if not (self._is_eligible(worker, now) and job.can_use_worker(worker.name, now)):
-                    continue
-                count = min(
-                    worker.slot_count, MAX_WAITING_PER_SLOT * worker.slot_count + self._slots.count_free_slots(worker)
-                )
-                if count > 0 and self._slots.frees_slot_soon(worker):
-                    for index in self.locality.select_local_chunks(job, worker, now)[:count]:
-                        if assignment := self.locality.build_assignment(job, worker, [index]):
-                            self._add_packet(worker, job, BitMap([index]), assignment, now)
+        while job := self._packets.select_job(worker):
+            chunks = job.compute_assignable(worker.name)
+            # Non-local chunks go first, so that their bytes arrive while local ones run.
+            chunks = chunks & job.cross_site or chunks & job.non_local or chunks
+            self._send_packet(worker, job, select_packet(job, worker, chunks))
 
-    def _add_packet(self, worker: Child, job: SiteJob, chunks: BitMap, assignment: Assignment, now: float) -> None:
-        assignment.is_urgent = self._job_order.is_urgent(job) or job.is_starved
-        self._assign(worker, job, chunks, assignment)
-        expected_seconds = len(chunks) * (job.times.estimate_seconds(worker.name) or FIRST_PACKET_SECONDS)
-        self._job_order.record_packet(job, expected_seconds, now)
-        job.packet_count += 1
-        self.locality.add_readers(assignment, 1)
-        packet = Packet(job, worker.name, chunks, assignment, self._sequence, expected_seconds)
-        self._slots.add_packet(worker, packet, now)
-
-    def _speculate(self, now: float) -> None:
-        """Duplicate overdue packets on idle workers, and mark the others for the master to duplicate elsewhere."""
-        for job in self.jobs.values():
-            job.overdue = BitMap()
-            job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
-        packets = self._slots.list_packets()
-        budget = math.ceil(self.slot_count * speculation.MAX_SPECULATIVE_SLOT_FRACTION)
-        budget -= sum(packet.assignment.is_speculative for packet in packets)
-        budget *= bool(self._slots.idle_workers)
-        # A job that has ended here can be granted again under the same ID.
-        packets = [packet for packet in packets if self.jobs.get(packet.job.spec.id) is packet.job]
-        for packet in packets:
-            job = packet.job
-            if packet.has_independent_duplicate or not job.spec.options.speculation:
-                continue
-            timed = self._slots.get_timed_packet(packet)
-            if budget > 0 and speculation.is_overdue_at_site(timed, now) and self._duplicate_packet(packet, now):
-                budget -= 1
-            elif speculation.is_overdue_in_cluster(timed, now):
-                job.overdue |= packet.chunks
-        for job, root in speculation.find_stalled_roots((packet for packet in packets if packet.job.overdue), now):
-            self._classify_root(job, root, True, now)
-
-    def _duplicate_packet(self, packet: Packet, now: float) -> bool:
-        workers = (worker for worker in self._slots.idle_workers.values() if self._is_eligible(worker, now))
-        if duplicate := speculation.plan_duplicate(packet, workers, self.locality, now):
-            self._add_packet(duplicate.worker, packet.job, duplicate.chunks, duplicate.assignment, now)
-        return duplicate is not None
+    def _send_packet(self, worker: Child, job: SiteJob, indexes: Iterable[int], is_speculative: bool = False) -> None:
+        assignment = self.locality.build_assignment(job, worker, indexes)
+        assignment.is_speculative = is_speculative
+        if chunks := BitMap([chunk.index for chunk in assignment.chunks]):
+            self._assign(worker, job, chunks, assignment)
+            self._packets.update_unfinished(job, worker, self.slot_count)
+        self._return_chunks(job, BitMap(indexes) - chunks)

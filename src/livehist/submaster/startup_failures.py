@@ -26,11 +26,11 @@ class StartupFailures:
     def clear_worker(self, worker: str) -> None:
         self._by_worker.pop(worker, None)
 
-    def is_in_backoff(self, worker: str, chunk_seconds: float, now: float) -> bool:
-        """The backoff doubles until it exceeds `chunk_seconds`, so that other workers take over the worker's data."""
+    def is_in_backoff(self, worker: str, now: float) -> bool:
+        """Return whether other workers should take over the chunks of `worker`. The backoff doubles."""
         if (failure := self._by_worker.get(worker)) is None:
             return False
-        backoff_seconds = min(failure.last_at - failure.first_at, MAX_BACKOFF_SECONDS + chunk_seconds)
+        backoff_seconds = min(failure.last_at - failure.first_at, MAX_BACKOFF_SECONDS)
         return now < failure.last_at + max(MIN_BACKOFF_SECONDS, backoff_seconds)
 
     def find_site_error(self, workers: Collection[str]) -> str | None:

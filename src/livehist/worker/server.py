@@ -6,6 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from livehist import metrics
 from livehist.control.commands import Send
@@ -17,17 +18,18 @@ from livehist.file_service.service import FileService
 from livehist.model.control_messages import Assignment, Capacity, Directive, JobEvents, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.queries import LogRecord
-from livehist.outputs.partial import Partial, warm_up
-from livehist.tasks import TaskSet, get_time
+from livehist.outputs.partial import warm_up
+from livehist.scheduling.chunk_queue import Run
+from livehist.scheduling.slots import CancelRun, PrefetchChunks, ResumeRun, StartRun, SuspendRun, TruncateRun
+from livehist.tasks import TaskSet, get_time, run_all
 from livehist.transport.interface import Network, Reply, Request
 from livehist.worker.executors.interface import Executors, FetchArtifacts, PacketResult
-from livehist.worker.machine import CancelWork, ReleaseChunks, ShortenPacket, Work, WorkerMachine
+from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_server import OutputRequest, OutputServer
 
 TICK_SECONDS = 0.1
+PREFETCH_TIMEOUT_SECONDS = 1.0  # The chunks then start, so that a stalled read becomes overdue.
 ARTIFACT_CACHE_BYTES = 32 * 1024**2
-
-WorkResult = tuple[Partial | None, JobEvents | None]
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +59,7 @@ class WorkerServer:
         )
         self._tasks = TaskSet()
         self._outputs = OutputServer(self._machine.outputs, name, network, self._tasks, self._execute_commands)
-        self._work_tasks: dict[Work, asyncio.Task[WorkResult]] = {}
+        self._run_tasks: dict[Run, asyncio.Task[PacketResult]] = {}
         self._unanswered_report: Report | None = None
         self._ticked_at = 0.0
         metrics.SLOTS.set(slot_count)
@@ -97,12 +99,16 @@ class WorkerServer:
 
     def _tick(self) -> None:
         now = get_time()
+        for run in self._machine.slots.active_runs:
+            if run.active_seconds > TICK_SECONDS:
+                run.cpu_seconds = self._executors.measure_cpu_seconds(run.id)
         self._machine.tick(now, is_stalled=now - self._ticked_at > MAX_TICK_GAP_SECONDS)
         self._ticked_at = now
         self._execute_commands()
-        metrics.BUSY_SLOTS.set(self._machine.busy_slot_count)
+        metrics.BUSY_SLOTS.set(len(self._machine.slots.active_runs))
 
     def _execute_commands(self) -> None:
+        call_soon = asyncio.get_running_loop().call_soon  # A run exists for the executors once its task has started.
         for command in self._machine.take_commands(get_time()):
             match command:
                 case Send(address, message):
@@ -110,33 +116,48 @@ class WorkerServer:
                         message.executor_job_ids = self._executors.list_job_ids()
                         self._unanswered_report = self._unanswered_report or message
                     self._network.send(address, message)
-                case Work():
-                    task = self._work_tasks[command] = self._tasks.spawn(self._perform_work(command))
-                    task.add_done_callback(functools.partial(self._finish_work, command))
-                case CancelWork(work):
-                    self._work_tasks[work].cancel()
-                case ShortenPacket():
-                    self._executors.shorten_packet()
-                case ReleaseChunks(job_id, chunks):
-                    if released := self._executors.release_chunks(job_id, chunks):
-                        self._machine.finish_release(job_id, released)
-                        asyncio.get_running_loop().call_soon(self._execute_commands)
+                case StartRun(run):
+                    task = self._run_tasks[run] = self._tasks.spawn(self._execute_run(run))
+                    task.add_done_callback(functools.partial(self._finish_run, run))
+                case CancelRun(run):
+                    self._run_tasks[run].cancel()
+                case SuspendRun(run):
+                    call_soon(self._executors.suspend_run, run.id)
+                case ResumeRun(run):
+                    call_soon(self._executors.resume_run, run.id)
+                case TruncateRun(run):
+                    call_soon(self._truncate_run, run)
+                case PrefetchChunks():
+                    self._tasks.spawn(self._prefetch_chunks(command))
                 case _:
                     self._outputs.execute_command(command)
 
-    async def _perform_work(self, work: Work) -> WorkResult:
+    async def _execute_run(self, run: Run) -> PacketResult:
+        job = run.queue.spec
         try:
-            result = await self._executors.run_packet(work.job, work.source.chunks, work.source.servers)
-            return result.partial, self._build_events(work.job.id, work.source, result)
+            return await self._executors.run_packet(job, run.chunks, run.packet.assignment.servers, run.id)
         except LivehistError as error:
-            logger.warning("%d chunks of job %s will be issued again: %s", len(work.chunks), work.job.id, error)
+            logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
             await asyncio.sleep(TICK_SECONDS)
-            return None, None
+            return PacketResult()
 
-    def _finish_work(self, work: Work, task: asyncio.Task[WorkResult]) -> None:
-        del self._work_tasks[work]
-        partial, events = (None, None) if task.cancelled() or task.exception() else task.result()
-        self._machine.finish_work(work, partial, events)
+    def _finish_run(self, run: Run, task: asyncio.Task[PacketResult]) -> None:
+        del self._run_tasks[run]
+        result = PacketResult() if task.cancelled() or task.exception() else task.result()
+        events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
+        self._machine.finish_run(run, result.partial, events, get_time())
+        self._execute_commands()
+
+    def _truncate_run(self, run: Run) -> None:
+        self._machine.finish_truncation(run, self._executors.truncate_run(run.id))
+        self._execute_commands()
+
+    async def _prefetch_chunks(self, command: PrefetchChunks) -> None:
+        job, servers = command.queue.spec, command.packet.assignment.servers
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PREFETCH_TIMEOUT_SECONDS):
+                await run_all(self._executors.prefetch_chunk(job, chunk, servers) for chunk in command.chunks)
+        command.packet.is_ready = True
         self._execute_commands()
 
     def _build_events(self, job_id: str, assignment: Assignment, result: PacketResult) -> JobEvents:

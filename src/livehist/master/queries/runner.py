@@ -205,7 +205,7 @@ class QueryRunner:
             state.info.options,
             definition.metadata_by_dataset,
         )
-        job = ClusterJob(spec, state.coverage, query.usage)
+        job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
         job.saved_at = saved_at
         committer = self.committers[query.id] = Committer(query, job, self._machine, self._commit_queue)
         if plan := self._table.plans.find_plan(_build_plan_key(query)):
@@ -229,6 +229,8 @@ class QueryRunner:
             try:
                 async with self._plan_lock:
                     committer.set_plan(await self._table.load_plan(_build_plan_key(query)))
+                self._machine.review_job(job, get_time())
+                self._on_change()
                 return
             except ProtocolError as error:
                 committer.request_end(EndQuery(job, Status.FAILED, str(error)))

@@ -58,15 +58,6 @@ class Executors(Protocol):
     def measure_cpu_seconds(self, run_id: int) -> float:
         """Return the run's CPU time so far, or 0 for an unknown ID."""
 
-    def shorten_packet(self) -> None:
-        """End the running packet that has the most chunks left, if any, after its current chunk."""
-
-    def release_chunks(self, job_id: str, chunks: BitMap) -> BitMap:
-        """Like `shorten_packet`, among the job's packets within `chunks`. Return the chunks that were cut off.
-
-        An executor that is between two chunks may still run the first of them.
-        """
-
     def list_job_ids(self) -> list[str]:
         """Return the jobs that have idle executors."""
 

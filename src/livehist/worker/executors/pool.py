@@ -181,14 +181,6 @@ class ExecutorPool:
             del self._idle[executor]
             self._discard_executor(executor)
 
-    def shorten_packet(self) -> None:
-        _truncate_longest_run(self._runs)
-
-    def release_chunks(self, job_id: str, chunks: BitMap) -> BitMap:
-        return _truncate_longest_run(
-            run for run in self._runs if run.job.id == job_id and run.ranges[0].index in chunks
-        )
-
     def truncate_run(self, run_id: int) -> BitMap:
         return run.truncate_chunks() if (run := self._find_run(run_id)) else BitMap()
 
@@ -455,11 +447,6 @@ def _compute_scratch_limit(directory: Path, slot_count: int) -> int:
     return min(
         MAX_DEFAULT_SCRATCH_BYTES, max(MIN_DEFAULT_SCRATCH_BYTES, shutil.disk_usage(directory).free // (4 * slot_count))
     )
-
-
-def _truncate_longest_run(runs: Iterable[Run]) -> BitMap:
-    counts = {run: len(run.ranges) - run.executor.status.chunk_position for run in runs if run.executor is not None}
-    return max(counts, key=counts.__getitem__).truncate_chunks() if counts else BitMap()
 
 
 def _pop_last(key_by_item: dict[T, _JobKey], key: _JobKey) -> T | None:

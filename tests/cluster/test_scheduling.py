@@ -1,9 +1,10 @@
-"""A small job on a site's only worker, which receives all chunks before their duration is measured."""
+"""Blocked chunks delay neither the other chunks of their packet nor other queries."""
 
 import os
 import time
 
 import livehist
+from benchmarks.timing import wait_until
 from livehist.testing.generator import generate_dataset
 
 CHUNK_COUNT = 12
@@ -32,3 +33,20 @@ def test_blocked_chunk_does_not_delay_the_unstarted_chunks_of_its_packet(tmp_pat
         assert (view.status, view.outputs) == ("running", list(range(1, CHUNK_COUNT)))
         marker_path.touch()
         assert query.result(TIMEOUT).outputs == list(range(CHUNK_COUNT))
+
+
+def test_query_completes_while_endless_chunks_of_another_user_hold_every_slot(tmp_path):
+    roots = {"cern": tmp_path}
+    generate_dataset(roots, "dy", file_count=4, event_count=10)
+
+    def loop_forever(events):
+        while True:
+            time.sleep(0.01)
+
+    with livehist.LocalCluster(roots, workers_per_site=1, slots_per_worker=2) as cluster:
+        client = cluster.connect()
+        client.register_dataset("dy", "dy/*.root")
+        endless = cluster.connect("alice").submit(loop_forever, "dy")
+        wait_until(lambda: sum(site.busy_slot_count for site in client.get_cluster_status().sites) == 2)
+        assert cluster.connect("bob").submit(len, "dy").result(TIMEOUT).outputs == 40
+        assert endless.cancel().event_count == 0

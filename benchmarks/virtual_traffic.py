@@ -1,0 +1,130 @@
+"""The uneven benchmark in virtual time: `python -m benchmarks.virtual_traffic`.
+
+The files and arrivals are those of `benchmarks.uneven`, with the costs that its analyses have on one-core workers.
+Every result's checksum is checked.
+"""
+
+import argparse
+import asyncio
+import itertools
+import math
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+
+from benchmarks.uneven.arrivals import Arrival, plan_arrivals, plan_datasets
+from benchmarks.uneven.layout import BLOCK_SIZE, FILES_PER_WORKER, HEAVY_BLOCKS, Layout, format_file_name
+from benchmarks.uneven.traffic import SMALL_TRIAL_FILE_COUNT
+from benchmarks.virtual_cluster import Analysis, Model, VirtualClient, run_scenario
+from livehist.model.files import FileRecord
+
+ANALYSES = {
+    "scan": Analysis(0.25e-6, 10),
+    "dimuon": Analysis(0.75e-6, 25),
+    "regions": Analysis(0.7e-6, 20),
+    "medium": Analysis(1.7e-6, 70),
+    "variations": Analysis(1.7e-6, 10, result_bytes=22_000_000),
+    "combinatorics": Analysis(4.7e-6, 55, has_file_factors=True),
+    "endless": Analysis(1.0, 10),
+}
+HEAVY_FILE_FACTOR = 30.0
+ENDLESS_NEIGHBOR = Arrival(0.0, "neighbor", "neighbor", "endless", "whole-5-1")
+SHARED_SECONDS = 30.0
+# The analysis and the number of simultaneous queries of each user who competes for a share.
+BUSY_USERS = [("combinatorics", 1), ("combinatorics", 8), ("medium", 3), ("variations", 3), ("dimuon", 8), ("scan", 4)]
+
+
+def build_model(layout):
+    model = Model(layout.workers_per_site, layout.seed)
+    workers = list(model.workers)
+    for index in range(layout.file_count):
+        plan, name = layout.plan_file(index), format_file_name(index)
+        count, replicas = len(plan.blocks) * BLOCK_SIZE, tuple(workers[item] for item in plan.workers)
+        model.files.append(FileRecord(name, "Events", 1, count, name.encode(), (0, count), replicas))
+        model.factor_by_file[name] = HEAVY_FILE_FACTOR if plan.blocks[0] in HEAVY_BLOCKS else 1.0
+    return model
+
+
+async def run_single_queries(client: VirtualClient, arguments, datasets):
+    """Each analysis runs twice, the second time as an edit."""
+    cells = []
+    for name in ("scan", "medium", "variations", "combinatorics"):
+        runs = [await client.run_query(ANALYSES[name], "whole-0-1", user=name) for _ in range(2)]
+        cells.append(f"{name} {runs[0].seconds:.2f}, {runs[1].seconds:.2f} ({runs[0].ideal_seconds:.2f})")
+    return "; ".join(cells)
+
+
+async def run_traffic(client: VirtualClient, arguments, datasets, rate_factor=1.0, neighbors=()):
+    async def run_arrival(arrival):
+        await asyncio.sleep(arrival.seconds)
+        return await client.run_query(ANALYSES[arrival.analysis], arrival.dataset, arrival.user, arrival.cancel_after)
+
+    arrivals = plan_arrivals(client.model.seed, datasets, arguments.rate * rate_factor, arguments.seconds)
+    arrivals += [item._replace(cancel_after=arguments.seconds) for item in neighbors]
+    runs_by_group = defaultdict(list)
+    for arrival, run in zip(arrivals, await asyncio.gather(*map(run_arrival, arrivals)), strict=True):
+        if arrival.cancel_after == math.inf:
+            runs_by_group["all"].append(run)
+            is_small = len(datasets[arrival.dataset]) <= SMALL_TRIAL_FILE_COUNT
+            runs_by_group["trials" if is_small else f"{arrival.kind} {arrival.analysis}"].append(run)
+    cells = []
+    for group in ("trials", "whole scan", "whole medium", "all"):
+        median, p95 = np.percentile([run.seconds for run in runs_by_group[group]], [50, 95], method="inverted_cdf")
+        cells.append(f"{group} {median:.2f}/{p95:.2f}")
+    runs = runs_by_group["all"]
+    local_fraction = sum(run.usage.node_bytes for run in runs) / sum(run.byte_count for run in runs)
+    mean_seconds, max_gap = np.mean([run.seconds for run in runs]), max(run.max_gap for run in runs)
+    return f"{'; '.join(cells)}; mean {mean_seconds:.2f}; longest gap {max_gap:.1f}; {local_fraction:.0%} local"
+
+
+async def measure_shares(client: VirtualClient, arguments, datasets):
+    async def submit_repeatedly(user, analysis):
+        while (seconds := deadline - asyncio.get_running_loop().time()) > 0:
+            await client.run_query(ANALYSES[analysis], "whole-0-1", user, cancel_after=seconds)
+
+    deadline = asyncio.get_running_loop().time() + SHARED_SECONDS
+    users = {f"{count}x {analysis}": (analysis, count) for analysis, count in BUSY_USERS}
+    await asyncio.gather(
+        *(submit_repeatedly(user, name) for user, (name, count) in users.items() for _ in range(count))
+    )
+    seconds = client.model.slot_seconds_by_user
+    return "; ".join(f"{user} {seconds[user] * len(users) / seconds.total():.2f}" for user in users)
+
+
+CASES = {
+    "single": run_single_queries,
+    "traffic": run_traffic,
+    "double-rate": lambda *arguments: run_traffic(*arguments, rate_factor=2.0),
+    "endless-neighbor": lambda *arguments: run_traffic(*arguments, neighbors=[ENDLESS_NEIGHBOR]),
+    "shares": measure_shares,
+}
+
+
+def simulate_case(arguments, name, seed):
+    layout = Layout(seed, arguments.workers, round(arguments.workers * FILES_PER_WORKER))
+    model, datasets = build_model(layout), plan_datasets(layout, min_replica_count=1)
+    files_by_dataset = {key: [model.files[index] for index in indexes] for key, indexes in datasets.items()}
+    return run_scenario(model, files_by_dataset, lambda client: CASES[name](client, arguments, datasets))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--workers", type=int, default=60)
+    parser.add_argument("--rate", type=float, default=1.47, help="queries per second")
+    parser.add_argument("--seconds", type=float, default=180, help="the interval of the arrivals")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--processes", type=int, help="the default is one per core")
+    arguments = parser.parse_args()
+    cases = list(itertools.product(arguments.cases, arguments.seeds))
+    print("Seconds: first run, edit (CPU time per slot), or median/p95. Shares are multiples of an equal share.")
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        futures = [pool.submit(simulate_case, arguments, *case) for case in cases]
+        for (name, seed), future in zip(cases, futures, strict=True):
+            print(f"{name}, seed {seed}: {future.result()}", flush=True)
+    print("answers correct")
+
+
+if __name__ == "__main__":
+    main()

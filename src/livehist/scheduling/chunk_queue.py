@@ -1,0 +1,149 @@
+"""A worker's unstarted chunks, which its slots share, and the runs that are cut from them."""
+
+import itertools
+from collections import deque
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from livehist.model.chunks import Chunk
+from livehist.model.control_messages import Assignment, Backlog, JobEvents
+from livehist.model.files import is_url
+from livehist.model.queries import Job
+from livehist.outputs.partial import Partial
+from livehist.scheduling import constants
+from livehist.scheduling.estimator import Estimator, compute_weight, is_slow
+
+
+@dataclass(slots=True, eq=False)
+class Packet:
+    """`chunks` are those of `assignment` that are unstarted. Unless `is_ready`, their bytes are being prefetched."""
+
+    assignment: Assignment
+    chunks: deque[Chunk]
+    is_ready: bool = True
+
+    def compute_cost(self, chunk: Chunk) -> float:
+        return compute_weight([chunk]) * self.assignment.cost_factors.get(chunk.file.name, 1.0)
+
+
+@dataclass(slots=True, eq=False)
+class Run:
+    """The chunks of one call of an executor, whose outputs it returns as one partial."""
+
+    id: int
+    queue: "ChunkQueue"
+    packet: Packet
+    chunks: list[Chunk]
+    started_at: float
+    active_seconds: float = 0.0  # Without suspensions.
+    cpu_seconds: float = 0.0
+    is_suspended: bool = False
+    is_truncated: bool = False
+
+    @property
+    def indexes(self) -> BitMap:
+        return BitMap([chunk.index for chunk in self.chunks])
+
+    def estimate_seconds(self) -> float:
+        return sum(map(self.packet.compute_cost, self.chunks)) * self.queue.estimator.estimate.seconds_per_weight
+
+    def is_overdue(self, now: float) -> bool:
+        """Return whether a healthy worker would be much faster. A duplicate would need the same CPU time."""
+        estimator = self.queue.estimator
+        reference = estimator.reference
+        cpu_seconds = self.cpu_seconds * reference.seconds_per_weight / estimator.estimate.seconds_per_weight
+        expected_seconds = max(cpu_seconds, compute_weight(self.chunks) * reference.seconds_per_weight)
+        seconds = max(self.active_seconds, now - self.started_at - constants.STALL_TIMEOUT_SECONDS)
+        return is_slow(seconds, expected_seconds, reference.is_measured)
+
+
+class ChunkQueue:
+    """The unfinished chunks of one job at a worker."""
+
+    def __init__(self, spec: Job) -> None:
+        self.spec = spec
+        self.priority = 0.0
+        self.estimator = Estimator()
+        self.packets: list[Packet] = []
+        self.queued = BitMap()
+        self.runs: list[Run] = []
+        self._queued_cost = 0.0
+
+    @property
+    def has_chunks(self) -> bool:
+        return bool(self.queued or self.runs)
+
+    def compute_working_chunks(self) -> BitMap:
+        return BitMap().union(self.queued, *(run.indexes for run in self.runs))
+
+    def add_packet(self, assignment: Assignment) -> Packet:
+        self.packets.append(packet := Packet(assignment, deque()))
+        working = self.compute_working_chunks()
+        self._prepend_chunks(packet, [chunk for chunk in assignment.chunks if chunk.index not in working])
+        return packet
+
+    def remove_queued_chunks(self, indexes: BitMap) -> bool:
+        """Return whether any of `indexes` was queued."""
+        if not indexes.intersect(self.queued):
+            return False
+        for packet in self.packets:
+            self._queued_cost -= sum(packet.compute_cost(chunk) for chunk in packet.chunks if chunk.index in indexes)
+            packet.chunks = deque(chunk for chunk in packet.chunks if chunk.index not in indexes)
+        self.queued = self.queued - indexes
+        self._remove_empty_packets()
+        return True
+
+    def cut_run(self, run_id: int, slot_count: int, now: float) -> Run:
+        """Take one slot's part of the queue, up to `run_seconds`, so that runs shrink as the queue drains."""
+        packet = next((item for item in self.packets if item.is_ready), self.packets[0])
+        seconds_per_weight = self.estimator.estimate.seconds_per_weight
+        max_cost = min(self._queued_cost / slot_count, self.estimator.run_seconds / seconds_per_weight)
+        costs = itertools.accumulate(map(packet.compute_cost, packet.chunks))
+        count = next((count for count, cost in enumerate(costs, start=1) if cost >= max_cost), len(packet.chunks))
+        run = Run(run_id, self, packet, [packet.chunks.popleft() for _ in range(count)], now)
+        self.runs.append(run)
+        self.queued -= run.indexes
+        self._queued_cost -= sum(map(packet.compute_cost, run.chunks))
+        self._remove_empty_packets()
+        return run
+
+    def return_chunks(self, run: Run, indexes: BitMap) -> None:
+        """Move `indexes` from `run` back to the head of the queue."""
+        if run.packet not in self.packets:
+            self.packets.insert(0, run.packet)
+        self._prepend_chunks(run.packet, [chunk for chunk in run.chunks if chunk.index in indexes])
+        run.chunks = [chunk for chunk in run.chunks if chunk.index not in indexes]
+
+    def record_result(self, run: Run, partial: Partial, events: JobEvents) -> None:
+        """Learn from the result of `run`, and add to `events` what the parents should learn."""
+        chunks, usage = [chunk for chunk in run.chunks if chunk.index in partial.coverage], events.usage
+        self.estimator.partial_bytes = partial.byte_count
+        reference, events.weight = self.estimator.reference, compute_weight(chunks)
+        expected_seconds = events.weight * reference.seconds_per_weight
+        cpu_seconds, wait_seconds = usage.cpu_seconds - usage.startup_seconds, usage.read_seconds - usage.cpu_seconds
+        if reference.is_measured and is_slow(cpu_seconds, expected_seconds):
+            last = max(chunks, key=lambda chunk: chunk.rank)  # A late run is truncated after the chunk that delays it.
+            excess_weight = (cpu_seconds - expected_seconds) / reference.seconds_per_weight
+            events.cost_factors = {last.file.name: 1 + excess_weight / compute_weight([last])}
+        root, *other_roots = {chunk.file.replicas[0] for chunk in chunks}
+        if not (other_roots or run.packet.assignment.servers or is_url(root)):  # A busy file service is no slow disk.
+            events.is_slow_by_root = {root: is_slow(wait_seconds, expected_seconds, reference.is_measured)}
+        self.estimator.add_sample("", 1, events)
+
+    def build_backlog(self, now: float) -> Backlog:
+        """A run that has exceeded its estimate is expected to need the excess once more."""
+        return Backlog(
+            queued=self.queued.copy(),
+            overdue=BitMap().union(*(run.indexes for run in self.runs if run.is_overdue(now))),
+            started_seconds=sum(abs(run.estimate_seconds() - run.active_seconds) for run in self.runs),
+        )
+
+    def _prepend_chunks(self, packet: Packet, chunks: list[Chunk]) -> None:
+        packet.chunks.extendleft(reversed(chunks))
+        self.queued.update([chunk.index for chunk in chunks])
+        self._queued_cost += sum(map(packet.compute_cost, chunks))
+        self._remove_empty_packets()
+
+    def _remove_empty_packets(self) -> None:
+        self.packets = [packet for packet in self.packets if packet.chunks]

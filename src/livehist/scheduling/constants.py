@@ -1,0 +1,34 @@
+"""Every tuning constant of the scheduler. journal/scheduling-model.md has the measurements."""
+
+# Estimates. The weight of a chunk is its event count plus CHUNK_OVERHEAD_EVENTS.
+CHUNK_OVERHEAD_EVENTS = 5_000
+DEFAULT_SECONDS_PER_WEIGHT = 2.5e-7  # A scan of a few columns. An underestimate is corrected after one run.
+DEFAULT_STARTUP_SECONDS = 0.05
+TRANSFER_SECONDS_PER_BYTE = 2e-8  # The CPU time at each end of a transfer, and one job's part of a link.
+SAMPLE_COUNT = 32
+SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
+GRACE_SECONDS = 0.5  # plus this.
+STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured.
+SLOW_ROOT_RETRY_SECONDS = 60.0
+
+# Order. Virtual time and priority are in seconds of all slots of a node.
+MAX_PRIORITY_SECONDS = 3.0
+HALF_PRIORITY_SECONDS = 0.3  # A job that needs the whole cluster for this long has half of the maximum priority.
+MAX_LAG_SECONDS = 1.0
+PREEMPTION_LEAD_SECONDS = 0.25
+
+# Sizes, in seconds per slot.
+RUN_SECONDS = 0.25
+PACKET_SECONDS = 0.5
+MAX_RUN_SECONDS = 2.0
+SORTED_CHUNKS_PER_SLOT = 128  # A packet takes the costliest of a worker's next chunks.
+PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the time to transfer its partial.
+
+# Placement.
+BALANCE_TOLERANCE = 0.2  # A move must lower a finish time by this fraction.
+WORKER_MOVE_SECONDS = 0.05  # A recall, a packet and a first read within a site.
+SITE_MOVE_SECONDS = 0.25  # The same between sites.
+MAX_READERS_PER_STALLED_SLOT = 6  # Limits non-local reads from a slow node, whose disk may be the cause.
+REMOTE_WINDOW_SECONDS = 1.0  # A site's unfinished cross-site chunks occupy its link for this long, plus one chunk.
+PLANS_PER_FINISH_TIME = 8
+MAX_PLAN_INTERVAL_SECONDS = 0.4

@@ -1,0 +1,92 @@
+"""What the chunks of a job cost. Masters, sub-masters and workers use the same estimator."""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Iterable
+
+from livehist.model.chunks import Chunk
+from livehist.model.control_messages import Estimate, JobEvents
+from livehist.scheduling import constants
+
+DEFAULT_ESTIMATE = Estimate(constants.DEFAULT_SECONDS_PER_WEIGHT, constants.DEFAULT_SECONDS_PER_WEIGHT)
+
+
+def compute_weight(chunks: Iterable[Chunk]) -> int:
+    return sum(chunk.stop - chunk.start + constants.CHUNK_OVERHEAD_EVENTS for chunk in chunks)
+
+
+def is_slow(seconds: float, expected_seconds: float, is_measured: bool = True) -> bool:
+    grace_seconds = constants.GRACE_SECONDS if is_measured else constants.STALL_TIMEOUT_SECONDS
+    return seconds > constants.SLOWDOWN_FACTOR * expected_seconds + grace_seconds
+
+
+class Estimator:
+    """`estimate` is the median of recent samples, so a few costly chunks or slow children do not change it.
+
+    Until the first sample it equals `prior`, which comes from the parent or from the user's previous query.
+    """
+
+    def __init__(self) -> None:
+        self.estimate = self.prior = DEFAULT_ESTIMATE
+        self.startup_seconds = constants.DEFAULT_STARTUP_SECONDS
+        self.partial_bytes = 0
+        self._samples: deque[float] = deque(maxlen=constants.SAMPLE_COUNT)
+        self._samples_by_child: dict[str, tuple[float, float]] = {}  # The last two.
+        self._weight = self._byte_count = 0
+
+    @property
+    def reference(self) -> Estimate:
+        """The estimate for a healthy node. It differs from `estimate` if this whole node is slow."""
+        return min(self.estimate, self.prior, key=lambda item: (not item.is_measured, item.seconds_per_weight))
+
+    @property
+    def flush_seconds(self) -> float:
+        return self.partial_bytes * constants.TRANSFER_SECONDS_PER_BYTE
+
+    @property
+    def packet_seconds(self) -> float:
+        return max(constants.PACKET_SECONDS, constants.PACKET_TO_TRANSFER_RATIO * self.flush_seconds)
+
+    @property
+    def run_seconds(self) -> float:
+        return min(constants.MAX_RUN_SECONDS, self.packet_seconds * constants.RUN_SECONDS / constants.PACKET_SECONDS)
+
+    def set_prior(self, prior: Estimate) -> None:
+        self.prior = prior
+        if not self._samples:
+            self.estimate = prior
+
+    def add_sample(self, child: str, slot_count: int, events: JobEvents) -> None:
+        if not events.weight:
+            return
+        usage = events.usage
+        seconds = max(usage.slot_seconds - usage.startup_seconds, 1e-5)
+        if child in self._samples_by_child:
+            previous = self._samples_by_child[child][1]
+        else:  # One sample shows that a child is slow only if it spent the time waiting.
+            previous = (seconds - usage.cpu_seconds) / events.weight
+            self.startup_seconds = usage.startup_seconds / max(1, min(slot_count, usage.chunk_count))
+        self._samples.append(seconds / events.weight)
+        self._samples_by_child[child] = (previous, self._samples[-1])
+        self._weight += events.weight
+        self._byte_count += usage.node_bytes + usage.site_bytes + usage.remote_bytes
+        transfer_seconds = constants.TRANSFER_SECONDS_PER_BYTE * self._byte_count / self._weight
+        median = statistics.median_low(self._samples)
+        # Every change is sent to all children, so small ones are ignored.
+        is_close = math.isclose(median, self.estimate.seconds_per_weight, rel_tol=constants.BALANCE_TOLERANCE)
+        if not (is_close and self.estimate.is_measured):
+            self.estimate = Estimate(median, transfer_seconds, is_measured=True)
+
+    def estimate_slowdown(self, child: str) -> float:
+        """Return 1 unless the last two samples of `child` exceed the estimate by `SLOWDOWN_FACTOR`."""
+        slowdown = min(self._samples_by_child.get(child, (0.0,))) / self.estimate.seconds_per_weight
+        return slowdown if slowdown > constants.SLOWDOWN_FACTOR else 1.0
+
+    def estimate_rate(self, child: str) -> float:
+        """Return the slot seconds per weight at `child`."""
+        return self.estimate.seconds_per_weight * self.estimate_slowdown(child)
+
+    def estimate_entry_seconds(self, child: str) -> float:
+        """Return the overhead of a first chunk at `child`, which has no unfinished one."""
+        return self.flush_seconds + (0.0 if child in self._samples_by_child else self.startup_seconds)

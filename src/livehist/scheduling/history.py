@@ -1,0 +1,53 @@
+"""The costs that the leader remembers across a user's edits of an analysis."""
+
+import heapq
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from operator import attrgetter, itemgetter
+
+from msgspec.structs import replace
+
+from livehist.model.chunks import Chunk
+from livehist.model.control_messages import Estimate
+from livehist.scheduling.estimator import DEFAULT_ESTIMATE
+
+MAX_ANALYSIS_COUNT = 1000
+MAX_ESTIMATES_PER_ANALYSIS = 3
+MAX_FILES_PER_ANALYSIS = 1000
+
+
+@dataclass(slots=True)
+class AnalysisCosts:
+    """`cost_factors` has the names of the files whose chunks took several times their estimate."""
+
+    estimates: dict[str, Estimate] = field(default_factory=dict)  # By job ID.
+    cost_factors: dict[str, float] = field(default_factory=dict)
+
+    def select_estimate(self) -> Estimate:
+        """Return the lowest recent estimate. An overestimate would move chunks that are cheaper to process locally."""
+        return min(self.estimates.values(), key=attrgetter("seconds_per_weight"), default=DEFAULT_ESTIMATE)
+
+    def select_cost_factors(self, chunks: Iterable[Chunk]) -> dict[str, float]:
+        names = (chunk.file.name for chunk in chunks) if self.cost_factors else ()
+        return {name: self.cost_factors[name] for name in names if name in self.cost_factors}
+
+    def update_costs(self, job_id: str, estimate: Estimate, cost_factors: Mapping[str, float]) -> None:
+        self.estimates[job_id] = replace(estimate, is_measured=False)
+        if len(self.estimates) > MAX_ESTIMATES_PER_ANALYSIS:
+            del self.estimates[next(iter(self.estimates))]
+        self.cost_factors.update(cost_factors)
+        if len(self.cost_factors) > MAX_FILES_PER_ANALYSIS:
+            self.cost_factors = dict(heapq.nlargest(MAX_FILES_PER_ANALYSIS, self.cost_factors.items(), itemgetter(1)))
+
+
+class CostHistory:
+    """An edit changes the digest of the code, so an analysis is identified by its user and query name."""
+
+    def __init__(self) -> None:
+        self._costs: dict[tuple[str, str], AnalysisCosts] = {}  # The least recently used first.
+
+    def get_costs(self, user: str, query_name: str) -> AnalysisCosts:
+        costs = self._costs[user, query_name] = self._costs.pop((user, query_name), AnalysisCosts())
+        if len(self._costs) > MAX_ANALYSIS_COUNT:
+            del self._costs[next(iter(self._costs))]
+        return costs

@@ -1,0 +1,55 @@
+"""The scheduling state of one job that a master and a sub-master have in common."""
+
+from collections import defaultdict
+
+from pyroaring import BitMap
+
+from livehist.control.ledger import Ledger
+from livehist.model.control_messages import Backlog, JobDirective
+from livehist.model.queries import Job
+from livehist.scheduling import constants
+from livehist.scheduling.chunk_table import ChunkTable
+from livehist.scheduling.estimator import Estimator
+
+_EMPTY_BACKLOG = Backlog()
+
+
+class PlannedJob:
+    """`planned` has the chunks that each child should run. It gets those that are pending.
+
+    `recalled` has the chunks in each child's queue that are planned for another. `non_local` are the planned chunks
+    that their child reads from another node.
+    """
+
+    def __init__(self, spec: Job) -> None:
+        self.spec = spec
+        self.ledger = Ledger()
+        self.estimator = Estimator()
+        self.table = ChunkTable()
+        self.priority = constants.MAX_PRIORITY_SECONDS
+        self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self.recalled: dict[str, BitMap] = {}
+        self.non_local = BitMap()
+
+    def get_backlog(self, child: str) -> Backlog:
+        holder = self.ledger.holders.get(child)
+        return _EMPTY_BACKLOG if holder is None else holder.reported.backlog or _EMPTY_BACKLOG
+
+    def compute_unfinished(self, child: str) -> BitMap:
+        holder = self.ledger.holders.get(child)
+        return BitMap() if holder is None else (holder.held - holder.reported.finished) & self.ledger.owned
+
+    def compute_queued(self, child: str) -> BitMap:
+        """Return the chunks that `child` holds and had not started at its last report."""
+        if (holder := self.ledger.holders.get(child)) is None:
+            return BitMap()
+        return self.get_backlog(child).queued.union(*(chunks for _, chunks in holder.unconfirmed)) & self.ledger.owned
+
+    def compute_assignable(self, child: str) -> BitMap:
+        return self.planned[child] & self.ledger.pending
+
+    def complete_job_directive(self, child: str, job_directive: JobDirective) -> None:
+        if self.compute_unfinished(child):
+            job_directive.estimate, job_directive.priority = self.estimator.reference, self.priority
+            if child in self.recalled:
+                job_directive.recalled = self.recalled[child] & self.compute_queued(child) or None

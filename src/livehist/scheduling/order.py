@@ -1,0 +1,119 @@
+"""The order in which jobs get a node's slots: by virtual finish time per user, then per job of that user."""
+
+import bisect
+import math
+from collections.abc import Callable, Iterator
+from typing import Generic, Protocol, TypeVar
+
+from livehist.model.queries import Job
+from livehist.scheduling import constants
+
+
+class OrderedJob(Protocol):
+    spec: Job
+    priority: float
+
+
+J = TypeVar("J", bound=OrderedJob)
+M = TypeVar(
+    "M",
+)
+
+
+def compute_priority(cluster_seconds: float) -> float:
+    """Return the priority of a job that has used, or is expected to use, all slots for `cluster_seconds`.
+
+    It is rounded, because every change is sent to all nodes that run the job.
+    """
+    priority = constants.MAX_PRIORITY_SECONDS / (1 + cluster_seconds / constants.HALF_PRIORITY_SECONDS)
+    return math.ceil(10 * priority) / 10
+
+
+class FairQueue(Generic[M]):
+    """Self-clocked fair queueing. `members` ascend by tag: the virtual time of a member minus its priority.
+
+    A priority is a bounded offset, so it shortens a member's wait and leaves its long-term share unchanged.
+    """
+
+    def __init__(self, get_priority: Callable[[M], float]) -> None:
+        self.members: list[M] = []
+        self._get_priority = get_priority
+        self._virtual_times: dict[M, float] = {}  # Also of former members that are ahead of `_clock`.
+        self._clock = 0.0  # The highest tag that a charged member has reached.
+
+    def get_tag(self, member: M) -> float:
+        return self._virtual_times[member] - self._get_priority(member)
+
+    def add_member(self, member: M) -> None:
+        self._virtual_times[member] = max(self._clock, self._virtual_times.get(member, 0.0))
+        bisect.insort(self.members, member, key=self.get_tag)
+
+    def remove_member(self, member: M) -> None:
+        self.members.remove(member)
+        if not self.members:
+            self._virtual_times.clear()
+
+    def charge_member(self, member: M, seconds: float) -> None:
+        self.members.remove(member)
+        self._virtual_times[member] += seconds
+        self._clock = max(self._clock, self.get_tag(member))
+        bisect.insort(self.members, member, key=self.get_tag)
+
+    def sort_members(self) -> None:
+        """Limit every member's lag, and apply changes of priority."""
+        times = self._virtual_times
+        self._virtual_times = {member: time for member, time in times.items() if time > self._clock}
+        for member in self.members:
+            max_lag = max(0.0, constants.MAX_LAG_SECONDS - self._get_priority(member))
+            self._virtual_times[member] = max(times[member], self._clock - max_lag)
+        self.members.sort(key=self.get_tag)
+
+
+class JobOrder(Generic[J]):
+    """A user has the priority of the first of that user's jobs."""
+
+    def __init__(self) -> None:
+        self._jobs_by_user: dict[str, FairQueue[J]] = {}
+        self._users: FairQueue[str] = FairQueue(lambda user: self._jobs_by_user[user].members[0].priority)
+
+    def __iter__(self) -> Iterator[J]:
+        for user in self._users.members:
+            yield from self._jobs_by_user[user].members
+
+    def add_job(self, job: J) -> None:
+        jobs = self._jobs_by_user.setdefault(job.spec.user, FairQueue(lambda item: item.priority))
+        jobs.add_member(job)
+        if len(jobs.members) == 1:
+            self._users.add_member(job.spec.user)
+
+    def remove_job(self, job: J) -> None:
+        jobs = self._jobs_by_user[job.spec.user]
+        jobs.remove_member(job)
+        if not jobs.members:
+            del self._jobs_by_user[job.spec.user]
+            self._users.remove_member(job.spec.user)
+
+    def charge_job(self, job: J, seconds_per_slot: float) -> None:
+        """A negative value refunds an earlier estimate."""
+        self._jobs_by_user[job.spec.user].charge_member(job, seconds_per_slot)
+        self._users.charge_member(job.spec.user, seconds_per_slot)
+
+    def set_priority(self, job: J, priority: float) -> None:
+        job.priority = priority
+        self.charge_job(job, 0.0)
+
+    def sort_jobs(self) -> None:
+        """Call this periodically. A charge moves only its own job and user."""
+        for jobs in self._jobs_by_user.values():
+            jobs.sort_members()
+        self._users.sort_members()
+
+    def should_preempt(self, job: J, other: J, jobs_per_slot: float = 1.0) -> bool:
+        """Between jobs of similar priority the required lead grows with `jobs_per_slot`, which bounds memory use."""
+        if job.spec.user == other.spec.user:
+            jobs = self._jobs_by_user[job.spec.user]
+            lead_seconds = jobs.get_tag(other) - jobs.get_tag(job)
+        else:
+            lead_seconds = self._users.get_tag(other.spec.user) - self._users.get_tag(job.spec.user)
+        is_shorter = job.priority > other.priority + constants.PREEMPTION_LEAD_SECONDS
+        return lead_seconds > constants.PREEMPTION_LEAD_SECONDS * (1.0 if is_shorter else max(1.0, jobs_per_slot))

@@ -1,0 +1,257 @@
+"""The placement rule: a chunk is assigned, moved or duplicated only if that lowers its estimated finish time.
+
+A master applies it to sites, and a sub-master to workers.
+"""
+
+import itertools
+import math
+import statistics
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from operator import attrgetter, or_
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from livehist.scheduling import constants
+from livehist.scheduling.chunk_table import MAX_EXAMINED_CHUNKS
+from livehist.scheduling.job import PlannedJob
+
+Floats = NDArray[np.float64]
+T = TypeVar("T", float, Floats)
+
+_get_finish_seconds = attrgetter("finish_seconds")
+
+
+@dataclass(slots=True, eq=False)
+class Candidate:
+    """A child that can run a job. It reads the chunks in `local` without another child's help.
+
+    `delay_seconds` is added to its finish time, for a slow link or for the time since it stopped responding.
+    `Placement` sets the later fields. `load` counts the other jobs that keep it busy, and `contention` those with
+    which this job would share its slots.
+    """
+
+    name: str
+    slot_count: int
+    local: BitMap
+    delay_seconds: float = 0.0
+    is_responsive: bool = True
+    load: float = 0.0
+    contention: float = 0.0
+    slowdown: float = 1.0
+    planned: BitMap = field(default_factory=BitMap)
+    started: BitMap = field(default_factory=BitMap)
+    slot_seconds: float = 0.0
+    finish_seconds: float = 0.0
+
+    @property
+    def slot_share(self) -> float:
+        return self.slot_count / (1 + self.contention)
+
+    def add_slot_seconds(self, seconds: float) -> None:
+        self.slot_seconds = max(0.0, self.slot_seconds + seconds)
+        self.finish_seconds = self.delay_seconds + self.slot_seconds / self.slot_share
+
+
+class Placement:
+    """One revision of the plan of `job`. Only the chunks in `readable` are planned."""
+
+    def __init__(self, job: PlannedJob, candidates: Sequence[Candidate], readable: BitMap, move_seconds: float) -> None:
+        self._job = job
+        self._candidates = candidates
+        self._targets = [candidate for candidate in candidates if candidate.is_responsive]
+        self._move_seconds = move_seconds
+        ledger, estimate = job.ledger, job.estimator.estimate
+        self._queued = {name: job.compute_queued(name) for name in ledger.holders}
+        begun = ledger.received.union(*(holder.held - self._queued[name] for name, holder in ledger.holders.items()))
+        self._unstarted, self._readable = ledger.owned - begun, readable
+        for candidate in candidates:
+            candidate.slowdown = job.estimator.estimate_slowdown(candidate.name)
+            if candidate.name in self._queued:
+                candidate.started = job.compute_unfinished(candidate.name) - self._queued[candidate.name]
+        self._seconds_per_weight = estimate.seconds_per_weight
+        self._transfer_seconds_per_weight = estimate.transfer_seconds_per_weight
+        if not estimate.is_measured:
+            self._seconds_per_weight = max(self._seconds_per_weight, self._estimate_from_started_chunks())
+
+    def update_plan(self) -> None:
+        job = self._job
+        if unplanned := self._restore_plan():
+            self._place_chunks(unplanned)
+        self._balance_candidates()
+        job.planned.clear()
+        job.planned.update((item.name, item.planned | item.started) for item in self._candidates)
+        recalled = {name: (queued & self._unstarted) - job.planned[name] for name, queued in self._queued.items()}
+        job.recalled = {name: chunks for name, chunks in recalled.items() if chunks}
+
+    def iter_duplicates(self, overdue: BitMap) -> Iterator[tuple[str, BitMap]]:
+        """Divide `overdue` among the candidates that would start them at once. The first claim wins."""
+        job = self._job
+        targets = [item for item in self._targets if item.slowdown == 1 and item.contention < 1]
+        for target in sorted(targets, key=lambda item: (not item.local.intersect(overdue), item.finish_seconds)):
+            holder = job.ledger.holders.get(target.name)
+            chunks = overdue if holder is None else overdue - holder.held
+            busy_count = len(job.compute_unfinished(target.name)) + len(job.compute_assignable(target.name))
+            if chunks and (idle_count := target.slot_count - busy_count) > 0:
+                weight = idle_count * constants.RUN_SECONDS / self._seconds_per_weight
+                chunks = BitMap(job.table.select_costliest(chunks & target.local or chunks, weight, idle_count))
+                overdue = overdue - chunks
+                yield target.name, chunks
+
+    def _estimate_from_started_chunks(self) -> float:
+        """Before any chunk has finished, the time for which the first ones have run is the only evidence."""
+        rates = [
+            self._job.get_backlog(item.name).started_seconds / self._job.table.sum_weights(item.started)
+            for item in self._candidates
+            if item.started
+        ]
+        return statistics.median_low(rates or [0.0])
+
+    def _restore_plan(self) -> BitMap:
+        """Leave chunks where they are planned or else queued, if they are readable there. Return the others."""
+        job, unplanned = self._job, self._unstarted & self._readable
+        job.non_local &= job.ledger.owned
+        previous: Mapping[str, BitMap]
+        for previous in (job.planned, self._queued):
+            for candidate in self._candidates:
+                if (chunks := previous.get(candidate.name)) and (chunks := chunks & unplanned):
+                    chunks -= chunks - candidate.local - job.non_local
+                    unplanned -= chunks
+                    self._add_chunks(candidate, chunks)
+        served = job.non_local & self._unstarted
+        for candidate in self._candidates:
+            serving_seconds = job.table.sum_weights(served & candidate.local) * self._transfer_seconds_per_weight
+            candidate.add_slot_seconds(job.get_backlog(candidate.name).started_seconds + serving_seconds)
+        return unplanned
+
+    def _place_chunks(self, chunks: BitMap) -> None:
+        """Equalize finish times with local chunks. A chunk that is local nowhere suits every candidate."""
+        stored, shared = BitMap(), BitMap()
+        for candidate in self._candidates:
+            shared |= stored & candidate.local
+            stored |= chunks & candidate.local
+        orphaned = chunks - stored
+        options = {}
+        for candidate in self._candidates:
+            self._add_chunks(candidate, (chunks & candidate.local) - shared)
+            if choices := (shared & candidate.local) | orphaned:
+                options[candidate] = choices
+        shared |= orphaned
+
+        def estimate_max_finish(item: Candidate) -> tuple[float, str]:
+            return item.finish_seconds + self._estimate_slot_seconds(item, options[item]) / item.slot_share, item.name
+
+        # The candidate with the least data chooses first, since it is the most likely to become idle.
+        ordered = sorted(options, key=estimate_max_finish)
+        later_options: list[BitMap] = list(itertools.accumulate(map(options.__getitem__, ordered[:0:-1]), or_))
+        finish_times = np.array([item.finish_seconds for item in ordered])
+        speeds = np.array([self._compute_speed(item) for item in ordered])
+        for index, candidate in enumerate(ordered):
+            optional = options[candidate] & shared & later_options.pop() if later_options else BitMap()
+            if choices := options[candidate] & shared:
+                level = _compute_level(finish_times[index:], speeds[index:], self._job.table.sum_weights(shared))
+                self._add_chunks(candidate, choices - optional)
+                weight = (level - candidate.finish_seconds) * speeds[index]
+                self._add_chunks(candidate, self._job.table.select_affine(optional, candidate.name, weight))
+                shared -= candidate.planned
+
+    def _balance_candidates(self) -> None:
+        """Move chunks away from the candidate that finishes last, preferably to one that stores them."""
+        sources = [candidate for candidate in self._candidates if candidate.planned]
+        if not sources or not self._targets or len(self._candidates) == 1:
+            return
+        speeds = [self._compute_speed(item) for item in self._candidates]
+        level = statistics.fmean(map(_get_finish_seconds, self._candidates), speeds)
+        for _ in range(2 * len(self._candidates)):
+            source, earliest = max(sources, key=_get_finish_seconds), min(self._targets, key=self._rank_target)
+            if source.finish_seconds < self._add_tolerance(earliest.finish_seconds):
+                return
+            replicas = [item for item in self._targets if item is not source and item.local.intersect(source.planned)]
+            replica = min(replicas, key=self._rank_target, default=None)
+            if replica is not None and self._move_chunks(source, replica, source.planned & replica.local, level):
+                continue
+            if earliest is source or not self._move_chunks(source, earliest, source.planned, level):
+                sources.remove(source)
+                if not sources:
+                    return
+
+    def _move_chunks(self, source: Candidate, target: Candidate, chunks: BitMap, level: float) -> bool:
+        """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""
+        job, is_local = self._job, chunks.issubset(target.local)
+        source_rate, target_rate = (self._seconds_per_weight * item.slowdown for item in (source, target))
+        saved_rate, penalty, max_count = source_rate, 1.0, len(chunks)
+        if not is_local:
+            # A non-local read uses the CPUs at both ends, which a busy target can spend on other jobs' local chunks.
+            target_rate += self._compute_read_overhead(target)
+            saved_rate -= self._transfer_seconds_per_weight
+            penalty += min(1.0, target.contention)
+            # A busy source serves only chunks that cost it much more to process.
+            min_saving = (constants.BALANCE_TOLERANCE + min(1.0, source.load)) * self._transfer_seconds_per_weight
+            max_count = self._count_allowed_readers(source, saved_rate > min_saving)
+        entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
+        indexes = job.table.sort_by_cost(chunks[max(0, len(chunks) - MAX_EXAMINED_CHUNKS) :])
+        weights = job.table.weights[indexes].astype(np.float64)
+
+        def compute_gains(weights: Floats, moved_weights: Floats) -> Floats:
+            """A chunk finishes when the rest of the queue has drained and it has then run on one slot."""
+            source_times = source.finish_seconds - (moved_weights * saved_rate) / source.slot_share
+            source_times += weights * source_rate * (1 - 1 / source.slot_count)
+            target_times = target.finish_seconds + (moved_weights + weights) * target_rate / target.slot_share
+            target_times += weights * target_rate * (1 - 1 / target.slot_count) + entry_seconds
+            return source_times - self._add_tolerance(penalty * target_times)
+
+        is_movable = compute_gains(weights, np.zeros_like(weights)) > 0
+        indexes, weights = indexes[is_movable][:max_count], weights[is_movable][:max_count]
+        moved_weights = weights.cumsum() - weights
+        is_below_level = moved_weights <= max(0.0, level - target.finish_seconds) * target.slot_share / target_rate
+        moved = BitMap(indexes[is_below_level & (compute_gains(weights, moved_weights) > 0)].tolist())
+        source.planned -= moved
+        source.add_slot_seconds(-job.table.sum_weights(moved) * saved_rate)
+        self._add_chunks(target, moved)
+        return bool(moved)
+
+    def _count_allowed_readers(self, source: Candidate, is_cheaper_to_serve: bool) -> int:
+        """Return how many more of its chunks other candidates may read from `source`."""
+        job = self._job
+        if source.slowdown == 1 and source.is_responsive and not job.get_backlog(source.name).overdue:
+            return MAX_EXAMINED_CHUNKS if is_cheaper_to_serve else 0
+        served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
+        return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
+
+    def _add_chunks(self, candidate: Candidate, chunks: BitMap) -> None:
+        if chunks:
+            candidate.planned |= chunks
+            candidate.add_slot_seconds(self._estimate_slot_seconds(candidate, chunks))
+            self._job.non_local -= chunks
+            self._job.non_local |= chunks - candidate.local
+
+    def _estimate_slot_seconds(self, candidate: Candidate, chunks: BitMap) -> float:
+        table = self._job.table
+        seconds = table.sum_weights(chunks) * self._seconds_per_weight * candidate.slowdown
+        return seconds + table.sum_weights(chunks - candidate.local) * self._compute_read_overhead(candidate)
+
+    def _compute_read_overhead(self, candidate: Candidate) -> float:
+        """Return the extra slot seconds per weight of a non-local chunk. All slots of `candidate` share one link."""
+        link_seconds = candidate.slot_count * self._transfer_seconds_per_weight
+        return max(self._transfer_seconds_per_weight, link_seconds - self._seconds_per_weight)
+
+    def _compute_speed(self, candidate: Candidate) -> float:
+        """Return the weight that `candidate` processes per second."""
+        return candidate.slot_share / (self._seconds_per_weight * candidate.slowdown)
+
+    def _rank_target(self, candidate: Candidate) -> float:
+        """Return when `candidate` would finish one more run."""
+        return candidate.finish_seconds + constants.RUN_SECONDS * candidate.slowdown * (1 + candidate.contention)
+
+    def _add_tolerance(self, seconds: T) -> T:
+        return (1 + constants.BALANCE_TOLERANCE) * seconds + self._move_seconds
+
+
+def _compute_level(finish_times: Floats, speeds: Floats, weight: float) -> float:
+    """Return the earliest time by which candidates with `finish_times` and `speeds` can also process `weight`."""
+    order = np.argsort(finish_times)
+    levels = ((finish_times * speeds)[order].cumsum() + weight) / speeds[order].cumsum()
+    return float(levels.min(initial=math.inf))

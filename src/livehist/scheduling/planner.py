@@ -1,0 +1,112 @@
+"""Decides when each job's plan is revised, and tracks the load that the plans put on each child."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Generic, NamedTuple, TypeVar
+
+from pyroaring import BitMap
+
+from livehist.control.parent import Child
+from livehist.scheduling import constants
+from livehist.scheduling.job import PlannedJob
+from livehist.scheduling.placement import Candidate, Placement
+
+MAX_CANDIDATES_PER_TICK = 200  # Pulls wait while jobs are planned, about 20 microseconds per job and child.
+MIN_CANDIDATES_PER_JOB = 16  # Accounts for the fixed cost of a plan.
+
+J = TypeVar("J", bound=PlannedJob)
+
+
+class Stragglers(NamedTuple):
+    """`overdue` chunks are late at each of their holders. `duplicates` has (child, chunks) to assign as well."""
+
+    overdue: BitMap
+    duplicates: list[tuple[str, BitMap]]
+
+
+def build_candidate(child: Child, local: BitMap, now: float, delay_seconds: float = 0.0) -> Candidate:
+    is_responsive = child.is_responsive(now)
+    silent_seconds = 0.0 if is_responsive else now - child.last_received_at
+    return Candidate(child.name, child.slot_count, local, delay_seconds + silent_seconds, is_responsive)
+
+
+class Planner(Generic[J]):
+    """A chunk takes `move_seconds` to move between two children, and at most `max_copy_count` of them run it."""
+
+    def __init__(self, move_seconds: float, max_copy_count: int) -> None:
+        self._move_seconds = move_seconds
+        self._max_copy_count = max_copy_count
+        self._budget = MAX_CANDIDATES_PER_TICK
+        self._due_times: dict[J, float] = {}
+        self._loads: defaultdict[str, float] = defaultdict(float)  # By child: the number of jobs that keep it busy.
+        self._loads_by_job: dict[J, dict[str, float]] = {}
+
+    def request_plan(self, job: J, due_at: float) -> None:
+        self._due_times[job] = min(due_at, self._due_times.get(job, due_at))
+
+    def remove_job(self, job: J) -> None:
+        self._due_times.pop(job, None)
+        self._remove_loads(job)
+
+    def take_budget(self, child_count: int) -> bool:
+        """Return whether one more job may be planned in this tick."""
+        if has_budget := self._budget > 0:
+            self._budget -= max(child_count, MIN_CANDIDATES_PER_JOB)
+        return has_budget
+
+    def iter_due_jobs(self, child_count: int, now: float) -> Iterator[J]:
+        """Yield the jobs to plan in this tick. If too many are due, those with a high priority wait less."""
+        interval = constants.MAX_PLAN_INTERVAL_SECONDS
+        urgencies = {job: (now - at + interval) * job.priority for job, at in self._due_times.items() if at <= now}
+        self._budget = MAX_CANDIDATES_PER_TICK
+        for job in sorted(urgencies, key=urgencies.__getitem__, reverse=True):
+            if not self.take_budget(child_count):
+                break
+            self._due_times[job] = now + interval
+            yield job
+        self._budget = MAX_CANDIDATES_PER_TICK  # For grants that arrive before the next tick.
+
+    def plan_job(
+        self,
+        job: J,
+        candidates: Sequence[Candidate],
+        readable: BitMap,
+        overdue_by_child: Mapping[str, BitMap],
+        now: float,
+    ) -> Stragglers:
+        """Update `job.planned` and `job.recalled`."""
+        self._remove_loads(job)
+        # Other jobs are suspended for as long as the priority of this one lasts.
+        shared_fraction = max(0.0, 1 - job.priority / (2 * constants.MAX_LAG_SECONDS))
+        for candidate in candidates:
+            candidate.load = max(0.0, self._loads[candidate.name])
+            candidate.contention = candidate.load * shared_fraction
+        placement = Placement(job, candidates, readable, self._move_seconds)
+        placement.update_plan()
+        loads = self._loads_by_job[job] = {
+            item.name: min(1.0, item.slot_seconds / item.slot_count / constants.PACKET_SECONDS) for item in candidates
+        }
+        for name, load in loads.items():
+            self._loads[name] += load
+        if finish_times := [item.finish_seconds for item in candidates if item.planned or item.started]:
+            self.request_plan(job, now + max(finish_times) / constants.PLANS_PER_FINISH_TIME)
+        overdue, replicable = self._find_overdue_chunks(job, overdue_by_child)
+        replicable &= readable
+        return Stragglers(overdue, list(placement.iter_duplicates(replicable)) if replicable else [])
+
+    def _remove_loads(self, job: J) -> None:
+        for name, load in self._loads_by_job.pop(job, {}).items():
+            self._loads[name] -= load
+
+    def _find_overdue_chunks(self, job: J, overdue_by_child: Mapping[str, BitMap]) -> tuple[BitMap, BitMap]:
+        """Return the chunks that are overdue at all their holders, and those of them that may get another holder."""
+        ledger = job.ledger
+        overdue = (BitMap().union(*overdue_by_child.values()) & ledger.owned) - ledger.received
+        if not overdue or not job.spec.options.speculation:
+            return BitMap(), BitMap()
+        holder_counts: defaultdict[int, int] = defaultdict(int)
+        for name, holder in ledger.holders.items():
+            overdue -= holder.held - overdue_by_child[name]
+            for index in holder.held & overdue:
+                holder_counts[index] += 1
+        return overdue, BitMap(index for index in overdue if holder_counts[index] < self._max_copy_count)

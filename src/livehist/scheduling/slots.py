@@ -1,0 +1,167 @@
+"""Decides which runs occupy a worker's slots, and which are suspended."""
+
+import itertools
+from collections import defaultdict
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from livehist.model.chunks import Chunk
+from livehist.model.control_messages import Assignment
+from livehist.scheduling import constants
+from livehist.scheduling.chunk_queue import ChunkQueue, Packet, Run
+from livehist.scheduling.order import JobOrder
+
+
+@dataclass(slots=True)
+class StartRun:
+    """Execute `run`, and pass its result to the worker's `finish_run`."""
+
+    run: Run
+
+
+@dataclass(slots=True)
+class CancelRun:
+    run: Run
+
+
+@dataclass(slots=True)
+class SuspendRun:
+    run: Run
+
+
+@dataclass(slots=True)
+class ResumeRun:
+    run: Run
+
+
+@dataclass(slots=True)
+class TruncateRun:
+    """End `run` after its current chunk, and pass the later ones to the worker's `finish_truncation`."""
+
+    run: Run
+
+
+@dataclass(slots=True)
+class PrefetchChunks:
+    """Fetch the bytes of `chunks`, and then set `packet.is_ready`."""
+
+    queue: ChunkQueue
+    packet: Packet
+    chunks: list[Chunk]
+
+
+SlotCommand = StartRun | CancelRun | SuspendRun | ResumeRun | TruncateRun | PrefetchChunks
+
+
+class SlotScheduler:
+    def __init__(self, slot_count: int) -> None:
+        self.active_runs: list[Run] = []
+        self._slot_count = slot_count
+        self._order: JobOrder[ChunkQueue] = JobOrder()  # The queues that have unfinished chunks.
+        self._run_ids = itertools.count(1)
+        self._charged_at = 0.0
+        self._active_seconds: defaultdict[str, float] = defaultdict(float)  # By job ID, since the last report.
+        self._commands: list[SlotCommand] = []
+
+    def add_packet(self, queue: ChunkQueue, assignment: Assignment) -> None:
+        if not queue.has_chunks:
+            self._order.add_job(queue)
+        self._prefetch_chunks(queue, queue.add_packet(assignment))
+
+    def remove_queued_chunks(self, queue: ChunkQueue, indexes: BitMap) -> bool:
+        """Return whether any of `indexes` was queued."""
+        if is_removed := queue.remove_queued_chunks(indexes):
+            self._remove_if_empty(queue)
+        return is_removed
+
+    def discard_chunks(self, queue: ChunkQueue, indexes: BitMap) -> bool:
+        """Drop `indexes`, and cancel every run that overlaps them. Return whether `queue` had any."""
+        runs = [run for run in queue.runs if run.indexes.intersect(indexes)]
+        for run in runs:
+            self.remove_run(run)
+            self._commands.append(CancelRun(run))
+        return self.remove_queued_chunks(queue, indexes) or bool(runs)
+
+    def remove_run(self, run: Run) -> None:
+        run.queue.runs.remove(run)
+        if not run.is_suspended:
+            self.active_runs.remove(run)
+        self._remove_if_empty(run.queue)
+
+    def charge_runs(self, now: float) -> None:
+        """Charge the active runs for the time since the last call."""
+        seconds, self._charged_at = now - self._charged_at, now
+        seconds_by_queue: defaultdict[ChunkQueue, float] = defaultdict(float)
+        for run in self.active_runs:
+            run.active_seconds += seconds
+            seconds_by_queue[run.queue] += seconds
+        for queue, slot_seconds in seconds_by_queue.items():
+            self._order.charge_job(queue, slot_seconds / self._slot_count)
+            self._active_seconds[queue.spec.id] += slot_seconds
+
+    def take_active_seconds(self) -> dict[str, float]:
+        seconds_by_job, self._active_seconds = self._active_seconds, defaultdict(float)
+        return seconds_by_job
+
+    def tick(self, now: float) -> None:
+        """Truncate each late run, so that its finished chunks are reported and its unstarted ones can move."""
+        for run in (run for queue in self._order for run in queue.runs if len(run.chunks) > 1):
+            seconds = min(run.estimate_seconds(), run.queue.estimator.run_seconds)
+            if not run.is_truncated and now - run.started_at > seconds + constants.RUN_SECONDS / 2:
+                run.is_truncated = True
+                self._commands.append(TruncateRun(run))
+
+    def take_commands(self, has_lease: bool, now: float) -> list[SlotCommand]:
+        self.charge_runs(now)
+        if has_lease:
+            self._order.sort_jobs()
+            for queue in self._order:
+                self._start_ready_runs(queue, now)
+            for queue in self._order:  # Waiting for a read is better than idling.
+                while queue.queued and len(self.active_runs) < self._slot_count:
+                    self._start_run(queue, now)
+        commands, self._commands = self._commands, []
+        return commands
+
+    def _start_ready_runs(self, queue: ChunkQueue, now: float) -> None:
+        for run in queue.runs:
+            if run.is_suspended:
+                if not self._acquire_slot(queue):
+                    return
+                run.is_suspended = False
+                self.active_runs.append(run)
+                self._commands.append(ResumeRun(run))
+        while any(packet.is_ready for packet in queue.packets) and self._acquire_slot(queue):
+            self._start_run(queue, now)
+
+    def _acquire_slot(self, queue: ChunkQueue) -> bool:
+        """Return whether a slot is free for `queue`, after suspending the newest run of the last job if necessary."""
+        if len(self.active_runs) < self._slot_count:
+            return True
+        active_queues = {run.queue for run in self.active_runs}
+        victims = [item for item in self._order if item in active_queues and self._order.should_preempt(queue, item)]
+        if victims:
+            self._suspend_run(next(run for run in reversed(self.active_runs) if run.queue is victims[-1]))
+        return bool(victims)
+
+    def _suspend_run(self, run: Run) -> None:
+        run.is_suspended = True
+        self.active_runs.remove(run)
+        self._commands.append(SuspendRun(run))
+
+    def _start_run(self, queue: ChunkQueue, now: float) -> None:
+        self.active_runs.append(run := queue.cut_run(next(self._run_ids), self._slot_count, now))
+        self._commands.append(StartRun(run))
+        self._prefetch_chunks(queue, run.packet)
+
+    def _prefetch_chunks(self, queue: ChunkQueue, packet: Packet) -> None:
+        """Prefetch the chunks with which the next runs begin. A run prefetches its later chunks itself."""
+        if packet.assignment.servers and packet.chunks and packet.is_ready:
+            packet.is_ready = False
+            chunks = list(itertools.islice(packet.chunks, 2 * self._slot_count))
+            self._commands.append(PrefetchChunks(queue, packet, chunks))
+
+    def _remove_if_empty(self, queue: ChunkQueue) -> None:
+        if not queue.has_chunks:
+            self._order.remove_job(queue)
