@@ -4,11 +4,12 @@ import contextlib
 import json
 import numbers
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import boost_histogram as bh
 import hist
+import numpy as np
 from hist.chunked import ChunkedHist
 
 from livehist.errors import OutputError
@@ -23,6 +24,8 @@ from livehist.outputs.user_values import index_histogram_list
 METADATA_DIRECTORY = "livehist"
 _WRAPPER_CLASS_NAMES = ("column_accumulator", "value_accumulator")
 _ACCUMULATOR_FIELDS = ("value", "variance", "count", "sum_of_weights", "sum_of_weights_squared")
+_JSON_SCALAR_TYPES = frozenset({int, float, bool, str, type(None)})
+_RESERVED_CHARACTER = re.compile(r"[/\\;:%\x00-\x1f]|^\.")
 _JSON_BY_NON_FINITE = {"NaN": "null", "Infinity": "1e999"}
 _STRING_OR_NON_FINITE = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|Infinity')
 
@@ -71,6 +74,8 @@ def _unwrap_value(value: Any) -> Any:
 
 
 def _convert_for_json(value: Any) -> Any:
+    if type(value) in _JSON_SCALAR_TYPES:
+        return value
     value = _unwrap_value(value)
     if isinstance(value, ACCUMULATOR_CLASSES):
         return {name: getattr(value, name) for name in _ACCUMULATOR_FIELDS if hasattr(value, name)}
@@ -86,6 +91,8 @@ def _convert_for_json(value: Any) -> Any:
 def encode_json(value: Any, convert_object: Callable[[Any], Any]) -> str:
     """Return RFC 8259 JSON, in which NaN is `null` and an infinity is a number that overflows float64."""
     text = json.dumps(value, default=convert_object)
+    if not any(literal in text for literal in _JSON_BY_NON_FINITE):
+        return text
     return _STRING_OR_NON_FINITE.sub(lambda match: _JSON_BY_NON_FINITE.get(match[0], match[0]), text)
 
 
@@ -104,22 +111,25 @@ def _deduplicate_names(names: Iterable[str], reserved_names: Iterable[str] = ())
 
 def create_names(keys: Iterable[Any]) -> Iterator[str]:
     """Return a distinct path component per key, with percent-encoding of what ROOT or ZIP paths would interpret."""
-    names = (re.sub(r"[/\\;:%\x00-\x1f]|^\.", lambda match: f"%{ord(match[0]):02X}", str(key)) for key in keys)
+    names = (_RESERVED_CHARACTER.sub(lambda match: f"%{ord(match[0]):02X}", str(key)) for key in keys)
     return _deduplicate_names(names, ["", METADATA_DIRECTORY])
 
 
 def build_category_histogram(values: Mapping[Any, Any]) -> Any:
     histogram: Any = hist.Hist(hist.axis.StrCategory(_deduplicate_names(map(str, values)), label=" "))
-    if all(isinstance(value, numbers.Integral) and int(value) >= 0 for value in values.values()):
-        histogram.view()[:] = list(values.values())
-    else:  # These are not counts, and a weighted fill marks their variances as unknown.
-        histogram.fill(list(histogram.axes[0]), weight=[float(value) for value in values.values()])
+    histogram.view()[:] = list(values.values())
+    if not _are_instances(values.values(), numbers.Integral) or (histogram.view() < 0).any():
+        histogram.fill(np.empty(0, str), weight=np.empty(0))  # These are not counts, so their variances are unknown.
     return histogram
 
 
-def _is_exact_float(value: Any) -> bool:
+def _are_instances(values: Iterable[Any], expected_class: type) -> bool:
+    return all(issubclass(value_class, expected_class) for value_class in set(map(type, values)))
+
+
+def _are_exact_floats(values: Collection[Any]) -> bool:
     with contextlib.suppress(OverflowError):
-        return isinstance(value, numbers.Real) and float(value) == value
+        return _are_instances(values, numbers.Real) and list(map(float, values)) == list(values)
     return False
 
 
@@ -130,11 +140,12 @@ def iter_named_outputs(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
         value = value.to_hist()
     if not isinstance(value, Mapping):
         yield name or "output", value
-    elif name and value and all(map(_is_exact_float, value.values())):
+    elif name and value and _are_exact_floats(value.values()):
         yield name, build_category_histogram(value)
     else:
         for child_name, child in zip(create_names(value), value.values(), strict=True):
-            yield from iter_named_outputs(child, f"{name}/{child_name}" if name else child_name)
+            path = f"{name}/{child_name}" if name else child_name
+            yield from [(path, child)] if type(child) in _JSON_SCALAR_TYPES else iter_named_outputs(child, path)
 
 
 def is_histogram(value: Any) -> bool:

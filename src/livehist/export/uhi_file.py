@@ -21,11 +21,9 @@ from livehist.export.contents import (
 from livehist.model.view import View
 
 
-def _serialize_histogram(histogram: Any, view: View) -> Any:
+def _serialize_histogram(histogram: Any, summary: dict[str, Any]) -> Any:
     serialized = histogram._to_uhi_()
-    serialized.setdefault("metadata", {}).update(
-        {f"livehist_{key}": item for key, item in summarize_view(view).items()}
-    )
+    serialized.setdefault("metadata", {}).update(summary)
     if histogram.kind == "MEAN":  # A bin with one entry has the variance 0/0, which would be read back as a NaN sum.
         storage = serialized["storage"]
         is_undefined = np.isfinite(storage["values"]) & ~np.isfinite(storage["variances"])
@@ -48,7 +46,8 @@ def _serialize_view(view: View) -> dict[str, Any]:
     coverage.missing = [event_range._asdict() for event_range in view.missing]
     coverage.other_outputs = {name: value for name, value in outputs.items() if name not in histograms}
     histograms[f"{METADATA_DIRECTORY}/coverage"] = coverage
-    return {name: _serialize_histogram(histogram, view) for name, histogram in histograms.items()}
+    summary = {f"livehist_{key}": item for key, item in summarize_view(view).items()}
+    return {name: _serialize_histogram(histogram, summary) for name, histogram in histograms.items()}
 
 
 def write_uhi_json(view: View, path: Path) -> None:

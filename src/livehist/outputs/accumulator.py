@@ -75,7 +75,7 @@ class OutputAccumulator:
 
 def _remove_repeated(value: Any, rank: int, buffers: _BufferTree, repeated: list[tuple[_BinBuffer, Floats]]) -> Any:
     """Return `value` without the histograms that this appends to `repeated`, or `_REMOVED` if it has only those."""
-    if isinstance(buffers, dict) and type(value) is dict and value:
+    if isinstance(buffers, dict) and buffers and type(value) is dict and value:
         remainder = {}
         for key, child in value.items():
             if (child_remainder := _remove_repeated(child, rank, buffers.get(key), repeated)) is not _REMOVED:

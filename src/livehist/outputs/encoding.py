@@ -21,7 +21,7 @@ from livehist.outputs.array_segment import SEGMENT_LENGTH, SEGMENT_TILE_COUNT, A
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.kernels import join_buffers
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
-from livehist.outputs.mapping import AnyNode
+from livehist.outputs.mapping import AnyNode, bundle_histograms
 from livehist.outputs.migration import migrate_version_1
 from livehist.outputs.nodes import Segment, check_format
 from livehist.outputs.plain import decode_integer, encode_integer
@@ -210,7 +210,8 @@ class _FieldReader:
 
 
 def encode_partial(fields: PartialFields, dense: bool) -> list[Buffer]:
-    writer, header_fields = _FieldWriter(), _Header(fields.coverage.serialize(), fields.root, fields.splits)
+    root = fields.root and bundle_histograms(fields.root)
+    writer, header_fields = _FieldWriter(), _Header(fields.coverage.serialize(), root, fields.splits)
     header = msgspec.msgpack.encode(header_fields, enc_hook=writer.add_field)
     if writer.arrays_by_position:
         writer.encode_arrays(dense)

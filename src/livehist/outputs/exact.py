@@ -84,6 +84,32 @@ class ExactArray:
             return cls(len(values), [(values - low_bits).astype(np.float64), low_bits.astype(np.float64)])
         return cls(len(values), [values.astype(np.float64, order="C", copy=not values.flags.aligned)])
 
+    @classmethod
+    def from_scalars(cls, scalars: Sequence[ExactScalar]) -> "ExactArray":
+        """No finite one of `scalars` may exceed the range of float64."""
+        terms = [np.array([scalar.to_float() for scalar in scalars])]
+        remainders = [
+            scalar + ExactScalar.from_float(-value) if math.isfinite(value) else ExactScalar()
+            for scalar, value in zip(scalars, terms[0].tolist(), strict=True)
+        ]
+        if any(remainder.numerator for remainder in remainders):
+            terms += cls.from_scalars(remainders).terms
+        return ExactArray(len(scalars), terms)
+
+    @staticmethod
+    def concatenate_arrays(arrays: Sequence["ExactArray"]) -> "ExactArray":
+        result, start = ExactArray(sum(array.length for array in arrays)), 0
+        for array in arrays:
+            result.add_rows(ZERO_OFFSET + start, array, Rows(ZERO_OFFSET, array.length))
+            start += array.length
+        result.buffers = drop_zero_terms(result.buffers)
+        return result
+
+    def get_scalar(self, index: int) -> ExactScalar:
+        """Return one element of a dense array."""
+        carry = ExactScalar(0 if self.carries is None else int(self.carries[index]) << _CARRY_EXPONENT)
+        return sum((ExactScalar.from_float(float(buffer[index])) for buffer in self.buffers), carry)
+
     @property
     def terms(self) -> list[Floats]:
         return [buffer[: self.length] for buffer in self.buffers]
@@ -175,8 +201,7 @@ class ExactArray:
             indexes = np.flatnonzero(functools.reduce(np.logical_or, terms[2:], carries != 0))
             result[indexes] = _round_terms([widen_term(term[indexes]) for term in terms])
             for index in indexes[~np.isfinite(result[indexes]) | (carries[indexes] != 0)]:
-                carry = ExactScalar(int(carries[index]) << _CARRY_EXPONENT)
-                result[index] = sum((ExactScalar.from_float(term[index]) for term in terms), carry).to_float()
+                result[index] = self.get_scalar(index).to_float()
         if np.isnan(result.max(initial=0.0)):
             result[np.isnan(result)] = np.nan
         return result

@@ -129,6 +129,10 @@ class HistogramNode(Node):
             return self.copy()
         return self._copy_with_rows(self.row_by_key, self.total.round())
 
+    def shift_ranks(self, offset: int) -> Self:
+        orders = [{key: order + (offset << 32) for key, order in item.items()} for item in self.category_orders]
+        return replace(self, first_rank=self.first_rank + offset, category_orders=orders)
+
     def project(self, selections: Sequence[AxisSelection]) -> Self | None:
         """Return an exact slice or sum, or None if a growing axis does not yet have the selected bin."""
         if len(selections) != len(self.axes):

@@ -19,7 +19,6 @@ from livehist.outputs.number_types import FlagsByField, merge_flags
 
 NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
 _SEGMENT_HEADER_BYTES = 12
-_SET_ITEM_HEADER_BYTES = 3
 
 Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
 # The last four each hold one attribute of an instance, and are never merged.
@@ -79,6 +78,10 @@ class Node(Struct, array_like=True, tag=True):
     def round(self) -> Self:
         """Return a copy that converts to the same user value, with as few terms as possible."""
         return self.copy()
+
+    def shift_ranks(self, offset: int) -> Self:
+        """Return a node with the same arrays and `offset` added to each rank. Only nodes in a `Bundle` support this."""
+        raise ProtocolError(f"malformed partial: a bundle contains a {type(self).__name__}")
 
     def describe(self) -> dict[str, Any]:
         return {"kind": "none"}
@@ -143,37 +146,6 @@ class ArrayNode(Node):
 
     def validate(self, depth: int) -> None:
         check_format(math.prod(self.shape) == self.total.length, "array shape")
-
-
-class SetNode(Node):
-    """A union of items, each encoded by `encode_plain`. `size` is their total length."""
-
-    container: Literal["set", "frozenset", "set_accumulator"]
-    items: dict[bytes, None]  # Unlike a set, a dict encodes in an order that is independent of the hash seed.
-    size: int
-
-    def get_size(self) -> int:
-        return self.size
-
-    def estimate_encoded_size(self) -> int:
-        return NODE_HEADER_BYTES + _SET_ITEM_HEADER_BYTES * len(self.items) + self.size
-
-    def check_merge(self, other: Self) -> int:
-        return sum(len(item) for item in other.items if item not in self.items)
-
-    def merge(self, other: Self) -> None:
-        self.container = max(self.container, other.container)
-        self.size += self.check_merge(other)
-        self.items.update(other.items)
-
-    def copy(self) -> Self:
-        return replace(self, items=self.items.copy())
-
-    def describe(self) -> dict[str, Any]:
-        return {"kind": "set", "length": len(self.items)}
-
-    def validate(self, depth: int) -> None:
-        check_format(self.size == sum(map(len, self.items)), "set size")
 
 
 class Segment:

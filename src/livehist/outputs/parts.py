@@ -12,11 +12,16 @@ _ORDERS_PER_PART = (1 << 32) // MAX_PART_COUNT  # See `iter_orders`.
 
 
 def assign_part_index(node: AnyNode | None, part_index: int) -> None:
-    """Make the keys, categories and concatenated items in `node` follow those of the chunk's earlier parts."""
+    """Make the keys, categories and concatenated items in `node` follow those of the chunk's earlier parts.
+
+    `node` must not have been encoded, which may create bundles.
+    """
     offset = part_index * _ORDERS_PER_PART
     if isinstance(node, HistogramNode):
         node.category_orders = [{key: order + offset for key, order in item.items()} for item in node.category_orders]
     elif isinstance(node, DictNode):
+        if node.table:
+            node.table.shift_orders(offset)
         for entry in node.entries.values():
             entry.order += offset
             assign_part_index(entry.node, part_index)

@@ -55,7 +55,12 @@ def _split_node(node: AnyNode, shard_count: int, path_hash: int) -> Sequence[Any
 
 
 def _split_dict(node: DictNode, shard_count: int, path_hash: int) -> list[DictNode]:
-    shards = [replace(node, entries={}) for _ in range(shard_count)]
+    shards = [replace(node, entries={}, table=None, bundle=None) for _ in range(shard_count)]
+    shards[path_hash % shard_count].table = node.table and node.table.copy()
+    if node.bundle:
+        for index, bins in enumerate(_split_node(node.bundle.bins, shard_count, path_hash)):
+            if isinstance(bins, ArrayNode) and (bins.total.estimate_encoded_size() or index == path_hash % shard_count):
+                shards[index].bundle = replace(node.bundle, bins=bins)
     for key, entry in node.entries.items():
         is_required = node.kind == "histogram_list" or isinstance(entry.node, NoneNode)
         for shard, child in zip(

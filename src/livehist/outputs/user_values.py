@@ -4,6 +4,7 @@ import functools
 import importlib
 import itertools
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, cast
 
@@ -15,6 +16,7 @@ from livehist.outputs.column import Column
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.histogram import HistogramNode
+from livehist.outputs.key_table import DUPLICATE_KEY_MESSAGE, MIN_TABLE_LENGTH, KeyTable, Numbers
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
 from livehist.outputs.mapping import AnyNode, DictNode, Entry, encode_lookup_key, format_path, prefix_error
 from livehist.outputs.nodes import (
@@ -23,12 +25,12 @@ from livehist.outputs.nodes import (
     NumberNode,
     Segment,
     SequenceNode,
-    SetNode,
     check_size,
     iter_orders,
 )
 from livehist.outputs.plain import decode_plain, encode_plain
 from livehist.outputs.ranking import ExtremumNode, TopKNode
+from livehist.outputs.sets import SetNode
 from livehist.outputs.user_columns import build_column, convert_column
 from livehist.outputs.user_instances import get_state, has_own_addition, sum_instances
 from livehist.outputs.user_rankings import build_top_k, convert_top_k
@@ -97,8 +99,7 @@ def _convert_awkward_array(array: Any, rank: int) -> AnyNode:
 
 
 def _convert_set(value: Any, rank: int) -> SetNode:
-    items = dict.fromkeys(sorted(map(encode_plain, value)))
-    return SetNode(_get_class_name(type(value)), items, sum(map(len, items)))
+    return SetNode.from_values(_get_class_name(type(value)), list(value))
 
 
 def _convert_plain_items(container: Any, items: Any, rank: int) -> SequenceNode:
@@ -155,17 +156,35 @@ def _convert_items(
             encoded_key = encode_plain(key)
             lookup_key = encoded_key if type(key) is str else encode_lookup_key(key)
             if lookup_key in entries:
-                raise OutputError("another key of the same dict converts to the same plain value")
+                raise OutputError(DUPLICATE_KEY_MESSAGE)
             entries[lookup_key] = Entry(encoded_key, order, convert_child(child, rank, depth + 1))
         except OutputError as error:
             raise prefix_error(error, (key,)) from None
     return DictNode(container, "", rank, entries)
 
 
+def _convert_counter(container: Any, mapping: Any, rank: int, depth: int) -> DictNode | None:
+    """Return a node with a table, or None if `mapping` has too few numbers for that."""
+    keys, values = list(mapping), list(mapping.values())
+    numbers, in_table = Numbers.from_values(values, rank)
+    if numbers.total.length < MIN_TABLE_LENGTH:
+        return None
+    table, omitted_indexes = KeyTable.from_keys(
+        keys if in_table.all() else list(itertools.compress(keys, in_table)), numbers
+    )
+    in_table[np.flatnonzero(in_table)[omitted_indexes]] = False
+    indexes = np.flatnonzero(~in_table).tolist()
+    node = _convert_items(container, [(keys[index], values[index]) for index in indexes], convert_value, rank, depth)
+    for position, entry in enumerate(node.entries.values()):
+        entry.order += indexes[position] - position
+    return replace(node, table=table)
+
+
 def _convert_mapping(mapping: Any, rank: int, depth: int, convert_child: _Converter | None = None) -> DictNode:
     container = _get_class_name(type(mapping)) or "dict"
     items = [("value", mapping.value)] if container == "value_accumulator" else mapping.items()
-    node = _convert_items(container, items, convert_child or convert_value, rank, depth)
+    node = None if convert_child or len(items) < MIN_TABLE_LENGTH else _convert_counter(container, mapping, rank, depth)
+    node = node or _convert_items(container, items, convert_child or convert_value, rank, depth)
     node.factory = _get_class_name(getattr(mapping, "default_factory", None))
     return node
 
@@ -255,13 +274,27 @@ def convert_value(value: Any, rank: int, depth: int = 0) -> AnyNode:
     return converter(value, rank, depth)
 
 
+def _build_item(entry: Entry) -> tuple[Any, Any]:
+    key = decode_plain(entry.key)
+    try:
+        return key, build_value(entry.node)
+    except OutputError as error:
+        raise prefix_error(error, (key,)) from None
+
+
+def _build_counter(node: DictNode, table: KeyTable) -> dict[Any, Any]:
+    keys, values = table.list_dict_items([(entry.order, *_build_item(entry)) for entry in node.list_entries()])
+    items = dict(zip(keys, values, strict=True))
+    if len(items) < len(keys):
+        counts = Counter(keys)
+        repeated_keys = [key for key in keys if counts[key] > 1]
+        entries = node.extract_entries(repeated_keys).entries
+        items.update(_build_item(entries[encode_lookup_key(key)]) for key in repeated_keys)
+    return items
+
+
 def _build_dict(node: DictNode) -> Any:
-    items = {}
-    for key, child in node.list_items():
-        try:
-            items[key] = build_value(child)
-        except OutputError as error:
-            raise prefix_error(error, (key,)) from None
+    items = _build_counter(node, node.table) if node.table else dict(map(_build_item, node.list_entries()))
     if node.container == "instances":
         return sum_instances([key[:2] for key in items], list(items.values()))
     container_class = _load_class(node.container)
@@ -303,7 +336,7 @@ def build_value(node: AnyNode) -> Any:
             is_awkward = node.is_awkward and not array.dtype.hasobject
             return importlib.import_module("awkward").Array(array) if is_awkward else array
         case SetNode():
-            return _load_class(node.container)(map(decode_plain, sorted(node.items)))
+            return _load_class(node.container)(node.list_values())
         case SequenceNode():
             return _build_sequence(node)
         case HistogramNode():
