@@ -20,10 +20,10 @@ from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.shipping.bundle import build_bundle
 from livehist.testing.generator import WIDE_FILLER_COUNT, generate_dataset
-from livehist.worker.executors import processes
+from livehist.worker.executors import templates
 from livehist.worker.executors.pool import ExecutorPool
 
-DEFAULT_TUNABLES = dict(processes.ALLOCATOR_TUNABLES)
+DEFAULT_TUNABLES = dict(templates.ALLOCATOR_TUNABLES)
 TUNABLES_BY_LABEL = {
     "stock glibc": {},
     "huge pages only": {"hugetlb": 1},
@@ -106,7 +106,7 @@ async def run_benchmarks(directory):
         nodes, start_times = {label: Node(root, stack) for label in TUNABLES_BY_LABEL}, []
         for label, node in nodes.items():
             start = time.perf_counter()
-            with mock.patch.dict(processes.ALLOCATOR_TUNABLES, TUNABLES_BY_LABEL[label], clear=True):
+            with mock.patch.dict(templates.ALLOCATOR_TUNABLES, TUNABLES_BY_LABEL[label], clear=True):
                 await node.pool.start()
             start_times.append(time.perf_counter() - start)
         report_times("template start", start_times)

@@ -17,7 +17,7 @@ import xxhash
 from livehist import fill_variations
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.fills.patches import install_fast_fills
-from livehist.worker.executors.processes import ALLOCATOR_TUNABLES
+from livehist.worker.executors.templates import ALLOCATOR_TUNABLES
 
 LABELS = [f"variation_{index}" for index in range(100)]
 CHUNK_COUNT = 8

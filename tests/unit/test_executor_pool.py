@@ -93,7 +93,7 @@ def test_executor_is_reused_only_within_its_job(node):
 
 
 def test_packet_that_waits_for_a_fork_takes_a_released_executor(node, monkeypatch):
-    monkeypatch.setattr(node.pool, "_is_idle", lambda: False)  # The spare is not replaced.
+    monkeypatch.setattr(node.pool._launcher, "_spare_count", 0)  # The spare is not replaced.
     for user in ("alex", "carol"):
         (pid,) = node.compute_outputs(collect_pids, user=user)
     job, template = node.build_job(collect_pids, user="carol"), psutil.Process(pid).parent()
@@ -115,6 +115,22 @@ def test_packet_that_waits_for_a_fork_takes_a_released_executor(node, monkeypatc
 def test_template_forks_with_a_single_thread(node):
     (pid,) = node.compute_outputs(collect_pids)
     assert psutil.Process(pid).parent().num_threads() == 1
+
+
+def test_library_is_imported_once_and_only_for_the_analyses_that_use_it(node):
+    def use_pandas(events):
+        import pandas
+
+        is_modified, pandas.is_modified = hasattr(pandas, "is_modified"), True
+        return {(os.getppid(), is_modified)}
+
+    ((template_pid, is_modified),) = node.compute_outputs(use_pandas, job_id="first")
+    assert not is_modified and node.compute_outputs(use_pandas, job_id="second") == {(template_pid, False)}
+    assert node.compute_outputs(lambda events: {"pandas" in sys.modules}) == {False}
+    os.kill(template_pid, signal.SIGKILL)
+    wait_until_exited(template_pid)
+    wait_until(lambda: psutil.Process(template_pid).num_threads() == 1)
+    assert node.compute_outputs(use_pandas, job_id="third") != {(template_pid, False)}
 
 
 def test_least_recently_used_executor_is_evicted(node):
@@ -139,10 +155,10 @@ def test_executor_returns_its_free_heap_when_another_takes_its_slot(node):
 def wait_for_spare_pids(node):
     def has_all_spares():
         node.runner.run(asyncio.sleep(0.05))
-        return not node.pool._spares.missing_count
+        return node.pool._launcher._spares
 
     wait_until(has_all_spares)
-    return {executor._pid for executor in node.pool._spares._executors}
+    return {executor._pid for executor in node.pool._launcher._spares}
 
 
 def test_spare_executor_serves_one_user_and_is_replaced_when_the_pool_is_idle(node):
@@ -389,8 +405,8 @@ def test_home_directory_with_the_cached_kernels_is_read_only(node):
 
 
 def test_only_trusted_users_run_on_a_kernel_without_isolation(node, monkeypatch):
-    monkeypatch.setattr(node.pool, "isolation", None)
-    monkeypatch.setattr(node.pool, "_trusted_users", ["admin"])
+    monkeypatch.setattr(node.pool._launcher.templates, "isolation", None)
+    monkeypatch.setattr(node.pool._launcher, "_trusted_users", ["admin"])
     refused = node.run_analysis(len, user="untrusted")
     assert refused.partial is None and "allow_unconfined_executors" in refused.printed_text
     assert node.run_analysis(len, user="admin").partial.outputs.to_user() == 40

@@ -96,7 +96,7 @@ def test_pressure_from_another_job_neither_splits_nor_fails_a_chunk(node, monkey
     monkeypatch.setattr(
         memory._system,
         "measure_available_bytes",
-        lambda: (500 << 20) - sum(executor.measure_memory() for executor in memory.executors),
+        lambda: (500 << 20) - sum(executor.measure_memory() for executor in node.pool._list_executors()),
     )
     jobs = [node.build_job(analysis, job_id=f"pressure{index}") for index in range(2)]
     results = node.runner.run(run_all(node.pool.run_packet(job, node.build_chunks()[:1], {}) for job in jobs))

@@ -164,7 +164,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     submaster_addresses: Addresses
     slot_count: PositiveInt | None = None
     memory_limit_bytes: PositiveInt | None = None
-    executor_memory_limit_bytes: PositiveInt = 4 << 30
+    executor_memory_limit_bytes: PositiveInt = 16 << 30
     executor_scratch_limit_bytes: PositiveInt | None = None
     # Lets every user's analysis run on a kernel that cannot confine it. Off, since it could read the node's key; turn
     # it on only if all users are trusted like the administrator. See journal/review.md.

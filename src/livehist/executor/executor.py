@@ -44,7 +44,7 @@ from livehist.outputs.parts import assign_part_index
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc
 
-_REQUEST_TYPES: Any = RunPacket | TrimHeap
+REQUEST_TYPES: Any = RunPacket | TrimHeap
 # Code that runs once per chunk finds the CPU's caches cold. Chunks that take this long together share one pass of it.
 _BATCH_SECONDS = 0.02
 
@@ -100,7 +100,7 @@ class Executor:
     def serve_packets(self, channel: BlockingChannel) -> None:
         """Run until the daemon closes `channel`, which raises `ConnectionError`."""
         while True:
-            if isinstance(request := channel.receive(_REQUEST_TYPES)[0], RunPacket):
+            if isinstance(request := channel.receive(REQUEST_TYPES)[0], RunPacket):
                 self._run_packet(request, channel)
             else:
                 gc.collect()

@@ -140,8 +140,7 @@ def install_dispatcher() -> None:
 def set_cache_directory(directory: Path) -> None:
     """Share this executor's compilations through `directory`."""
     SharingDispatcher.cache_directory = directory
-    os.environ["NUMBA_CACHE_DIR"] = str(directory)
-    numba.config.reload_config()
+    os.environ["NUMBA_CACHE_DIR"] = numba.config.CACHE_DIR = str(directory)  # type: ignore[attr-defined]
     # Symbol names include this counter. If forked processes continued from one value, two closures of one function
     # could get the same symbol, and a process that loads both would call the wrong one.
     bytecode.FunctionIdentity._unique_ids = itertools.count(secrets.randbits(60))

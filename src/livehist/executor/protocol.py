@@ -18,11 +18,18 @@ FILES_DIRECTORY = "files"
 NUMBA_DIRECTORY = "numba"
 TEMPORARY_DIRECTORY = "tmp"
 
-# Imported when the first analysis needs them. The template runs unconfined, so it imports only from this table.
+# Each set of these that an analysis uses gets a template. Templates run unconfined, so they import nothing else.
 MODULES_BY_LIBRARY = {
     "coffea": ("coffea.nanoevents.methods.nanoaod", "coffea.processor", "coffea.analysis_tools"),
     "correctionlib": ("correctionlib.highlevel",),
+    "fastjet": ("fastjet",),
+    "lightgbm": ("lightgbm",),
+    "onnxruntime": ("onnxruntime",),
+    "pandas": ("pandas",),
     "scipy": ("scipy.special", "scipy.stats"),
+    "sklearn": ("sklearn.ensemble",),
+    "torch": ("torch",),
+    "xgboost": ("xgboost",),
 }
 
 
@@ -42,10 +49,15 @@ class TemplateReady(Struct, frozen=True):
     isolation: str | None
 
 
-class ForkExecutor(Struct, frozen=True, tag=True):
-    """Sent with the executor's file descriptors. `libraries` are keys of `MODULES_BY_LIBRARY`."""
+class ForkTemplate(Struct, frozen=True, tag=True):
+    """Sent with the descriptor of the new template's channel. `libraries` are keys of `MODULES_BY_LIBRARY`."""
 
     libraries: frozenset[str]
+
+
+class ForkExecutor(Struct, frozen=True, tag=True):
+    """Sent with the executor's file descriptors."""
+
     is_spare: bool
 
 
@@ -56,8 +68,8 @@ class ReapExecutor(Struct, frozen=True, tag=True):
     wait_seconds: float
 
 
-class ExecutorState(Struct, frozen=True):
-    """The template's reply to `ForkExecutor` and `ReapExecutor`."""
+class ChildState(Struct, frozen=True):
+    """The template's reply to every request."""
 
     pid: int
     exit_code: int | None = None

@@ -28,7 +28,7 @@ from livehist.system.memory import collapse_into_huge_pages
 
 _MAX_DESCRIPTOR_COUNT = 16
 _REAP_INTERVAL_SECONDS = 0.002
-_REQUEST_TYPES: Any = protocol.ForkExecutor | protocol.ReapExecutor
+_REQUEST_TYPES: Any = protocol.ForkTemplate | protocol.ForkExecutor | protocol.ReapExecutor
 
 
 def _kill_process_group(pid: int) -> None:
@@ -68,6 +68,7 @@ class Template:
         # A child is reaped only after the daemon has released it, so that its process ID cannot be reused before.
         self._children: set[int] = set()
         self._killed_children: set[int] = set()
+        self._template_pids: list[int] = []
         self._log_descriptor = None
         if self._settings.execution_log is not None:
             self._log_descriptor = os.open(self._settings.execution_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
@@ -96,10 +97,12 @@ class Template:
         descriptors = socket.recv_fds(self._channel.socket, 1, _MAX_DESCRIPTOR_COUNT)[1]
         request = self._channel.receive(_REQUEST_TYPES)[0]
         if isinstance(request, protocol.ForkExecutor):
-            self._channel.send(protocol.ExecutorState(self._fork_executor(request, descriptors)))
+            self._channel.send(protocol.ChildState(self._fork_executor(request, descriptors)))
+        elif isinstance(request, protocol.ForkTemplate):
+            self._channel.send(protocol.ChildState(self._fork_template(request.libraries, descriptors[0])))
         else:
             exit_code = self._kill_executor(request.pid, request.wait_seconds)
-            self._channel.send(protocol.ExecutorState(request.pid, exit_code))
+            self._channel.send(protocol.ChildState(request.pid, exit_code))
 
     def _freeze_heap(self) -> None:
         """Keep the executors' garbage collections away from the pages that they share with this process."""
@@ -109,11 +112,23 @@ class Template:
         libc.malloc_trim(0)
         collapse_into_huge_pages()
 
+    def _fork_template(self, libraries: frozenset[str], channel_descriptor: int) -> int:
+        if (pid := os.fork()) == 0:
+            try:
+                set_parent_death_signal(signal.SIGTERM, self._pid)
+                self._channel.socket.close()
+                self._channel, self._pid = BlockingChannel(channel_descriptor), os.getpid()
+                self._children, self._killed_children, self._template_pids = set(), set(), []
+                warm_up.preload_libraries(libraries)
+                self._freeze_heap()
+                self.serve_requests()
+            finally:
+                os._exit(1)
+        os.close(channel_descriptor)
+        self._template_pids = [pid, *(item for item in self._template_pids if not os.waitpid(item, os.WNOHANG)[0])]
+        return pid
+
     def _fork_executor(self, request: protocol.ForkExecutor, descriptors: Sequence[int]) -> int:
-        module_count = len(sys.modules)
-        warm_up.preload_libraries(request.libraries)
-        if len(sys.modules) != module_count:
-            self._freeze_heap()
         if (pid := os.fork()) == 0:
             self._run_executor(request.is_spare, descriptors)
         self._children.add(pid)

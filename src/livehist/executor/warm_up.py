@@ -10,11 +10,15 @@ import numpy as np
 from pyroaring import BitMap
 
 from livehist.events import reader
-from livehist.executor.protocol import MODULES_BY_LIBRARY
+from livehist.executor.environment import QueryEnvironment
+from livehist.executor.executor import REQUEST_TYPES
+from livehist.executor.protocol import MODULES_BY_LIBRARY, AssignCode
 from livehist.fast_awkward.patches import install_fast_paths
+from livehist.model.codec import get_decoder
 from livehist.outputs import partial
 from livehist.outputs.fills.patches import install_fast_fills
 from livehist.outputs.tree import Outputs
+from livehist.shipping.artifact import AnalysisArtifact
 
 _PRELOADED_MODULES = (
     "livehist.compiled.decorator",
@@ -28,7 +32,7 @@ _SPARE_HEAP_BYTES = 32 << 20
 
 def preload_libraries(libraries: Iterable[str]) -> None:
     for library in sorted(libraries):
-        with suppress(ImportError):  # The executor reports it to the user.
+        with suppress(Exception):  # The executor reports it to the user.
             for name in MODULES_BY_LIBRARY[library]:
                 importlib.import_module(name)
 
@@ -41,6 +45,8 @@ def warm_up_libraries() -> None:
     reader.warm_up()
     partial.warm_up()
     _run_sample_packet()
+    for message_type in (AssignCode, REQUEST_TYPES, QueryEnvironment, AnalysisArtifact):
+        get_decoder(message_type)
 
 
 def prefault_memory() -> None:

@@ -34,7 +34,7 @@ def _decode_bitmap(_: type, data: bytes) -> BitMap:
 
 
 @functools.cache
-def _get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
+def get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
     if value_type is Message:
         value_type = functools.reduce(operator.or_, _MESSAGE_TYPES)
     return msgspec.msgpack.Decoder(value_type, dec_hook=_decode_bitmap)
@@ -56,6 +56,6 @@ def encode(value: object) -> bytes:
 def decode(data: Buffer, value_type: type[T]) -> T:
     """Decode and validate `data`. With `value_type=Message`, the tag selects the class."""
     try:
-        return cast(T, _get_decoder(cast(Any, value_type)).decode(data))
+        return cast(T, get_decoder(cast(Any, value_type)).decode(data))
     except (msgspec.DecodeError, ValueError, IndexError, RecursionError) as error:
         raise ProtocolError(f"malformed {value_type.__name__}: {error}") from error

@@ -110,6 +110,13 @@ class AsyncChannel:
         await self._wait_until_ready(is_writing=False)
         return next(iter(socket.recv_fds(self.socket, 1, 1)[1]), None)
 
+    def is_connected(self) -> bool:
+        if self.socket.fileno() < 0:
+            return False
+        poller = select.poll()
+        poller.register(self.socket, select.POLLHUP)
+        return not poller.poll(0)
+
     def is_idle(self) -> bool:
         """Return whether the peer is connected and has sent nothing."""
         try:

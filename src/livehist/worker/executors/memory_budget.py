@@ -32,8 +32,8 @@ class NodeMemory(Protocol):
     def has_large_partials(self) -> bool:
         """Return whether the daemon holds more than the memory that the executor limit leaves for it."""
 
-    def evict_idle_executor(self) -> bool:
-        """End the least recently used idle executor, or return False if there is none."""
+    def evict_idle_process(self) -> bool:
+        """End the least recently used idle executor or template, or return False if there is none."""
 
 
 class ActiveExecutor(Protocol):
@@ -94,7 +94,7 @@ class MemoryBudget:
                 if item.used_bytes > self.executor_limit_bytes:
                     self._terminate_executor(item, Termination.OVERSIZED)
         while (headroom := self._node.measure_headroom()) < 0:
-            if not (self._node.evict_idle_executor() or self._evict_active_executor()):
+            if not (self._node.evict_idle_process() or self._evict_active_executor()):
                 break
         if self._timer is not None:
             self._timer.cancel()
@@ -106,7 +106,7 @@ class MemoryBudget:
 
     def _free_memory(self, byte_count: int) -> bool:
         while self._node.measure_headroom() < byte_count:
-            if not self._node.evict_idle_executor():
+            if not self._node.evict_idle_process():
                 return False
         return True
 

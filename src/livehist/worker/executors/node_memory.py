@@ -21,12 +21,18 @@ def _measure_daemon_bytes() -> int:
 class WorkerMemory:
     """Implements `NodeMemory`. The kernel's figure of available memory covers every process, cache and mapping.
 
-    `limit_bytes` also bounds the sum of the daemon, the template and `executors`, for a machine with other work.
+    `limit_bytes` also bounds the sum of the daemon, the template and the executors, for a machine with other work.
     """
 
-    def __init__(self, limit_bytes: int | None, slot_count: int, evict_idle_executor: Callable[[], bool]) -> None:
-        self.evict_idle_executor = evict_idle_executor
-        self.executors: set[ExecutorProcess] = set()  # Those that may still hold memory.
+    def __init__(
+        self,
+        limit_bytes: int | None,
+        slot_count: int,
+        list_executors: Callable[[], list[ExecutorProcess]],
+        evict_idle_process: Callable[[], bool],
+    ) -> None:
+        self.evict_idle_process = evict_idle_process
+        self._list_executors = list_executors
         self._system = SystemMemory()
         self._limit_bytes = limit_bytes
         self._total_bytes = min(self._system.total_bytes, limit_bytes or self._system.total_bytes)
@@ -35,12 +41,12 @@ class WorkerMemory:
         self.max_executor_bytes = int(EXECUTOR_FRACTION * self._total_bytes)
 
     def measure_headroom(self) -> int:
-        self.executors -= {item for item in self.executors if item.is_killed and not item.measure_memory()}
-        exiting_bytes = sum(item.memory_bytes for item in self.executors if item.is_killed)
+        executors = self._list_executors()
+        exiting_bytes = sum(item.memory_bytes for item in executors if item.is_killed)
         available_bytes = self._system.measure_available_bytes() + exiting_bytes
         if self._limit_bytes is not None:
-            used_bytes = sum(item.memory_bytes + _COPIED_PAGE_BYTES for item in self.executors if not item.is_killed)
-            used_bytes += max((item.template_bytes for item in self.executors), default=0) + _measure_daemon_bytes()
+            used_bytes = sum(item.memory_bytes + _COPIED_PAGE_BYTES for item in executors if not item.is_killed)
+            used_bytes += max((item.template_bytes for item in executors), default=0) + _measure_daemon_bytes()
             available_bytes = min(available_bytes, self._limit_bytes - used_bytes)
         return available_bytes - self._reserve_bytes
 

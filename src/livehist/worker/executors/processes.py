@@ -1,17 +1,13 @@
-"""The daemon's handles on its template and executor processes."""
+"""The daemon's handle on an executor process."""
 
 import asyncio
 import ctypes
-import logging
 import mmap
 import os
 import secrets
 import signal
-import socket
-import subprocess
-import sys
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,65 +15,17 @@ from msgspec.structs import replace
 
 from livehist.errors import LivehistError, ProtocolError, ReadError
 from livehist.executor import protocol
-from livehist.executor.environment import build_template_environment
 from livehist.model.codec import Buffer
 from livehist.model.urls import strip_credentials
 from livehist.system.channel import AsyncChannel
 from livehist.system.disk_usage import measure_disk_usage
 from livehist.system.linux import create_memory_file, measure_process_time
 from livehist.system.memory import measure_private_bytes, measure_process_memory
-
-logger = logging.getLogger(__name__)
+from livehist.worker.executors.templates import TemplateProcess
 
 MAX_PRINTED_BYTES = 16 << 10
-# Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
-ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 
 ReadHandler = Callable[[protocol.ReadRemote], Awaitable[list[Buffer]]]
-
-
-class TemplateProcess:
-    """One template process. Calls raise `ConnectionError` once it has died."""
-
-    def __init__(self) -> None:
-        self.libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that it has imported.
-        self._channel = AsyncChannel()
-        self._lock = asyncio.Lock()
-        tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
-        with self._channel.peer_socket as peer:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "livehist.executor", str(peer.fileno()), str(os.getpid())],
-                env=build_template_environment() | {"GLIBC_TUNABLES": tunables},
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                pass_fds=[peer.fileno()],
-                process_group=0,  # Ctrl-C in the daemon's terminal does not reach it.
-            )
-
-    @property
-    def is_alive(self) -> bool:
-        return self._process.poll() is None
-
-    async def configure(self, settings: protocol.TemplateSettings) -> protocol.TemplateReady:
-        await self._channel.send(settings)
-        return (await self._channel.receive(protocol.TemplateReady))[0]
-
-    async def call(self, request: object, descriptors: Sequence[int] = ()) -> protocol.ExecutorState:
-        """Must not be cancelled while the template stays in use: the next call would receive this one's reply."""
-        async with self._lock:
-            if not self.is_alive:
-                raise ConnectionResetError("the template process has exited")
-            socket.send_fds(self._channel.socket, [b"\0"], descriptors)
-            await self._channel.send(request)
-            return (await self._channel.receive(protocol.ExecutorState))[0]
-
-    async def close(self) -> None:
-        """Stop the template, which kills its executors."""
-        self._process.terminate()
-        self._process.send_signal(signal.SIGCONT)
-        self._channel.close()
-        while self.is_alive:  # Not in a thread: `run_local` calls this at exit, when no thread can be started.
-            await asyncio.sleep(0.005)
 
 
 class _OutputCapture:
@@ -115,7 +63,6 @@ class ExecutorProcess:
     """One executor. It is untrusted: so are its messages and `status`."""
 
     def __init__(self, template: TemplateProcess) -> None:
-        self.libraries: frozenset[str] = frozenset()
         self.is_trimmed = False
         self.scratch_directory: Path | None = None
         self.channel = AsyncChannel()
@@ -127,6 +74,7 @@ class ExecutorProcess:
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.
         self.template_bytes = 0
         self._template = template
+        template.executor_count += 1
         self._pid: int | None = None
         self._is_reaped = self._is_transferring = False
         self._child_bytes = 0
@@ -143,16 +91,15 @@ class ExecutorProcess:
         """Only meaningful between packets."""
         return not self.is_killed and self.channel.is_idle()
 
-    async def start(self, libraries: frozenset[str], is_spare: bool) -> None:
+    async def start(self, is_spare: bool) -> None:
         peers = [channel.peer_socket.detach() for channel in (self.channel, self._read_channel)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
-            self._pid = (await self._template.call(protocol.ForkExecutor(libraries, is_spare), descriptors)).pid
+            self._pid = (await self._template.call(protocol.ForkExecutor(is_spare), descriptors)).pid
         finally:
             for descriptor in descriptors:
                 os.close(descriptor)
         self.template_bytes, self.memory_bytes = self.measure_memory(), 0
-        self.libraries = self._template.libraries = self._template.libraries | libraries
         if is_spare:
             await self.channel.receive(protocol.SpareReady)
 
@@ -240,10 +187,12 @@ class ExecutorProcess:
         return None
 
     def close(self) -> None:
+        if self._read_task is None:
+            return
         self.kill()
-        if self._read_task is not None:
-            self._read_task.cancel()
-            self._read_task = None  # A reference cycle through the task would keep the descriptor of `status` open.
+        self._template.executor_count -= 1
+        self._read_task.cancel()
+        self._read_task = None  # A reference cycle through the task would keep the descriptor of `status` open.
         for channel in (self.channel, self._read_channel):
             channel.close()
         self.output.close()

@@ -1,0 +1,116 @@
+"""Starts confined executors for a job, and removes ended ones. See journal/executor-start.md."""
+
+import asyncio
+import logging
+import shutil
+from collections.abc import Callable, Container, Coroutine
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from livehist.errors import LivehistError, UnavailableError
+from livehist.executor.protocol import TemplateSettings
+from livehist.tasks import run_all
+from livehist.worker.executors.code_store import CodeKey, CodeStore
+from livehist.worker.executors.processes import ExecutorProcess
+from livehist.worker.executors.templates import Templates
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+MAX_SPARE_COUNT = 4  # Each holds about 50 MB.
+SPARE_DELAY_SECONDS = 1.0  # A spare is replaced only after this long without packets, so that it delays none.
+
+
+class ExecutorLauncher:
+    """A spare is forked and warmed up in advance. It has run no user code, and is assigned to one job for good.
+
+    If the kernel cannot confine executors, only `trusted_users` may run analyses; None trusts everyone.
+    """
+
+    def __init__(
+        self, settings: TemplateSettings, code_store: CodeStore, slot_count: int, trusted_users: Container[str] | None
+    ) -> None:
+        self.templates = Templates(settings)
+        self._code_store = code_store
+        self._trusted_users = trusted_users
+        self._spare_count = min(slot_count, MAX_SPARE_COUNT)
+        self._spares: list[ExecutorProcess] = []
+        self._assigned: list[ExecutorProcess] = []
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    async def start(self, is_idle: Callable[[], bool]) -> None:
+        self._code_store.clear()
+        await run_all(self._add_spare() for _ in range(self._spare_count))
+        self.start_task(self._replace_spares(is_idle))
+
+    async def close(self) -> None:
+        for executor in (*self._spares, *self._assigned):
+            executor.close()
+        while tasks := [task for task in self._tasks if task.cancel()]:  # A cancelled fork starts a task to reap it.
+            await asyncio.gather(*tasks, return_exceptions=True)
+        await self.templates.close()
+        self._code_store.clear()
+
+    def list_executors(self) -> list[ExecutorProcess]:
+        """Return the executors of jobs, including killed ones whose memory the kernel has not freed yet."""
+        self._assigned = [item for item in self._assigned if not item.is_killed or item.measure_memory()]
+        return self._assigned
+
+    async def start_executor(self, key: CodeKey, list_keys_in_use: Callable[[], Container[CodeKey]]) -> ExecutorProcess:
+        user = key[0]
+        if self.templates.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
+            raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
+        directory = await self._code_store.get_directory(key)
+        await self._code_store.evict_directories(list_keys_in_use())
+        spare = None if directory.libraries else self._take_spare()
+        executor = spare or await self._fork_executor(directory.libraries, is_spare=False)
+        self._assigned = [*self._assigned, executor]
+        await executor.assign_code(directory.path, user)
+        return executor
+
+    def discard_executor(self, executor: ExecutorProcess) -> None:
+        executor.close()
+        self.start_task(_remove_executor(executor))
+
+    def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """`close` cancels the task before it stops the templates."""
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    def _take_spare(self) -> ExecutorProcess | None:
+        while self._spares:
+            if (executor := self._spares.pop()).is_alive:
+                return executor
+            self.discard_executor(executor)
+        return None
+
+    async def _add_spare(self) -> None:
+        self._spares.append(await self._fork_executor(frozenset(), is_spare=True))
+
+    async def _replace_spares(self, is_idle: Callable[[], bool]) -> None:
+        while True:
+            await asyncio.sleep(SPARE_DELAY_SECONDS)
+            try:
+                while len(self._spares) < self._spare_count and is_idle():
+                    await self._add_spare()
+            except (LivehistError, OSError) as error:
+                logger.warning("cannot start a spare executor: %s", error)
+
+    async def _fork_executor(self, libraries: frozenset[str], *, is_spare: bool) -> ExecutorProcess:
+        executor = ExecutorProcess(await self.templates.get_template(libraries))
+        try:
+            await executor.start(is_spare)
+        except BaseException:
+            self.discard_executor(executor)
+            raise
+        return executor
+
+
+async def _remove_executor(executor: ExecutorProcess) -> None:
+    await executor.reap(wait_seconds=0)
+    if executor.scratch_directory is not None:
+        with suppress(RuntimeError):  # No thread starts while the interpreter exits; `close` then deletes everything.
+            await asyncio.to_thread(shutil.rmtree, executor.scratch_directory, ignore_errors=True)
