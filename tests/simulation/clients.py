@@ -76,7 +76,9 @@ class QueryClient:
         sequence, attached_at = -1, self._world.kernel.now
         while not (control_task.done() and self._info.status.is_final and sequence == self._info.sequence):
             header = (
-                await self._call_leader(GetView(self._query.id, sequence, POLL_SECONDS, may_exceed_wait=True))
+                await self._call_leader(
+                    GetView(self._query.id, sequence, POLL_SECONDS, commit_wait_seconds=2 * POLL_SECONDS)
+                )
             ).message
             if isinstance(header, ViewHeader):
                 self._checker.check_lag(self._query.id, sequence + 1, attached_at)

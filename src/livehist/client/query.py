@@ -208,11 +208,11 @@ class Query:
         wait_until = time.monotonic() + wait_seconds
         if self.last_info.sequence > after_sequence and not fields.get("final_only"):
             wait_until = math.inf  # The view is known to be committed, although the leader may not have published it.
-        may_exceed_wait = wait_until == math.inf or deadline < math.inf
         while True:
             after_sequence = max(after_sequence, self.last_info.sequence - 1)
-            poll_seconds = min(POLL_SECONDS, max(0.0, wait_until - time.monotonic()))
-            request = GetView(self.id, after_sequence, poll_seconds, may_exceed_wait=may_exceed_wait, **fields)
+            remaining_seconds = max(0.0, wait_until - time.monotonic())
+            poll_seconds = min(POLL_SECONDS, remaining_seconds)
+            request = GetView(self.id, after_sequence, poll_seconds, commit_wait_seconds=remaining_seconds, **fields)
             response = self._connection.call(request, wait_seconds=poll_seconds, deadline=deadline)
             if isinstance(response.message, ViewHeader) and response.message.info.sequence > after_sequence:
                 self._update_info(response.message.info)

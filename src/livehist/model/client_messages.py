@@ -169,7 +169,7 @@ class GetView(Message):
     selections: tuple[OutputSelection, ...] | None = None
     describe_outputs: bool = False
     final_only: bool = False
-    may_exceed_wait: bool = False  # Lets a large view travel during its commit, however long that takes.
+    commit_wait_seconds: float = 0.0  # Replaces `wait_seconds` once a large view is sent ahead of its commit.
 
 
 class ViewHeader(Message):

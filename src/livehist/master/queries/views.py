@@ -9,14 +9,17 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 from pyroaring import BitMap
 
-from livehist.master.queries.stored_query import StoredQuery
+from livehist.master.queries.stored_query import PendingView, StoredQuery
 from livehist.model.client_messages import GetView, OutputSelection, ViewHeader
 from livehist.model.codec import Buffer, count_bytes
+from livehist.model.message import Done, Message
 from livehist.outputs.partial import Partial
 from livehist.tasks import MAX_INLINE_BYTES, get_time, run_in_thread_if_large
 from livehist.transport.interface import OutgoingMessage, Reply
 
 MAX_WAIT_SECONDS = 30.0
+MIN_COMMIT_WAIT_SECONDS = 1.0  # A client that waits less would probably discard a view that was sent ahead.
+MAX_COMMIT_WAIT_SECONDS = 600.0
 MAX_LARGE_BUILDS = 4  # Leaves threads for merges.
 CACHE_BYTES = 256 * 1024**2
 # After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
@@ -82,10 +85,11 @@ class ViewPublisher:
 async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Partial, OutgoingMessage] | None:
     """Return a total and its header, or None after `request.wait_seconds`."""
     deadline = get_time() + min(MAX_WAIT_SECONDS, request.wait_seconds)
+    commit_deadline = get_time() + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
     while query.state.info.sequence <= request.after_sequence or (request.final_only and not query.status.is_final):
-        pending = query.pending_view if request.may_exceed_wait and not request.describe_outputs else None
-        if pending and (pending.status.is_final or not request.final_only):
-            return pending.total, pending.header
+        can_send_ahead = commit_deadline - get_time() >= MIN_COMMIT_WAIT_SECONDS and not request.describe_outputs
+        if can_send_ahead and (pending := query.pending_view) and (pending.status.is_final or not request.final_only):
+            return pending.total, asyncio.create_task(_wait_for_header(pending, commit_deadline))
         if (remaining_seconds := deadline - get_time()) <= 0.001:
             return None
         await query.wait_for_commit(remaining_seconds)
@@ -93,3 +97,8 @@ async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Partial,
         async with query.lock:
             total = await query.load_total()
     return total, query.build_view_header()  # No await separates them, so both belong to one commit.
+
+
+async def _wait_for_header(view: PendingView, deadline: float) -> Message:
+    await asyncio.wait([view.header], timeout=deadline - get_time())
+    return view.header.result() if view.header.done() else Done()
