@@ -22,8 +22,12 @@ def compute_weight(chunk):
 
 
 def analyze_chunk(query, chunk):
+    """`chunk` may be a part. Only the first has the chunk's weight and size; the others name their first entry."""
+    checksum = compute_checksum(query.id, chunk.file.name, chunk.start, chunk.stop)
+    if chunk.start > query.plan.chunks[chunk.index].start:
+        return {"checksum": checksum, "splits": {(chunk.index, chunk.start)}}
     return {
-        "checksum": compute_checksum(query.id, chunk.file.name, chunk.start, chunk.stop),
+        "checksum": checksum,
         "weight": [0] if query.defects.get(chunk.index) == "schema" else compute_weight(chunk),
         query.fixed_bytes: query.bytes_per_chunk,
     }

@@ -26,6 +26,7 @@ from livehist.model.view import View
 from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
 from tests.simulation.kernel import Violation
+from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.missing_data import check_missing_chunks, check_partition, is_unstartable
 from tests.simulation.tracing import format_value
 
@@ -106,6 +107,7 @@ class Checker:
         if host.role == "submaster":
             history, batch = self.histories[name[:16]], decode_partial(content)
             _check_outputs(history.query, batch.coverage, batch.outputs.to_user(), f"batch {name}")
+            _check_splits(history.query, batch, f"batch {name}")
             history.logged_chunks |= batch.coverage
 
     def record_write(self, key, value):
@@ -168,6 +170,7 @@ class Checker:
             info, history.query.plan, partial.coverage, header.missing_chunks_by_reason, partial.outputs.to_user
         )
         _check_outputs(history.query, partial.coverage, view.outputs, subject)
+        _check_splits(history.query, partial, subject)
         event_count = sum(item.stop - item.start for item in view.coverage)
         if not event_count == view.event_count == sum(info.event_count_by_site.values()):
             raise Violation("P1", f"{subject} lists {event_count} events, but its counts differ: {info}")
@@ -264,6 +267,25 @@ class Checker:
         history.is_expired = True
 
 
+def _check_splits(query, partial, subject):
+    if not query.memory_per_entry:
+        return
+    listed = {(index, entry) for index, entries in partial.splits.items() for entry in entries}
+    if listed != (executed := partial.outputs.to_user().get("splits", set())):
+        raise Violation("P4", f"{subject} lists the splits {sorted(listed)}, but was computed with {sorted(executed)}")
+    for index, entries in partial.splits.items():
+        chunk, max_length = query.plan.chunks[index], min(EXECUTOR_LIMITS) // query.memory_per_entry[index]
+        if not set(entries) <= _list_forced_splits(chunk.start, chunk.stop, max_length):
+            raise Violation("invariant", f"{subject} splits chunk {index} at {entries}, although larger parts fit")
+
+
+def _list_forced_splits(start, stop, max_length):
+    if stop - start <= max_length:
+        return set()
+    middle = (start + stop) // 2
+    return {middle} | _list_forced_splits(start, middle, max_length) | _list_forced_splits(middle, stop, max_length)
+
+
 def _check_outputs(query, coverage, outputs, subject):
     ranges = query.plan.list_ranges(coverage)
     expected = {
@@ -273,5 +295,5 @@ def _check_outputs(query, coverage, outputs, subject):
     }
     if len(coverage) == 1 and query.defects.get(coverage.min()) == "schema":
         expected["weight"] = [0]
-    if outputs != (expected if coverage else {}):
+    if {key: value for key, value in outputs.items() if key != "splits"} != (expected if coverage else {}):
         raise Violation("P1", f"{subject} has {outputs}, but chunks {format_value(coverage)} give {expected}")

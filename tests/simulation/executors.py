@@ -1,6 +1,7 @@
 """In-memory `Executors` and file service. They report failures as `ExecutorPool` does."""
 
 import asyncio
+import functools
 from contextlib import suppress
 
 from pyroaring import BitMap
@@ -10,15 +11,24 @@ from livehist.file_service.remote import read_remote_ranges
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.outputs.partial import Partial
+from livehist.tasks import get_time
 from livehist.transport.interface import Reply
+from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.memory_budget import Reservation
 from tests.simulation.analysis import analyze_chunk
 from tests.simulation.kernel import Violation
+from tests.simulation.memory import SimulatedMemory
 from tests.simulation.timed_executors import TimedExecutors
 
 SLOW_WORKER_FACTOR = 20
 STARTUP_RETRY_SECONDS = 0.5
 BYTES_READ_PER_CHUNK = 1_000_000
+
+
+def _compute_fraction(query, part):
+    chunk = query.plan.chunks[part.index]
+    return (part.stop - part.start) / (chunk.stop - chunk.start)
 
 
 class SimulatedFileService:
@@ -40,18 +50,26 @@ class SimulatedExecutors(TimedExecutors):
         self._checker = checker
         self._fetch_artifacts = fetch_artifacts
         self._fetched_digests = set()
+        self._memory = SimulatedMemory(world, host)
 
     def truncate_run(self, run_id):
         chunks = list(self._runs[run_id].chunks) if run_id in self._runs else []
         if (released := super().truncate_run(run_id)) and released.min() % 7 == 0:
             self._runs[run_id].chunks.append(chunks[-len(released)])  # The executor has already begun that chunk.
+            self._record_start(self._runs[run_id], chunks[-len(released)])
         return released
 
     async def prefetch_chunk(self, job, chunk, servers):
         with suppress(ReadError):
             await self._read_chunk(job, chunk, chunk.file.replicas[0], servers)
 
+    def _record_start(self, run, chunk):
+        if chunk.index not in run.begun_chunks and get_time() <= self._lease_deadline:
+            run.begun_chunks.add(chunk.index)
+            self._checker.check_chunk_start(self._host, run.job, chunk)
+
     async def execute_run(self, job, run, servers):
+        run.job, run.begun_chunks = job, set()
         try:
             await self._fetch_code(job)
         except (LivehistError, OSError) as error:
@@ -60,7 +78,7 @@ class SimulatedExecutors(TimedExecutors):
         result, partial = PacketResult(), Partial()
         result.usage.startup_seconds = run.measure_active_seconds()
         while chunk := await self.start_next_chunk(run):
-            self._checker.check_chunk_start(self._host, job, chunk)
+            self._record_start(run, chunk)
             result.usage.chunk_count += 1
             if failure := await self._run_chunk(job, run, chunk, servers, partial):
                 self._checker.record_failure(job, failure)
@@ -89,24 +107,47 @@ class SimulatedExecutors(TimedExecutors):
             await self._read_chunk(job, chunk, replica, servers)
         except ReadError as error:
             return ChunkFailure(chunk.index, FailureKind.READ, str(error), replica)
-        seconds = cpu_seconds = query.chunk_seconds[chunk.index]
+        reservation = Reservation()
+        result = await run_with_bisection(
+            [chunk],
+            self._memory.splits_by_job_id[job.id],
+            lambda parts, _: self._run_part(query, run, reservation, *parts),
+        )
+        try:
+            if result.partial is not None:
+                partial.merge(result.partial)
+        except OutputError as error:
+            return ChunkFailure(chunk.index, FailureKind.USER, str(error))
+        return next(iter(result.failures), None)
+
+    async def _run_part(self, query, run, reservation, part):
+        if _compute_fraction(query, part) < 1 and get_time() > self._lease_deadline:
+            return PacketResult()
+        compute = functools.partial(self._compute_part, query, run, part)
+        if not (byte_count := query.memory_per_entry.get(part.index, 0) * (part.stop - part.start)):
+            await compute()
+        elif oversized := await self._memory.allocate_memory(run, reservation, part, byte_count, compute):
+            return oversized
+        defect = query.defects.get(part.index)
+        if defect == "crash" or self._world.draw_fault("executor crash"):
+            return PacketResult(failures=[ChunkFailure(part.index, FailureKind.CRASH, "the executor crashed")])
+        if defect == "exception":
+            return PacketResult(
+                failures=[ChunkFailure(part.index, FailureKind.USER, "the analysis raised an exception")]
+            )
+        partial = Partial(BitMap([part.index]))
+        partial.outputs.add_user(analyze_chunk(query, part), part.rank)
+        return PacketResult(partial)
+
+    async def _compute_part(self, query, run, part):
+        world = self._world
+        seconds = cpu_seconds = query.chunk_seconds[part.index] * _compute_fraction(query, part)
         if world.has_condition("slow worker", self._host):
             seconds += min(seconds * SLOW_WORKER_FACTOR, world.faults_end_at - world.kernel.now)
         # Chunks with an odd index wait instead of computing, so long ones are duplicated.
-        await run.spend_seconds(seconds, cpu_fraction=0.0 if chunk.index % 2 else cpu_seconds / max(seconds, 1e-9))
+        await run.spend_seconds(seconds, cpu_fraction=0.0 if part.index % 2 else cpu_seconds / max(seconds, 1e-9))
         if sum(not item.is_suspended for item in self._runs.values()) > self._host.slot_count:
             raise Violation("invariant", f"{self._host} has more unsuspended runs than slots")
-        defect = query.defects.get(chunk.index)
-        if defect == "crash" or world.draw_fault("executor crash"):
-            return ChunkFailure(chunk.index, FailureKind.CRASH, "the executor crashed")
-        if defect == "exception":
-            return ChunkFailure(chunk.index, FailureKind.USER, "the analysis raised an exception")
-        try:
-            partial.outputs.add_user(analyze_chunk(query, chunk), chunk.rank)
-        except OutputError as error:
-            return ChunkFailure(chunk.index, FailureKind.USER, str(error))
-        partial.coverage = partial.coverage | BitMap([chunk.index])
-        return None
 
     async def _read_chunk(self, job, chunk, replica, servers):
         world = self._world

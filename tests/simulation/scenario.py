@@ -8,8 +8,10 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.files import FileRecord
 from livehist.model.queries import QueryOptions
 from tests.simulation.kernel import Clock
+from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.world import Host
 
+MEMORY_SEED_PERIOD = 4  # In one seed of this many, chunks need memory.
 MAX_FAULT_RATES = {
     "message loss": 0.4,
     "message duplication": 0.3,
@@ -72,6 +74,7 @@ class QuerySpec:
     unstartable_workers: list[str]
     actions: list[tuple[float, str]]
     resumes_incomplete: bool
+    memory_per_entry: dict[int, int] = field(default_factory=dict, repr=False)  # Bytes, by chunk index.
 
     @property
     def digest(self):
@@ -115,6 +118,15 @@ class Scenario:
         }
         if self.focus == "failover":
             self.step_rates["blob written"] = 0.15
+        if seed % MEMORY_SEED_PERIOD == 1:
+            self._assign_memory()
+
+    def _assign_memory(self):
+        for query in self.queries.values():
+            sizes = self._random.choice([[0] * 8 + [1000, 2500], [0, 100, 350, 600], [0, 350, 350, 1000]])
+            for chunk in query.plan.chunks:
+                byte_count = (self._random.choice(sizes) << 20) // (chunk.stop - chunk.start)
+                query.memory_per_entry[chunk.index] = min(byte_count, min(EXECUTOR_LIMITS))
 
     def _build_hosts(self):
         random = self._random

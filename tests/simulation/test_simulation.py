@@ -27,7 +27,12 @@ def summarize_seeds():
 
 
 def test_seeds_pass_and_reach_rare_paths():
-    expected_labels = {*PROBES, *(f"fault: {name}" for name in MAX_FAULT_RATES)}
+    expected_labels = {
+        *PROBES,
+        "executor evicted",
+        "executor oversized",
+        *(f"fault: {name}" for name in MAX_FAULT_RATES),
+    }
     counts = Counter()
     for seed in range(MAX_SEED_COUNT):
         outcome = run_seed(seed)

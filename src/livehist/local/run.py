@@ -28,6 +28,7 @@ from livehist.model.chunks import DEFAULT_CHUNK_SIZE, Chunk, ChunkPlan
 from livehist.model.files import is_url
 from livehist.model.queries import FailureKind, Job, QueryInfo, QueryOptions, Status, Usage
 from livehist.model.view import Split, View
+from livehist.outputs.encoding import Splits
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
@@ -68,7 +69,7 @@ class _LocalPool:
     def run_packet(self, packet: RunPacket) -> PacketResult:
         return self._run_coroutine(self._pool.run_located_packet(packet))
 
-    def set_splits(self, job_id: str, splits: Mapping[int, list[int]]) -> None:
+    def set_splits(self, job_id: str, splits: Splits) -> None:
         self._loop.call_soon_threadsafe(self._pool.set_splits, job_id, splits)
 
     def end_job(self, job_id: str) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.view import Split
+from livehist.outputs.encoding import Splits
 from livehist.outputs.parts import MAX_PART_COUNT
 
 
@@ -13,7 +14,7 @@ def _count_matching_names(chunk: Chunk, split: Split) -> int:
     return (chunk.dataset == split.dataset) + f"/{chunk.file.name}".endswith(f"/{split.file}")
 
 
-def assign_splits(plan: ChunkPlan, splits: Iterable[Split]) -> dict[int, list[int]]:
+def assign_splits(plan: ChunkPlan, splits: Iterable[Split]) -> Splits:
     """Return the ascending entries of `splits` by chunk index, omitting those that are inside no chunk of `plan`.
 
     A file is recognized by its content, since its local path and data set may have other names than on the cluster.
@@ -33,4 +34,4 @@ def assign_splits(plan: ChunkPlan, splits: Iterable[Split]) -> dict[int, list[in
             entries_by_chunk[max(chunks, key=lambda item: _count_matching_names(item, split)).index].add(split.entry)
     if any(len(entries) >= MAX_PART_COUNT for entries in entries_by_chunk.values()):
         raise InvalidRequestError(f"splits divides a chunk into more than {MAX_PART_COUNT} parts")
-    return {index: sorted(entries) for index, entries in entries_by_chunk.items()}
+    return {index: tuple(sorted(entries)) for index, entries in entries_by_chunk.items()}

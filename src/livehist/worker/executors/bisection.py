@@ -1,7 +1,5 @@
 """Halves a chunk that does not fit in memory, and joins its parts under one coverage bit."""
 
-import bisect
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
@@ -9,11 +7,11 @@ from msgspec.structs import replace
 from livehist.errors import OutputError
 from livehist.executor import failures
 from livehist.model.chunks import Chunk
+from livehist.outputs.encoding import Splits
 from livehist.outputs.parts import MAX_PART_COUNT
 from livehist.tasks import run_in_thread_if_large
 from livehist.worker.executors.interface import PacketResult
 
-Splits = defaultdict[int, list[int]]  # The ascending entries at which each chunk is split, by chunk index.
 RunRanges = Callable[[list[Chunk], int], Awaitable[PacketResult]]  # Takes whole chunks, or one part and its index.
 
 # If even a quarter does not fit, one entry is tried: an analysis with a huge table then fails without 15 more halvings.
@@ -22,25 +20,25 @@ _PROBE_DEPTH = 2
 
 async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: RunRanges) -> PacketResult:
     """Run whole chunks, or else only the first one that needs splits. New splits are added to `splits`."""
-    if chunk := next((chunk for chunk in chunks if splits.get(chunk.index)), None):
-        return await _run_parts(chunk, splits[chunk.index], run_ranges, PacketResult())
+    if chunk := next((chunk for chunk in chunks if chunk.index in splits), None):
+        return await _run_parts(chunk, splits, run_ranges, PacketResult())
     result = await run_ranges(chunks, 0)
     if result.is_oversized:
         chunk = next(chunk for chunk in chunks if chunk.index == result.failures[-1].chunk_index)
-        if _halve_range(chunk, splits[chunk.index]):
+        if entries := _halve_range(chunk, ()):
+            splits[chunk.index] = entries
             result.usage.chunk_count -= 1
-            return await _run_parts(chunk, splits[chunk.index], run_ranges, result)
+            return await _run_parts(chunk, splits, run_ranges, result)
     return result
 
 
-def _halve_range(part: Chunk, entries: list[int]) -> bool:
+def _halve_range(part: Chunk, entries: tuple[int, ...]) -> tuple[int, ...] | None:
     if part.stop - part.start < 2 or len(entries) + 1 >= MAX_PART_COUNT:
-        return False
-    bisect.insort(entries, (part.start + part.stop) // 2)
-    return True
+        return None
+    return tuple(sorted([*entries, (part.start + part.stop) // 2]))
 
 
-async def _run_parts(chunk: Chunk, entries: list[int], run_ranges: RunRanges, total: PacketResult) -> PacketResult:
+async def _run_parts(chunk: Chunk, splits: Splits, run_ranges: RunRanges, total: PacketResult) -> PacketResult:
     """Add the usage and text of the parts to `total`, and give it their partial if all of them succeed."""
 
     async def run_part(part: Chunk) -> PacketResult:
@@ -50,6 +48,7 @@ async def _run_parts(chunk: Chunk, entries: list[int], run_ranges: RunRanges, to
         total.failures = result.failures
         return result
 
+    entries = splits[chunk.index]  # Read only once: another run of this chunk may replace the item.
     partial, part_index = None, 0
     total.usage.chunk_count += 1
     while part_index <= len(entries):
@@ -60,7 +59,8 @@ async def _run_parts(chunk: Chunk, entries: list[int], run_ranges: RunRanges, to
             if needs_probe and (await run_part(replace(part, stop=start + 1))).is_oversized:
                 return total
             total.failures = result.failures
-            if _halve_range(part, entries):
+            if new_entries := _halve_range(part, entries):
+                entries = splits[chunk.index] = new_entries
                 continue
         if result.partial is None:
             return total
@@ -74,5 +74,5 @@ async def _run_parts(chunk: Chunk, entries: list[int], run_ranges: RunRanges, to
                 return total
         part_index += 1
     assert partial is not None
-    partial.splits = {chunk.index: tuple(entries)}
+    partial.splits = {chunk.index: entries}
     return PacketResult(partial, [], total.usage, total.printed_text)

@@ -24,9 +24,10 @@ from livehist.executor.protocol import RunPacket, TemplateSettings
 from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
+from livehist.outputs.encoding import Splits
 from livehist.system.memory import list_pids_by_group
 from livehist.transport.interface import Network
-from livehist.worker.executors.bisection import Splits, run_with_bisection
+from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
 from livehist.worker.executors.idle import IdleExecutors
 from livehist.worker.executors.interface import FetchArtifacts, PacketResult
@@ -52,7 +53,7 @@ class _MemoryHistory:
     """What a job's earlier packets on this node have needed."""
 
     expected_bytes: int = 0
-    splits: Splits = field(default_factory=lambda: defaultdict(list))
+    splits: Splits = field(default_factory=dict)
 
 
 class ExecutorPool:
@@ -143,7 +144,7 @@ class ExecutorPool:
     def list_job_ids(self) -> list[str]:
         return sorted(self._idle.list_job_ids().union(self._history_by_job_id))
 
-    def set_splits(self, job_id: str, splits: Mapping[int, list[int]]) -> None:
+    def set_splits(self, job_id: str, splits: Splits) -> None:
         """Split the job's chunks at these entries, whether or not they fit in memory."""
         self._history_by_job_id[job_id].splits.update(splits)
 
