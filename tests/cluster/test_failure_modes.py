@@ -148,7 +148,7 @@ def fill_growing_axis(events):
 
 def fill_oversized_product(events):
     axes = [hist.axis.IntCategory([], growth=True) for _ in range(3)]
-    return {"spectrum": hist.Hist(*axes, hist.axis.Regular(5000, 0, 40)).fill(*[events.x] * 4)}
+    return {"spectrum": hist.Hist(*axes, hist.axis.Regular(10_000, 0, 40)).fill(*[events.x] * 4)}
 
 
 def fill_binning_of_site(events):

@@ -20,7 +20,7 @@ from livehist.outputs.array_segment import (
     merge_segments,
     sum_segments,
 )
-from livehist.outputs.exact import ExactArray
+from livehist.outputs.exact import ZERO_OFFSET, ExactArray
 from livehist.outputs.kernels import Floats, Offsets, Rows
 from livehist.system.spool import count_retained_bytes, has_memory
 
@@ -82,7 +82,13 @@ class SegmentedArray(ExactArray):
         return cls(array.length, {index: (segment,) for index, segment in enumerate(segments) if segment})
 
     def to_dense(self) -> ExactArray:
-        (result := ExactArray(self.length)).add(self)
+        return self.get_slice(0, self.length)
+
+    def get_slice(self, start: int, stop: int) -> ExactArray:
+        index, offset = divmod(start, SEGMENT_LENGTH)
+        if index in self.addends_by_index and offset + stop - start <= SEGMENT_LENGTH:
+            return self._read_segment(index).get_slice(offset, offset + stop - start)
+        (result := ExactArray(stop - start)).add_rows(ZERO_OFFSET, self, Rows(ZERO_OFFSET + start, stop - start))
         return result
 
     @property

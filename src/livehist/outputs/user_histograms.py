@@ -3,6 +3,7 @@
 import functools
 import itertools
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import boost_histogram as bh
@@ -12,7 +13,8 @@ from hist.chunked import ChunkedHist
 from msgspec.structs import replace
 
 from livehist.errors import OutputError
-from livehist.outputs.axes import Axis, combine_offsets, list_axis_offsets
+from livehist.outputs.array_segment import SEGMENT_LENGTH
+from livehist.outputs.axes import Axis, Category, combine_offsets, list_axis_offsets
 from livehist.outputs.exact import ExactArray
 from livehist.outputs.fills.scatter import add_row_group
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage, list_strides
@@ -21,6 +23,7 @@ from livehist.outputs.kernels import CONTIGUOUS, Offsets, Rows, find_filled_rows
 from livehist.outputs.moments import convert_from_moments, convert_to_moments
 from livehist.outputs.nodes import check_size, iter_orders
 from livehist.outputs.plain import decode_plain, encode_plain
+from livehist.outputs.segmented import map_in_threads
 
 _AXIS_CLASS_BY_KIND: dict[Any, Any] = {
     "regular": bh.axis.Regular,
@@ -50,6 +53,7 @@ _STORAGE_NAME_BY_TYPE = {
     type(bh.Histogram(storage=getattr(bh.storage, name)())._hist): name for name in STORAGE_BY_NAME
 }
 _VARIANCE_FLAG = "_variance_known"
+_ROW_WINDOW_LENGTH = 4 * SEGMENT_LENGTH
 
 
 def _find_name(class_by_name: dict[Any, Any], value: Any) -> Any:
@@ -220,14 +224,45 @@ def build_accumulator(node: HistogramNode) -> Any:
     return bh.accumulators.Sum(accumulator) if node.storage == "Double" else accumulator
 
 
-def _round_contents(node: HistogramNode) -> Any:
+def _round_bins(node: HistogramNode, start: int, stop: int) -> Any:
+    """Return the bins between two offsets of `node.total` as opaque items, which numpy copies faster than records."""
     field_count, contents = STORAGE_BY_NAME[node.storage]
+    total = node.total.get_slice(start, min(stop, node.total.length))
     if contents == "moments":
-        return convert_from_moments(node.total, field_count)
-    values = node.total.to_integers() if contents == "integers" else node.total.to_floats()
+        values = convert_from_moments(total, field_count)
+    else:
+        values = total.to_integers() if contents == "integers" else total.to_floats()
     if values.dtype.hasobject:
         raise OutputError(f"a bin count exceeds the range of the storage {node.storage}")
-    return values
+    return values.ravel().view(f"V{8 * field_count}")
+
+
+def _write_fixed_bins(node: HistogramNode, bins: Any) -> None:
+    field_count, flat_bins = STORAGE_BY_NAME[node.storage].field_count, bins.ravel("F")
+    bin_count = SEGMENT_LENGTH // field_count
+
+    def write_window(start: int) -> None:
+        flat_bins[start : start + bin_count] = _round_bins(node, start * field_count, (start + bin_count) * field_count)
+
+    map_in_threads(write_window, range(0, len(flat_bins), bin_count))
+
+
+def _write_rows(node: HistogramNode, bins: Any, categories: list[Sequence[Category]]) -> None:
+    growing_indexes = [index for index, axis in enumerate(node.axes) if axis.growth]
+    dense_indexes = [index for index, axis in enumerate(node.axes) if not axis.growth]
+    bins = bins.transpose(growing_indexes + dense_indexes[::-1])
+    bin_indexes = []
+    for position, axis_index in enumerate(growing_indexes):
+        index_by_category = dict(zip(categories[axis_index], itertools.count()))
+        bin_indexes.append([index_by_category[key[position]] for key in node.row_by_key])
+    row_count = max(1, _ROW_WINDOW_LENGTH // node.row_length)
+
+    def write_window(start: int) -> None:
+        rows = _round_bins(node, start * node.row_length, (start + row_count) * node.row_length)
+        window_indexes = [indexes[start : start + row_count] for indexes in bin_indexes]
+        bins[*window_indexes, ...] = rows.reshape(-1, *bins.shape[len(bin_indexes) :])
+
+    map_in_threads(write_window, range(0, len(node.row_by_key), row_count))
 
 
 def build_histogram(node: HistogramNode) -> Any:
@@ -239,14 +274,11 @@ def build_histogram(node: HistogramNode) -> Any:
     for axis, user_axis in zip(node.axes, histogram.axes, strict=True):
         vars(user_axis).clear()  # The constructor of hist.Hist adds default labels.
         vars(user_axis).update(decode_plain(axis.attributes))
-    if node.total.length:
-        growing_indexes = [index for index, axis in enumerate(node.axes) if axis.growth]
-        dense_indexes = [index for index, axis in enumerate(node.axes) if not axis.growth]
-        view = np.asarray(histogram.view(flow=True)).transpose(growing_indexes + dense_indexes[::-1])
-        bin_indexes = []
-        for position, axis_index in enumerate(growing_indexes):
-            index_by_category = dict(zip(categories[axis_index], itertools.count()))
-            bin_indexes.append([index_by_category[key[position]] for key in node.row_by_key])
-        bins: Any = view.view(f"V{view.itemsize}")  # numpy copies opaque items faster than structured ones.
-        bins[*bin_indexes, ...] = _round_contents(node).view(bins.dtype).reshape(-1, *view.shape[len(bin_indexes) :])
+    if node.total.length:  # It is rounded in windows, so that a large result is not in memory twice.
+        view = np.asarray(histogram.view(flow=True))
+        bins = view.view(f"V{view.itemsize}")
+        if () in node.row_by_key:
+            _write_fixed_bins(node, bins)
+        else:
+            _write_rows(node, bins, categories)
     return ChunkedHist.from_hist(histogram) if node.container == "ChunkedHist" else histogram
