@@ -31,7 +31,7 @@ OMITTED_PREFIXES = {
     "without gathers": ("carry", "project"),
     "without combinations": ("build_combinations",),
     "without cartesian": ("build_cartesian",),
-    "without masks": ("apply_list_mask",),
+    "without slices": ("slice_array",),
     "without reducers": ("reduce",),
 }
 

@@ -1,7 +1,10 @@
 """The fast paths against unpatched awkward: equal types, classes, attributes, bits and errors."""
 
 import itertools
+import operator
+import os
 import pickle
+import random
 
 import awkward as ak
 import numpy as np
@@ -10,8 +13,19 @@ import vector
 from awkward.contents import IndexedArray, ListArray, ListOffsetArray, NumpyArray
 from awkward.index import Index32, Index64
 
-from livehist.fast_awkward import combinatorics, selections, ufuncs
+from livehist.environment.library_patches import SWITCH_VARIABLE, TESTED_VERSIONS
+from livehist.executor.environment import build_template_environment
+from livehist.fast_awkward import ufuncs
 from livehist.fast_awkward.patches import install_fast_paths
+
+
+def add_docstrings(array):
+    """Give every node a parameter, as NanoEvents does."""
+
+    def add_docstring(layout, continuation, **_):
+        return continuation().with_parameter("__doc__", type(layout).__name__)
+
+    return ak.transform(add_docstring, array)
 
 
 def build_arrays(seed, list_count):
@@ -29,7 +43,16 @@ def build_arrays(seed, list_count):
     inner_counts = generator.integers(0, 3, size)
     records = ak.zip({"x": plain, "y": plain * 2})
     form, length, buffers = ak.to_buffers(plain)
+    vectors = vector.zip({"pt": abs(plain), "eta": plain, "phi": plain * 2, "mass": plain + 3})
     return {
+        "documented": add_docstrings(plain),
+        "documented booleans": add_docstrings(plain < 0.5),
+        "documented optional items": add_docstrings(ak.mask(plain, plain < 0.5)),
+        "documented optional records": add_docstrings(ak.firsts(records)),
+        "documented indexed records": add_docstrings(records[ak.local_index(plain)]),
+        "documented vectors": add_docstrings(vectors),
+        "documented flat booleans": add_docstrings(ak.Array(counts > 0)),
+        "optional indexes": ak.argmax(plain, axis=1, keepdims=True),
         "plain": plain,
         "shifted": ak.Array(ListOffsetArray(Index64(offsets + 3), NumpyArray(values))),
         "scattered": ak.Array(ListArray(Index64(starts), Index64(starts + counts), NumpyArray(values))),
@@ -53,7 +76,7 @@ def build_arrays(seed, list_count):
         "parameters": ak.with_parameter(plain, "unit", "GeV"),
         "attributes": ak.Array(plain, attrs={"origin": "test"}),
         "named axes": ak.with_named_axis(plain, ("event", "item")),
-        "custom cast": ak.Array(plain, behavior={("__cast__", float): lambda value: value + 1}),
+        "custom cast": ak.Array(plain, behavior={("__cast__", float): operator.neg}),
         "strings": ak.Array(["a" * count for count in counts]),
         "regular": ak.to_regular(ak.Array(np.ones((list_count, 1)))),
         "flat": ak.Array(generator.normal(size=list_count)),
@@ -63,22 +86,36 @@ def build_arrays(seed, list_count):
     }
 
 
+def describe_result(result):
+    if isinstance(result, tuple | list):
+        return list(map(describe_result, result))
+    if not isinstance(result, ak.Array):
+        return repr(result)
+    metadata = type(result), vars(result).get("__doc__"), dict(result.attrs), result.behavior
+    return repr(result.layout.form.type), repr(result.to_list()), ak.validity_error(result), metadata
+
+
 def describe_call(function, *operands):
+    """Return a description of the result or the error, and the result."""
     try:
         with np.errstate(all="ignore"):
             result = function(*operands)
-    except (ValueError, TypeError, LookupError, OverflowError, AssertionError, NotImplementedError) as error:
-        return type(error)
-    if not isinstance(result, ak.Array):
-        return repr(result)
-    assert ak.validity_error(result) == ""
-    return type(result), result.type, dict(result.attrs), result.behavior, repr(result.to_list())
+        return describe_result(result), result
+    except Exception as error:
+        return (type(error), str(error).partition("\n")[0]), None
 
 
-def check_call(label, function, *operands):
-    expected = describe_call(function, *operands)
+def check_calls(function, operands_by_label):
+    expected = {label: describe_call(function, *operands)[0] for label, operands in operands_by_label.items()}
     with install_fast_paths():
-        assert describe_call(function, *operands) == expected, label
+        for label, operands in operands_by_label.items():
+            assert describe_call(function, *operands)[0] == expected[label], label
+
+
+def assign_field(array, value):
+    array = ak.Array(array)
+    array["x"] = value
+    return array
 
 
 UNARY_OPERATIONS = {
@@ -96,6 +133,26 @@ UNARY_OPERATIONS = {
     "pair sums": lambda array: np.add(*ak.unzip(ak.combinations(array, 2))),
     "two masks": lambda array: (selected := array[array > -1])[selected < 1],
     "sort": lambda array: array[ak.argsort(array)],
+    "field": lambda array: array["x"],
+    "member": lambda array: array["0"],
+    "attribute": lambda array: array.x,
+    "mass": lambda array: (array + array).mass,
+    "constant field": lambda array: ak.with_field(array, 1.5, "weight"),
+    "field names": ak.fields,
+    "iteration": lambda array: list(array)[:2],
+    "lengths": ak.num,
+    "firsts": ak.firsts,
+    "flatten": ak.flatten,
+    "pad": lambda array: ak.pad_none(array, 2, clip=True),
+    "fill": lambda array: ak.fill_none(array, 0),
+    "largest": lambda array: array[ak.argmax(array, axis=-1, keepdims=True)],
+    "numpy mask": lambda array: array[np.arange(len(array)) != 1],
+    "empty selection": lambda array: array[np.zeros(len(array), bool)],
+    "last of non-empty": lambda array: array[ak.num(array) > 0][:, -1],
+    **{
+        f"slice {where}": operator.itemgetter(where)
+        for where in (np.s_[:, 0], np.s_[..., -1], np.s_[:, :2], np.s_[:, 1:-1], np.s_[..., -2:], np.s_[:, :, 3:1])
+    },
     "pickle": lambda array: pickle.loads(pickle.dumps(ak.Array(ak.combinations(array, 2).layout))),
     **{
         f"{reducer.__name__} over axis {axis}": lambda array, reducer=reducer, axis=axis: reducer(array, axis=axis)
@@ -106,6 +163,14 @@ BINARY_OPERATIONS = {
     "subtract": np.subtract,
     "compare": np.not_equal,
     "select": lambda array, where: array[where],
+    "assign": assign_field,
+    "zip": lambda first, second: ak.zip({"x": first, "y": second}),
+    "shallow zip": lambda first, second: ak.zip([first, second], depth_limit=2),
+    "where": lambda first, second: ak.where(first, second, 0.5),
+    "mask": ak.mask,
+    "broadcast": ak.broadcast_arrays,
+    "angle": lambda first, second: first.deltaphi(second),
+    "concatenate": lambda first, second: ak.concatenate([first, second], axis=1),
     "cartesian": lambda first, second: ak.cartesian([first, second]),
     "nested cartesian": lambda first, second: ak.cartesian({"a": first, "b": second}, nested=True),
 }
@@ -118,31 +183,70 @@ def arrays(request):
 
 @pytest.mark.parametrize("name", UNARY_OPERATIONS)
 def test_unary_operation_equals_awkward(arrays, name):
-    for label, array in arrays.items():
-        check_call(label, UNARY_OPERATIONS[name], array)
+    check_calls(UNARY_OPERATIONS[name], {label: [array] for label, array in arrays.items()})
 
 
 @pytest.mark.parametrize("name", BINARY_OPERATIONS)
 def test_binary_operation_equals_awkward(arrays, name):
-    for labels in itertools.product(arrays, repeat=2):
-        check_call(labels, BINARY_OPERATIONS[name], *map(arrays.get, labels))
+    pairs = itertools.product(arrays, repeat=2)
+    check_calls(BINARY_OPERATIONS[name], {labels: list(map(arrays.get, labels)) for labels in pairs})
+
+
+def run_random_program(seed):
+    """Yield the results of operations on earlier results, whose layouts and cached indexes come from fast paths."""
+    rng = random.Random(seed)
+    arrays = build_arrays(seed, rng.choice([2, 6]))
+    pool = [item for item in arrays.items() if item[0].startswith("documented") or rng.random() < 0.2]
+    for _ in range(400):
+        operand_count, operations = rng.choice([(1, UNARY_OPERATIONS), (2, BINARY_OPERATIONS)])
+        name = rng.choice(list(operations))
+        labels, operands = zip(*rng.choices(pool, k=operand_count), strict=True)
+        description, result = describe_call(operations[name], *operands)
+        yield (label := f"{name}({', '.join(labels)})"), description
+        if isinstance(result, ak.Array) and len(description[0]) + len(description[1]) < 10_000:
+            pool.append((label, result))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DIFFERENTIAL_SEED_COUNT", 12))))
+def test_random_program_equals_awkward(seed):
+    expected_steps = list(run_random_program(seed))
+    with install_fast_paths():
+        for (label, actual), (_, expected) in zip(run_random_program(seed), expected_steps, strict=True):
+            assert actual == expected, label
 
 
 @pytest.mark.parametrize("length", [73, 74])
 def test_combinations_at_the_pattern_limit(length):
-    check_call(length, UNARY_OPERATIONS["pairs"], ak.unflatten(np.arange(length + 3), [3, length]))
+    check_calls(UNARY_OPERATIONS["pairs"], {length: [ak.unflatten(np.arange(length + 3), [3, length])]})
 
 
-@pytest.mark.parametrize("label", ["plain", "shifted", "scattered", "indexed items", "nested", "virtual"])
-def test_common_layouts_need_no_fallback(arrays, label):
-    array = arrays[label]
-    results = [
-        ufuncs.apply_ufunc(np.add, "__call__", [array, arrays["flat"]], {}),
-        selections.apply_list_mask(array, arrays["booleans"]),
-        combinatorics.build_combinations(array.layout, 2, False, None, None, axis=1, depth=1),
-        combinatorics.build_cartesian_product([array, array], 1, True, None, None, True, None, None),
-    ]
+@pytest.mark.parametrize("name", ["x", "z", "t", "rapidity"])
+def test_formula_of_repeated_vectors_equals_vector(name):
+    members = ak.unzip(ak.combinations(build_arrays(1, 60)["documented vectors"], 3))
+    assert ak.count(members[0].pt) > ufuncs.DUPLICATE_SAMPLE_LENGTH
+    check_calls(operator.attrgetter(name), {index: [member] for index, member in enumerate(members)})
+
+
+@pytest.mark.parametrize("label", ["plain", "shifted", "scattered", "nested", "virtual", "documented optional items"])
+def test_common_layouts_need_no_fallback(label, monkeypatch):
+    arrays = build_arrays(2, 9)
+    array, indexes = arrays[label], ak.argmax(arrays["plain"], axis=1, keepdims=True)
+    monkeypatch.setattr(ak._broadcasting, "apply_step", None)
+    monkeypatch.setattr(ak.contents.Content, "_getitem", None)
+    with install_fast_paths():
+        results = [array + arrays["flat"], array[arrays["booleans"]], array[indexes], array[:, :2]]
+        results += [ak.zip([array, array]), ak.combinations(array, 2), ak.cartesian([array, array])]
     assert {len(result) for result in results} == {len(array)}
+
+
+def test_results_follow_modified_buffers():
+    values, starts = np.arange(6.0), np.array([4, 0])
+    array = ak.Array(ListArray(Index64(starts), Index64([6, 2]), NumpyArray(values)))
+    with install_fast_paths():
+        selected = array[np.array([True, False])]
+        assert ((array + 0).to_list(), (selected + 0).to_list()) == ([[4, 5], [0, 1]], [[4, 5]])
+        values[5], starts[1] = 9, 1
+        assert ((array + 0).to_list(), (selected + 0).to_list()) == ([[4, 9], [1]], [[4, 9]])
 
 
 def test_descending_offsets_are_an_error():
@@ -156,3 +260,18 @@ def test_awkward_is_restored():
     with install_fast_paths():
         assert ak.Array.__getitem__ is not original
     assert ak.Array.__getitem__ is original
+
+
+def test_switch_disables_patches(monkeypatch):
+    monkeypatch.setenv(SWITCH_VARIABLE, "1")
+    original = ak.Array.__getitem__
+    with install_fast_paths():
+        assert ak.Array.__getitem__ is original
+    assert build_template_environment()[SWITCH_VARIABLE] == "1"
+
+
+def test_untested_version_is_not_patched(monkeypatch):
+    monkeypatch.setitem(TESTED_VERSIONS, "awkward", ("2.1",))
+    original = ak.Array.__getitem__
+    with install_fast_paths():
+        assert ak.Array.__getitem__ is original

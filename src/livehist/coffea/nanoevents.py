@@ -8,9 +8,9 @@ import copy
 import functools
 import json
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import awkward as ak
 import cachetools
@@ -22,8 +22,11 @@ from coffea.nanoevents.util import tuple_to_key
 
 from livehist.events.lazy_record import LazyFields, LazyRecord
 from livehist.events.reader import ChunkColumns
+from livehist.fast_awkward import records
+from livehist.fast_awkward.layouts import create_indexed
 
 _MAX_CACHED_SCHEMA_COUNT = 16
+_MIN_LAZY_FIELD_COUNT = 50  # Larger records, such as HLT, are built one field at a time.
 
 
 class _AppliedSchema(NamedTuple):
@@ -94,6 +97,35 @@ class _NanoRecord(LazyRecord):
     _carry = ak.contents.RecordArray._carry
 
 
+def _reject_field(name: str, names: Sequence[str]) -> NoReturn:
+    raise ak.errors.FieldNotFoundError(f"no field {name!r} in record with {len(names)} fields")
+
+
+def _build_record(
+    forms: Mapping[str, Any], parameters: Any, reject_name: Any, mapping: _ColumnMapping, buffer_key: Any
+) -> _NanoRecord:
+    @functools.cache  # The records that `set_field` derives share the virtual arrays, and so the data.
+    def build_field(name: str) -> Any:
+        if (form := forms[name]).is_record and len(form.contents) >= _MIN_LAZY_FIELD_COUNT:
+            field_forms = dict(zip(form.fields, form.contents, strict=True))
+            return _build_record(field_forms, form.parameters, _reject_field, mapping, buffer_key)
+        byte_order = ak._util.native_byteorder
+        return ak.from_buffers(form, len(mapping), mapping, buffer_key, byteorder=byte_order, highlevel=False)
+
+    return _NanoRecord(_Collections(reject_name, len(mapping), forms, build_field), parameters)
+
+
+@records.set_field.register
+def _set_field(record: _NanoRecord, name: str, content: ak.contents.Content) -> _NanoRecord:
+    return _NanoRecord(record.lazy_fields.add_fields({name: content}), record.parameters)
+
+
+@records.index_fields.register
+def _index_fields(record: _NanoRecord, index: ak.index.Index, parameters: Any) -> _NanoRecord:
+    select = functools.partial(create_indexed, ak.contents.IndexedArray, index)
+    return _NanoRecord(record.lazy_fields.select_entries(len(index), select), parameters)
+
+
 class _Factory(NanoEventsFactory):
     """coffea resolves cross-references, such as `muon.matched_jet`, through `events.attrs["@events_factory"]`."""
 
@@ -110,16 +142,10 @@ class _Factory(NanoEventsFactory):
     def events(self) -> ak.Array:
         if (events := self._events()) is not None:
             return events
-        mapping, forms = self._mapping, self._form_by_field
+        mapping = self._mapping
         buffer_key = functools.partial(_key_formatter, self._partition_key)
 
-        def build_collection(name: str) -> ak.contents.Content:
-            byte_order = ak._util.native_byteorder
-            return ak.from_buffers(
-                forms[name], len(mapping), mapping, buffer_key, byteorder=byte_order, highlevel=False
-            )
-
-        layout = _NanoRecord(_Collections(self._reject_name, len(mapping), forms, build_collection), self._parameters)
+        layout = _build_record(self._form_by_field, self._parameters, self._reject_name, mapping, buffer_key)
         attributes = {"@events_factory": self, "@form": self._schema.form, "@buffer_key": buffer_key}
         events = ak.Array(layout, behavior=self._schema.behavior(), attrs=attributes)
         self._events: Any = weakref.ref(events)

@@ -45,13 +45,13 @@ def count_preceding(flags: NDArray[Any], counts: Indexes) -> None:
     counts[len(flags)] = total
 
 
-@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64, int64[::1])", cache=True)
-def accumulate_lengths(starts: Indexes, stops: Indexes, content_length: int, offsets: Indexes) -> bool:
-    """Set the `offsets` of the lists once they are contiguous. Return False if a list is outside its content."""
+@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64[::1])", cache=True)
+def accumulate_lengths(starts: Indexes, stops: Indexes, offsets: Indexes) -> bool:
+    """Set the `offsets` of the lists once they are contiguous. Return False if a start or length is negative."""
     total, is_valid = 0, True
     for index in range(len(starts)):
         start, stop = starts[index], stops[index]
-        is_valid &= (start >= 0) & (start <= stop) & (stop <= content_length)
+        is_valid &= (start >= 0) & (start <= stop)
         offsets[index] = total
         total += stop - start
     offsets[len(starts)] = total
@@ -93,3 +93,46 @@ def expand_patterns(
             if position >= stop:
                 break
         position = stop
+
+
+@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64[::1])", cache=True)
+def gather_optional_indexes(values: Indexes, indexes: Indexes, result: Indexes) -> bool:
+    """Like `gather_values`, but a negative index gives -1. `values` is not empty."""
+    for position in range(len(indexes)):
+        index = indexes[position]
+        if index >= len(values):
+            return False
+        result[position] = values[np.uint64(max(index, 0))] | (index >> 63)
+    return True
+
+
+@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, {_INDEXES}, {_INDEXES}, int64[::1])", cache=True)
+def resolve_local_indexes(starts: Indexes, stops: Indexes, parents: Indexes, indexes: Indexes, result: Indexes) -> bool:
+    """Set `result[i]` to the position of item `indexes[i]` of list `parents[i]`. Return False if there is none."""
+    is_valid = True
+    for position in range(len(indexes)):
+        index, parent = indexes[position], np.uint64(parents[position])
+        start, stop = starts[parent], stops[parent]
+        index += stop if index < 0 else start
+        is_valid &= (start <= index) & (index < stop)
+        result[position] = index
+    return is_valid
+
+
+@numba.njit(f"int64({_INDEXES}, int32[::1], int64[::1], int64[::1])", cache=True)
+def find_distinct(indexes: Indexes, ranks: NDArray[np.int32], distinct: Indexes, inverse: Indexes) -> int:
+    """Make `distinct[inverse]` equal `indexes`. Return the distinct count, or -1 if an index is outside `ranks`.
+
+    `ranks` is zeroed scratch space.
+    """
+    count = 0
+    for position in range(len(indexes)):
+        index = np.uint64(indexes[position])
+        if index >= np.uint64(len(ranks)):
+            return -1
+        is_new = ranks[index] == 0
+        distinct[np.uint64(count)] = index
+        count += is_new
+        ranks[index] += is_new * count
+        inverse[position] = ranks[index] - 1
+    return count

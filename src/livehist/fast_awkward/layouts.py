@@ -2,106 +2,123 @@
 
 from typing import Any
 
-import awkward as ak
 import numpy as np
-from awkward._namedaxis import NAMED_AXIS_KEY
-from awkward._nplikes.array_like import maybe_materialize
-from awkward.contents import IndexedArray, ListArray, ListOffsetArray, RecordArray
-from awkward.index import Index64
-from numpy.typing import NDArray
+from awkward._parameters import TYPE_PARAMETERS, parameters_union
+from awkward.contents import IndexedArray, IndexedOptionArray, ListArray, ListOffsetArray, NumpyArray, RecordArray
+from awkward.index import Index
 
-from livehist.fast_awkward import kernels
-from livehist.fast_awkward.kernels import BLOCK_LENGTH, Indexes
+from livehist.environment.library_patches import check_supported
+from livehist.fast_awkward import indexes
+from livehist.fast_awkward.indexes import BACKEND, create_index, get_buffer, get_indexes
+from livehist.fast_awkward.kernels import Indexes
 
-
-class UnsupportedInputError(Exception):
-    """The input is left to awkward's own implementation, which also reports invalid input."""
-
-
-def check_supported(condition: object) -> None:
-    if not condition:
-        raise UnsupportedInputError
+LIST_TYPES = (ListOffsetArray, ListArray)
+INDEXED_TYPES = (IndexedArray, IndexedOptionArray)
 
 
-def get_layout(array: Any) -> Any:
-    """Return the layout of an `ak.Array` that has no named axes."""
-    check_supported(isinstance(array, ak.Array) and not (array._attrs and NAMED_AXIS_KEY in array._attrs))
-    return array._layout
+def create_layout(layout_type: type, parameters: Any, **attributes: Any) -> Any:
+    """Return a layout without validating `attributes`, which are the private ones of `layout_type`."""
+    layout: Any = object.__new__(layout_type)
+    attributes["_parameters"], attributes["_backend"] = parameters, BACKEND
+    layout.__dict__ = attributes
+    return layout
 
 
-def get_buffer(data: Any, dtype: Any = None) -> NDArray[Any]:
-    """Return the data of an index or a `NumpyArray` as an array that the kernels accept."""
-    (buffer,) = (data,) if type(data) is np.ndarray else maybe_materialize(data)
-    check_supported(type(buffer) is np.ndarray and buffer.ndim == 1 and (dtype is None or buffer.dtype == dtype))
-    check_supported(buffer.flags.c_contiguous and buffer.flags.aligned)
-    return np.asarray(buffer)
+def create_lists(offsets: Index, content: Any, parameters: Any = None) -> Any:
+    return create_layout(ListOffsetArray, parameters, _offsets=offsets, _content=content)
 
 
-def gather_values(data: Any, indexes: Any) -> NDArray[Any]:
-    """Return `data[indexes]`."""
-    check_supported(type(data) is np.ndarray and data.itemsize in (1, 2, 4, 8))
-    indexes = get_buffer(indexes, np.int64)
-    result, bits = np.empty(len(indexes), data.dtype), f"u{data.itemsize}"
-    check_supported(kernels.gather_values(get_buffer(data).view(bits), indexes, result.view(bits)))
-    return result
+def create_indexed(layout_type: Any, index: Index, content: Any, parameters: Any = None) -> Any:
+    """Return `layout_type.simplified(index, content, parameters=parameters)`."""
+    if type(content) in INDEXED_TYPES and content.length and index.dtype == content._index.dtype == np.int64:
+        if layout_type is IndexedArray:
+            layout_type, index = type(content), indexes.compose_indexes(index, content._index)
+        else:
+            index = indexes.compose_optional_indexes(index, content._index)
+        content, parameters = content._content, parameters_union(content._parameters, parameters)
+    elif content.is_option or content.is_union or content.is_indexed:
+        return layout_type.simplified(index, content, parameters=parameters)
+    return create_layout(layout_type, parameters, _index=index, _content=content)
 
 
-def select_items(layout: Any, indexes: Indexes) -> Any:
-    """Return the items at valid `indexes`. As in awkward, the fields of records are not copied."""
+def is_plain(layout: Any) -> bool:
+    """Return whether no parameter of this node changes its behavior, as those of strings do and `__doc__` does not."""
+    return not layout._parameters or layout._parameters.keys().isdisjoint(TYPE_PARAMETERS)
+
+
+def carry_numbers(self: Any, carry: Index, allow_lazy: bool) -> Any:
+    values = indexes.gather_values(get_buffer(self), get_indexes(carry))
+    return create_layout(NumpyArray, self._parameters, _data=values)
+
+
+def carry_indexed(self: Any, carry: Index, allow_lazy: bool) -> Any:
+    index = indexes.compose_indexes(carry, self._index)
+    return create_layout(type(self), self._parameters, _index=index, _content=self._content)
+
+
+def carry_lists(self: Any, carry: Index, allow_lazy: bool) -> Any:
+    if type(self) is ListOffsetArray:
+        starts, stops = indexes.select_ranges(carry, self._offsets)
+    else:
+        starts, stops = indexes.compose_indexes(carry, self._starts), indexes.compose_indexes(carry, self._stops)
+    return create_layout(ListArray, self._parameters, _starts=starts, _stops=stops, _content=self._content)
+
+
+def project_indexed(self: Any, mask: Any = None) -> Any:
+    """Unlike awkward, this does not copy the index."""
+    content = self._content
+    check_supported(mask is None and not self._parameters and None not in (content._parameters or {}).values())
+    check_supported(type(content) is NumpyArray or type(content) in LIST_TYPES)
+    return (carry_numbers if type(content) is NumpyArray else carry_lists)(content, self._index, False)
+
+
+def remove_index(layout: Any) -> Any:
+    return project_indexed(layout) if type(layout) is IndexedArray else layout
+
+
+def select_items(layout: Any, index: Index) -> Any:
+    """Return the items at a valid `index`. As in awkward, the fields of records are not copied."""
     if type(layout) is RecordArray:
-        return IndexedArray(Index64(indexes), layout)
-    return layout._carry(Index64(indexes), True)
-
-
-def count_true_before(flags: Any, positions: Any) -> Indexes:
-    """Return the number of true `flags` before each of `positions`."""
-    flags = get_buffer(flags, np.bool_)
-    counts = np.empty(len(flags) + 1, np.int64)
-    kernels.count_preceding(flags.view(np.uint8), counts)
-    return gather_values(counts, positions)
-
-
-def expand_ranges(first_values: Indexes, offsets: Indexes, step: int) -> Indexes:
-    result = np.empty(offsets[-1] + BLOCK_LENGTH, np.int64)
-    kernels.expand_ranges(first_values, offsets, step, result)
-    return result[:-BLOCK_LENGTH]
-
-
-def compute_parents(offsets: Indexes) -> Indexes:
-    """Return, for each item, the index of its list."""
-    return expand_ranges(np.arange(len(offsets) - 1), offsets, step=0)
+        return create_layout(IndexedArray, None, _index=index, _content=layout)
+    return layout._carry(index, True)
 
 
 def get_bounds(layout: Any) -> tuple[Indexes, Indexes]:
-    """Return the starts and stops of lists of variable length that have no parameters, unlike strings."""
-    check_supported(type(layout) in (ListOffsetArray, ListArray) and not layout._parameters)
+    """Return the starts and stops of plain lists of variable length."""
+    check_supported(type(layout) in LIST_TYPES and is_plain(layout))
     if type(layout) is ListOffsetArray:
-        offsets = get_buffer(layout.offsets.data, np.int64)
-        return offsets[:-1], offsets[1:]
-    starts = get_buffer(layout.starts.data, np.int64)
-    return starts, get_buffer(layout.stops.data, np.int64)[: len(starts)]
+        offsets = get_indexes(layout._offsets)
+        starts, stops = offsets[:-1], offsets[1:]
+    else:
+        starts, stops = get_indexes(layout._starts), get_indexes(layout._stops)
+    check_supported(len(starts) == len(stops))
+    return starts, stops
 
 
-def compute_offsets(starts: Indexes, stops: Indexes, content_length: int) -> Indexes:
-    offsets = np.empty(len(starts) + 1, np.int64)
-    check_supported(kernels.accumulate_lengths(starts, stops, content_length, offsets))
-    return offsets
-
-
-def pack_lists(layout: Any) -> tuple[Indexes, Any]:
-    """Return offsets from 0, and a layout of exactly the lists' items."""
-    starts, stops = get_bounds(layout)
-    content = layout.content
+def pack_lists(layout: Any) -> tuple[Index, Any]:
+    """Return offsets from 0, and a layout of exactly the items of plain lists of variable length."""
+    check_supported(type(layout) in LIST_TYPES and is_plain(layout))
+    content = layout._content
     if type(layout) is ListArray:
-        offsets = compute_offsets(starts, stops, content.length)
-        return offsets, select_items(content, expand_ranges(starts, offsets, step=1))
-    offsets = get_buffer(layout.offsets.data)
-    start, stop = offsets.item(0), offsets.item(-1)
-    check_supported(0 <= start <= stop <= content.length)
-    if stop - start < content.length:
+        index, positions = indexes.pack_ranges(layout._starts, layout._stops)
+        if positions is not None:
+            return index, select_items(content, positions)
+    else:
+        index = layout._offsets
+    offsets = get_indexes(index)
+    start, stop, length = offsets.item(0), offsets.item(-1), content.length
+    check_supported(0 <= start <= stop <= length)
+    if stop - start < length:
         content = content._getitem_range(start, stop)
-    return offsets - start if start else offsets, content
+    return create_index(offsets - start) if start else index, content
 
 
-def check_equal_offsets(offsets: Indexes, other_offsets: Indexes) -> None:
-    check_supported(offsets is other_offsets or np.array_equal(offsets, other_offsets))
+def pack_scattered_lists(self: Any, start_at_zero: bool = False) -> Any:
+    """Lists that are adjacent already are left to awkward, which does not copy them."""
+    check_supported(not np.array_equal(get_indexes(self._starts)[1:], get_indexes(self._stops)[:-1]))
+    return create_lists(*pack_lists(self), self._parameters)
+
+
+def check_equal_offsets(offsets: Index, other_offsets: Index) -> None:
+    first, second = get_indexes(offsets), get_indexes(other_offsets)
+    check_supported(first is second or (len(first) == len(second) and (first == second).all()))

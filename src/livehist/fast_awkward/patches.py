@@ -1,58 +1,71 @@
-"""Puts the fast paths in front of awkward's implementations. These are private API, so awkward's version is pinned."""
+"""Puts the fast paths in front of private functions of awkward and vector."""
 
-import functools
-from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
+from unittest import mock
 
 import awkward as ak
 import numpy as np
-from awkward._backends.numpy import NumpyBackend
-from awkward.contents import IndexedArray, ListArray, ListOffsetArray, NumpyArray
+import vector.backends.awkward
+from awkward.contents import IndexedArray, IndexedOptionArray, ListArray, ListOffsetArray, NumpyArray
 
-from livehist.fast_awkward import combinatorics, selections, ufuncs
-from livehist.fast_awkward.layouts import UnsupportedInputError
-
-Function = Callable[..., Any]
+from livehist.environment.library_patches import Function, add_fallback, is_patching_enabled, patch_attributes
+from livehist.fast_awkward import (
+    arrays,
+    broadcasting,
+    combinatorics,
+    fields,
+    layouts,
+    records,
+    reducers,
+    slices,
+    ufuncs,
+)
+from livehist.fast_awkward.indexes import BACKEND
 
 # Each fast path has the parameter names of the function that it replaces.
 _FAST_PATH_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
+    (ak.Array, "__init__"): arrays.initialize_array,
+    (ak.Array, "__iter__"): arrays.iter_numbers,
+    (ak._behavior, "overlay_behavior"): arrays.overlay_behavior,
+    (ak._broadcasting, "broadcast_and_apply"): broadcasting.broadcast_and_apply,
+    (ak._broadcasting, "apply_step"): broadcasting.apply_step,
+    (IndexedArray, "_push_inside_record_or_project"): records.push_index_into_record,
     (ak._connect.numpy, "array_ufunc"): ufuncs.apply_ufunc,
-    (ak.Array, "__getitem__"): selections.apply_list_mask,
-    (NumpyArray, "_carry"): selections.carry_numbers,
-    (IndexedArray, "_carry"): selections.carry_indexes,
-    (IndexedArray, "project"): selections.project_numbers,
+    (ak.Array, "__getitem__"): slices.slice_array,
+    (ak.operations.ak_fields, "_impl"): fields.list_fields,
+    (ak.operations.ak_with_field, "_impl"): fields.assign_field,
+    (NumpyArray, "_carry"): layouts.carry_numbers,
+    (IndexedArray, "_carry"): layouts.carry_indexed,
+    (IndexedOptionArray, "_carry"): layouts.carry_indexed,
+    (ListArray, "_carry"): layouts.carry_lists,
+    (ListOffsetArray, "_carry"): layouts.carry_lists,
+    (IndexedArray, "project"): layouts.project_indexed,
+    (ListArray, "to_ListOffsetArray64"): layouts.pack_scattered_lists,
+    (ak.operations.ak_num, "_impl"): reducers.count_items,
+    (ak.operations.ak_firsts, "_impl"): reducers.select_first_items,
     (ListArray, "_combinations"): combinatorics.build_combinations,
     (ListOffsetArray, "_combinations"): combinatorics.build_combinations,
     (ak.operations.ak_cartesian, "_impl"): combinatorics.build_cartesian_product,
 }
+_FAST_PATH_BY_VECTOR_ATTRIBUTE: dict[tuple[Any, str], Function] = {
+    (vector.backends.awkward.awkward_transform, "__call__"): ufuncs.apply_vector_formula,
+    (vector.backends.awkward, "_touch"): ufuncs.skip_tracing,
+}
 _FAST_PATH_BY_KERNEL: dict[Any, Function] = {
-    ("awkward_reduce_sum_int64_bool_64", np.int64, np.bool_, np.int64): selections.reduce_sum,
-    ("awkward_reduce_sum_bool", np.bool_, np.bool_, np.int64): selections.reduce_any,
-    ("awkward_reduce_prod_bool", np.bool_, np.bool_, np.int64): selections.reduce_all,
+    ("awkward_reduce_sum_int64_bool_64", np.int64, np.bool_, np.int64): reducers.reduce_sum,
+    ("awkward_reduce_sum_bool", np.bool_, np.bool_, np.int64): reducers.reduce_any,
+    ("awkward_reduce_prod_bool", np.bool_, np.bool_, np.int64): reducers.reduce_all,
 }
 
 
-def _add_fallback(fast_path: Function, original: Function) -> Function:
-    @functools.wraps(original)
-    def dispatch_call(*arguments: Any, **keywords: Any) -> Any:
-        try:
-            return fast_path(*arguments, **keywords)
-        except UnsupportedInputError:
-            pass  # Calling `original` here would chain this exception to the ones that it raises.
-        return original(*arguments, **keywords)
-
-    return dispatch_call
-
-
 def install_fast_paths() -> ExitStack:
-    """Patch awkward in this process. Closing the result restores it."""
+    """Patch awkward and vector in this process. Closing the result restores them."""
     restorations = ExitStack()
-    for (owner, name), fast_path in _FAST_PATH_BY_ATTRIBUTE.items():
-        restorations.callback(setattr, owner, name, getattr(owner, name))
-        setattr(owner, name, _add_fallback(fast_path, getattr(owner, name)))
-    backend = NumpyBackend.instance()
-    for key, fast_path in _FAST_PATH_BY_KERNEL.items():
-        restorations.callback(backend._kernels.__setitem__, key, backend[key])
-        backend._kernels[key] = _add_fallback(fast_path, backend[key])
+    if is_patching_enabled("awkward"):
+        restorations.enter_context(patch_attributes(_FAST_PATH_BY_ATTRIBUTE))
+        kernels = {key: add_fallback(fast_path, BACKEND[key]) for key, fast_path in _FAST_PATH_BY_KERNEL.items()}
+        restorations.enter_context(mock.patch.dict(BACKEND._kernels, kernels))
+    if is_patching_enabled("awkward", "vector"):
+        restorations.enter_context(patch_attributes(_FAST_PATH_BY_VECTOR_ATTRIBUTE))
     return restorations

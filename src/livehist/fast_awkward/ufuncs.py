@@ -1,59 +1,97 @@
-"""numpy's universal functions, and so all operators, on numbers and on nested lists of numbers."""
+"""Elementwise functions of numbers: numpy's ufuncs, and so all operators, and the formulas of `vector`."""
 
+import functools
 from collections.abc import Sequence
 from typing import Any
 
-import awkward as ak
 import numpy as np
-from awkward._attrs import attrs_of
-from awkward._backends.numpy import NumpyBackend
-from awkward._behavior import behavior_of, find_custom_cast
-from awkward.contents import Content, IndexedArray, ListOffsetArray, NumpyArray
-from awkward.index import Index64
+from awkward._behavior import find_custom_cast
+from awkward._broadcasting import intersection_parameters_factory
+from awkward._parameters import parameters_intersect
+from awkward.contents import Content, IndexedArray, NumpyArray
+from vector.backends.awkward import _lib
 
-from livehist.fast_awkward import layouts
-from livehist.fast_awkward.layouts import check_supported
+from livehist.environment.library_patches import check_supported
+from livehist.fast_awkward import arrays, broadcasting, indexes, layouts
+from livehist.fast_awkward.indexes import BACKEND
 
-_BACKEND = NumpyBackend.instance()
-
-
-def apply_ufunc(ufunc: Any, method: str, inputs: Sequence[Any], kwargs: dict[str, Any]) -> ak.Array:
-    check_supported(type(ufunc) is np.ufunc and method == "__call__" and not kwargs)
-    check_supported(ufunc.nout == 1 and ufunc.signature is None)
-    operands = [_convert_operand(value) for value in inputs]
-    behavior = behavior_of(*inputs)
-    check_supported(all(find_custom_cast(value, behavior) is None for value in inputs))
-    return ak.Array(_broadcast_and_apply(ufunc, operands), behavior=behavior, attrs=attrs_of(*inputs))
+# An index is deduplicated if at most half of a sample of this length is distinct.
+DUPLICATE_SAMPLE_LENGTH = 256
 
 
-def _convert_operand(value: Any) -> Any:
-    """Return a scalar, or a layout whose leaves are numbers."""
-    if type(value) in (bool, int, float) or isinstance(value, np.number | np.bool_):
-        return value
-    if type(value) is np.ndarray:
-        check_supported(value.ndim == 1 and value.dtype.kind in "biuf" and value.dtype.isnative)
-        return NumpyArray(value, backend=_BACKEND)
-    layout = leaf = layouts.get_layout(value)
-    while (leaf.is_list or type(leaf) is IndexedArray) and not leaf._parameters:
-        leaf = leaf.content
-    check_supported(type(leaf) is NumpyArray and not leaf._parameters and leaf.data.ndim == 1)
-    check_supported(leaf.backend is _BACKEND)
+def _get_numeric_layout(array: Any) -> Any:
+    layout = leaf = arrays.get_layout(array)
+    while (leaf.is_list or leaf.is_indexed or leaf.is_option) and layouts.is_plain(leaf):
+        leaf = leaf._content
+    check_supported(type(leaf) is NumpyArray and layouts.is_plain(leaf))
     return layout
 
 
-def _broadcast_and_apply(ufunc: np.ufunc, operands: list[Any]) -> Any:
-    operands = [operand.project() if type(operand) is IndexedArray else operand for operand in operands]
-    arrays = {index: operand for index, operand in enumerate(operands) if isinstance(operand, Content)}
-    check_supported(len({array.length for array in arrays.values()}) == 1)
-    lists = {index: layouts.pack_lists(array) for index, array in arrays.items() if array.is_list}
-    if not lists:
-        values = [operand.data if index in arrays else operand for index, operand in enumerate(operands)]
-        return NumpyArray(_BACKEND.nplike.apply_ufunc(ufunc, "__call__", values), backend=_BACKEND)
-    offsets = next(iter(lists.values()))[0]
-    for index, array in arrays.items():
-        if index in lists:
-            list_offsets, operands[index] = lists[index]
-            layouts.check_equal_offsets(offsets, list_offsets)
-        else:
-            operands[index] = layouts.select_items(array, layouts.compute_parents(offsets))
-    return ListOffsetArray(Index64(offsets, nplike=_BACKEND.nplike), _broadcast_and_apply(ufunc, operands))
+def apply_ufunc(ufunc: Any, method: str, inputs: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+    check_supported(type(ufunc) is np.ufunc and method == "__call__" and not kwargs)
+    check_supported(ufunc.nout == 1 and ufunc.signature is None)
+    operands = [
+        value if isinstance(value, (int, float, np.number, np.bool_)) else _get_numeric_layout(value)
+        for value in inputs
+    ]
+    sources = list(filter(arrays.is_array, inputs))
+    check_supported(
+        sources and not any(find_custom_cast(value, item._behavior) for item in sources for value in inputs)
+    )
+
+    def compute_numbers(items: list[Any], **_: Any) -> tuple[Any] | None:
+        values, parameters = [], []
+        for item in items:
+            if type(item) is NumpyArray:
+                parameters.append(item._parameters)
+                item = item._data
+            elif isinstance(item, Content):
+                return None
+            values.append(item)
+        result = BACKEND.nplike.apply_ufunc(ufunc, method, values)
+        return (NumpyArray(result, parameters=functools.reduce(parameters_intersect, parameters), backend=BACKEND),)
+
+    options = broadcasting.DEFAULT_OPTIONS | {"allow_records": False, "function_name": ufunc.__name__}
+    return arrays.wrap_result(broadcasting.broadcast_layouts(operands, compute_numbers, options)[0], sources)
+
+
+def apply_vector_formula(self: Any, *arguments: Any, **keywords: Any) -> Any:
+    """Evaluate `self.func`, which takes a library of functions and coordinates, on the numbers of arrays."""
+    check_supported(not keywords and getattr(self.func, "__awkward_transform_allowed__", True))
+    sources = [value for value in arguments if type(value) not in (_lib, int, float)]
+    check_supported(len(sources) > 1 and all(map(arrays.is_array, sources)))
+
+    def compute_numbers(items: list[Any], **_: Any) -> Any:
+        if _have_repeated_items(items):
+            distinct, inverse = indexes.find_distinct(items[0]._index)
+            results = compute_numbers([layouts.carry_numbers(item._content, distinct, False) for item in items])
+            return tuple(layouts.select_items(result, inverse) for result in results)
+        if any(type(item) is not NumpyArray for item in items):
+            return None
+        buffers = (item.data for item in items)
+        outputs = self.func(*[next(buffers) if arrays.is_array(value) else value for value in arguments])
+        outputs = outputs if isinstance(outputs, tuple) else (outputs,)
+        (parameters,) = intersection_parameters_factory([item._parameters for item in items], 1)
+        return tuple(NumpyArray(output, parameters=parameters, backend=BACKEND) for output in outputs)
+
+    operands = list(map(_get_numeric_layout, sources))
+    results = broadcasting.broadcast_layouts(operands, compute_numbers, broadcasting.DEFAULT_OPTIONS)
+    results = tuple(arrays.wrap_result(result, sources) for result in results)
+    return results[0] if len(results) == 1 else results
+
+
+def _have_repeated_items(items: list[Any]) -> bool:
+    """Return whether `items` are coordinates of particles that each occur often, as in combinations."""
+    if not all(
+        type(item) is IndexedArray and item._index is items[0]._index and not item._parameters for item in items
+    ):
+        return False
+    sample = items[0]._index.data[:DUPLICATE_SAMPLE_LENGTH].tolist()
+    is_repetitive = len(sample) == DUPLICATE_SAMPLE_LENGTH and 2 * len(set(sample)) <= len(sample)
+    return is_repetitive and all(type(item._content) is NumpyArray for item in items)
+
+
+def skip_tracing(array: Any) -> Any:
+    """Replaces `vector`'s `_touch`, which has an effect only on type tracers."""
+    check_supported(arrays.is_array(array) and array._layout._backend is BACKEND)
+    return array

@@ -74,17 +74,18 @@ def _create_codec(compression: str) -> Any:
     return codec
 
 
-@cachetools.cached(cachetools.LRUCache(4), key=str)
-def _create_template(types: dict[str, ak.types.Type]) -> tuple[io.BytesIO, Any]:
+@cachetools.cached(cachetools.LRUCache(4), key=lambda *arguments: str(arguments))
+def _create_template(types: dict[str, ak.types.Type], basket_capacity: int) -> tuple[io.BytesIO, Any]:
     """Return an in-memory file with an empty tree. It is cached because `mktree` is quadratic in the branch count."""
     stream = io.BytesIO()
-    return stream, uproot.recreate(stream, uuid_function=lambda: _TEMPLATE_UUID).mktree(TREE_NAME, types)
+    file = uproot.recreate(stream, uuid_function=lambda: _TEMPLATE_UUID)
+    return stream, file.mktree(TREE_NAME, types, initial_basket_capacity=basket_capacity)
 
 
-def _copy_template(sample_cluster: ClusterSampler) -> tuple[io.BytesIO, Any]:
+def _copy_template(sample_cluster: ClusterSampler, basket_capacity: int) -> tuple[io.BytesIO, Any]:
     branches = sample_cluster(np.random.default_rng(0), 0, 0)
     types = {name: ak.type(values).content for name, values in branches.items()}
-    template_stream, template_tree = _create_template(types)
+    template_stream, template_tree = _create_template(types, basket_capacity)
     stream = io.BytesIO(template_stream.getvalue())
     # `deepcopy` supports neither the sink nor the `Struct` constants that the tree refers to.
     memo: dict[int, Any] = {id(v): v for v in vars(uproot.models.TLeaf).values() if isinstance(v, struct.Struct)}
@@ -126,6 +127,7 @@ def write_tree(
     event_count: int,
     cluster_size: int,
     compression: str,
+    basket_capacity: int = 10,
 ) -> None:
     _check_range("seed", seed, 0, 2**64 - 1)
     _check_range("file_index", file_index, 0, 2**31 - 1)
@@ -133,7 +135,7 @@ def write_tree(
     _check_range("cluster_size", cluster_size, 1, MAX_EVENT_COUNT)
     codec = _create_codec(compression)
     with _uproot_patch_lock, mock.patch.object(uproot._util, "datetime_to_code", lambda _: _TIMESTAMP):
-        stream, tree = _copy_template(sample_cluster)
+        stream, tree = _copy_template(sample_cluster, basket_capacity)
         tree.compression = tree.file.compression = codec
         for start in range(0, event_count, cluster_size):
             rng = np.random.default_rng([seed, file_index, start])

@@ -172,4 +172,6 @@ def write_nanoaod(
     compression: str = "lzma",
 ) -> None:
     """Write a tree "Events" of `BRANCH_COUNT` branches. The parameters are those of `generator.write_file`."""
-    write_tree(path, _sample_events, seed, file_index, event_count, cluster_size, compression)
+    # As in ROOT's files. uproot would grow the basket tables tenfold, which makes the tree slow to open.
+    basket_capacity = event_count // max(cluster_size, 1) + 3
+    write_tree(path, _sample_events, seed, file_index, event_count, cluster_size, compression, basket_capacity)
