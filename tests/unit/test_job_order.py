@@ -53,8 +53,7 @@ def test_lag_of_a_user_who_could_not_run_is_limited():
     running, waiting = add_job(order, "alice"), add_job(order, "bob")
     order.charge_job(running, 100.0)
     order.sort_jobs()
-    assert order.should_preempt(waiting, running)
-    assert not order.should_preempt(waiting, running, jobs_per_slot=5)
+    assert order.compute_lead(waiting, running) == pytest.approx(MAX_LAG_SECONDS)
     assert count_steps(order, 100)[waiting] == pytest.approx(50 + MAX_LAG_SECONDS / STEP_SECONDS / 2, abs=1)
 
 
@@ -65,7 +64,7 @@ def test_short_job_of_any_user_preempts_long_ones(user):
     count_steps(order, 100)
     short = add_job(order, user, cluster_seconds=0.01)
     assert next(iter(order)) is short
-    assert all(order.should_preempt(short, job) for job in long_jobs)
+    assert all(order.compute_lead(short, job) > MAX_LAG_SECONDS for job in long_jobs)
 
 
 def test_stream_of_short_jobs_gets_no_larger_share():

@@ -206,6 +206,8 @@ class MasterMachine(Parent[ClusterJob]):
             if grant.is_cross_site:
                 grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
             grant.cost_factors = job.costs.select_cost_factors(usable)
+            if grant.cost_factors:
+                job.table.add_chunks(usable, grant.cost_factors)
             self._assign(site, job, part, grant)
         # A restarted sub-master reports the batches of a job without knowing the job, so every grant carries it.
         self._get_job_directive(site.name, job.spec.id).job = job.spec

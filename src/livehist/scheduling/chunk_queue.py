@@ -48,6 +48,12 @@ class Run:
     def estimate_seconds(self) -> float:
         return sum(map(self.packet.compute_cost, self.chunks)) * self.queue.estimator.estimate.seconds_per_weight
 
+    def estimate_remaining_seconds(self) -> float:
+        """Chunk times have a heavy tail: the longer a run has exceeded its estimate, the more time it still needs."""
+        seconds = self.estimate_seconds()
+        factor = constants.SLOWDOWN_FACTOR if is_slow(self.active_seconds, seconds) else 1.0
+        return factor * abs(seconds - self.active_seconds)
+
     def is_overdue(self, now: float) -> bool:
         """Return whether a healthy worker would be much faster. A duplicate would need the same CPU time."""
         estimator = self.queue.estimator
@@ -68,6 +74,7 @@ class ChunkQueue:
         self.packets: list[Packet] = []
         self.queued = BitMap()
         self.runs: list[Run] = []
+        self.waits_for_reads = False
         self._queued_cost = 0.0
 
     @property
@@ -76,6 +83,9 @@ class ChunkQueue:
 
     def compute_working_chunks(self) -> BitMap:
         return BitMap().union(self.queued, *(run.indexes for run in self.runs))
+
+    def estimate_queued_seconds(self) -> float:
+        return self._queued_cost * self.estimator.estimate.seconds_per_weight
 
     def add_packet(self, assignment: Assignment) -> Packet:
         self.packets.append(packet := Packet(assignment, deque()))
@@ -129,14 +139,15 @@ class ChunkQueue:
         root, *other_roots = {chunk.file.replicas[0] for chunk in chunks}
         if not (other_roots or run.packet.assignment.servers or is_url(root)):  # A busy file service is no slow disk.
             events.is_slow_by_root = {root: is_slow(wait_seconds, expected_seconds, reference.is_measured)}
+        idle_seconds = min(usage.read_seconds, usage.slot_seconds - usage.cpu_seconds)
+        self.waits_for_reads = idle_seconds > constants.BALANCE_TOLERANCE * usage.slot_seconds
         self.estimator.add_sample("", 1, events)
 
     def build_backlog(self, now: float) -> Backlog:
-        """A run that has exceeded its estimate is expected to need the excess once more."""
         return Backlog(
             queued=self.queued.copy(),
             overdue=BitMap().union(*(run.indexes for run in self.runs if run.is_overdue(now))),
-            started_seconds=sum(abs(run.estimate_seconds() - run.active_seconds) for run in self.runs),
+            started_seconds=sum(run.estimate_remaining_seconds() for run in self.runs),
         )
 
     def _prepend_chunks(self, packet: Packet, chunks: list[Chunk]) -> None:

@@ -12,7 +12,7 @@ STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been mea
 SLOW_ROOT_RETRY_SECONDS = 60.0
 
 # Order. Virtual time and priority are in seconds of all slots of a node.
-MAX_PRIORITY_SECONDS = 3.0
+MAX_PRIORITY_SECONDS = 4.0
 HALF_PRIORITY_SECONDS = 0.3  # A job that needs the whole cluster for this long has half of the maximum priority.
 MAX_LAG_SECONDS = 1.0
 PREEMPTION_LEAD_SECONDS = 0.25

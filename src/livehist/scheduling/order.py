@@ -44,6 +44,9 @@ class FairQueue(Generic[M]):
     def get_tag(self, member: M) -> float:
         return self._virtual_times[member] - self._get_priority(member)
 
+    def get_lag(self, member: M) -> float:
+        return self._clock - self.get_tag(member)
+
     def add_member(self, member: M) -> None:
         self._virtual_times[member] = max(self._clock, self._virtual_times.get(member, 0.0))
         bisect.insort(self.members, member, key=self.get_tag)
@@ -108,12 +111,13 @@ class JobOrder(Generic[J]):
             jobs.sort_members()
         self._users.sort_members()
 
-    def should_preempt(self, job: J, other: J, jobs_per_slot: float = 1.0) -> bool:
-        """Between jobs of similar priority the required lead grows with `jobs_per_slot`, which bounds memory use."""
-        if job.spec.user == other.spec.user:
-            jobs = self._jobs_by_user[job.spec.user]
-            lead_seconds = jobs.get_tag(other) - jobs.get_tag(job)
-        else:
-            lead_seconds = self._users.get_tag(other.spec.user) - self._users.get_tag(job.spec.user)
-        is_shorter = job.priority > other.priority + constants.PREEMPTION_LEAD_SECONDS
-        return lead_seconds > constants.PREEMPTION_LEAD_SECONDS * (1.0 if is_shorter else max(1.0, jobs_per_slot))
+    def get_lag(self, job: J) -> float:
+        """Return how much more the user of `job` may be charged before being last in the order."""
+        return self._users.get_lag(job.spec.user)
+
+    def compute_lead(self, job: J, other: J) -> float:
+        """Return by how much `job` precedes `other`."""
+        if job.spec.user != other.spec.user:
+            return self.get_lag(job) - self.get_lag(other)
+        jobs = self._jobs_by_user[job.spec.user]
+        return jobs.get_lag(job) - jobs.get_lag(other)

@@ -1,6 +1,8 @@
 """Decides when a worker gets its next packet, from which job and with which chunks."""
 
+import itertools
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Generic, NamedTuple, TypeVar
 
 from pyroaring import BitMap
@@ -9,6 +11,8 @@ from livehist.control.parent import Child
 from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.order import JobOrder
+
+MAX_EXAMINED_JOBS = 16  # Per packet.
 
 J = TypeVar("J", bound=PlannedJob)
 
@@ -51,18 +55,37 @@ class PacketScheduler(Generic[J]):
             self.order.charge_job(job, (seconds - charged_seconds) / max(1, site_slot_count))
 
     def select_job(self, worker: Child) -> J | None:
-        """Return the first job with chunks for `worker`, if they would start within about one run."""
-        offers = self._offers[worker.name]
-        for job in filter(offers.__contains__, self.order if offers else ()):
-            if job.planned[worker.name].intersect(job.ledger.pending):
-                return job if self._would_start_soon(job, worker) else None
-            offers.remove(job)
+        """Return the first job whose chunks for `worker` would start within about one run."""
+        max_priority = -1.0
+        for job in itertools.islice(self._iter_offers(worker.name), MAX_EXAMINED_JOBS):
+            if job.priority > max_priority:  # Otherwise it would wait at least as long as an earlier job.
+                if self._would_start_soon(job, worker):
+                    return job
+                max_priority = job.priority
         return None
 
+    def _iter_offers(self, worker: str) -> Iterator[J]:
+        offers = self._offers[worker]
+        for job in itertools.islice(filter(offers.__contains__, self.order), len(offers)):
+            if job.planned[worker].intersect(job.ledger.pending):
+                yield job
+            else:
+                offers.remove(job)
+
     def _would_start_soon(self, job: J, worker: Child) -> bool:
-        unfinished = self._unfinished[worker.name]
-        jobs_per_slot = (len(unfinished) - (job in unfinished)) / worker.slot_count
-        ahead = [item for other, item in unfinished.items() if not self.order.should_preempt(job, other, jobs_per_slot)]
+        """A job does not wait for longer ones while its user lags, or for those that are far behind it in the order.
+
+        That distance grows with the number of users or own jobs at `worker`, since suspended runs occupy memory.
+        """
+        unfinished, margin = self._unfinished[worker.name], constants.PREEMPTION_LEAD_SECONDS
+        rivals = {other if other.spec.user == job.spec.user else other.spec.user for other in unfinished} - {job}
+        min_lead = margin * max(1.0, len(rivals) / worker.slot_count)
+        min_priority = job.priority - margin if self.order.get_lag(job) > margin else 0.0
+        ahead = [
+            item
+            for other, item in unfinished.items()
+            if other.priority >= min_priority and self.order.compute_lead(job, other) <= min_lead
+        ]
         has_free_slot = sum(item.chunk_count for item in ahead) < worker.slot_count
         max_seconds = (constants.RUN_SECONDS + constants.PACKET_SECONDS) / 2 * worker.slot_count
         return has_free_slot or sum(item.slot_seconds for item in ahead) < max_seconds

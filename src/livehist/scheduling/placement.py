@@ -188,9 +188,7 @@ class Placement:
             target_rate += self._compute_read_overhead(target)
             saved_rate -= self._transfer_seconds_per_weight
             penalty += min(1.0, target.contention)
-            # A busy source serves only chunks that cost it much more to process.
-            min_saving = (constants.BALANCE_TOLERANCE + min(1.0, source.load)) * self._transfer_seconds_per_weight
-            max_count = self._count_allowed_readers(source, saved_rate > min_saving)
+            max_count = self._count_allowed_reads(source, target)
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
         indexes = job.table.sort_by_cost(chunks[max(0, len(chunks) - MAX_EXAMINED_CHUNKS) :])
         weights = job.table.weights[indexes].astype(np.float64)
@@ -213,13 +211,20 @@ class Placement:
         self._add_chunks(target, moved)
         return bool(moved)
 
-    def _count_allowed_readers(self, source: Candidate, is_cheaper_to_serve: bool) -> int:
-        """Return how many more of its chunks other candidates may read from `source`."""
+    def _count_allowed_reads(self, source: Candidate, target: Candidate) -> int:
+        """Return how many more chunks `target` may read from `source`."""
         job = self._job
-        if source.slowdown == 1 and source.is_responsive and not job.get_backlog(source.name).overdue:
-            return MAX_EXAMINED_CHUNKS if is_cheaper_to_serve else 0
-        served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
-        return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
+        is_stalled = bool(source.started) and source.started.issubset(job.get_backlog(source.name).overdue)
+        if is_stalled or source.slowdown > 1 or not source.is_responsive:
+            served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
+            return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
+        # A source that has other jobs serves only chunks that cost it much more to process.
+        min_ratio = 1 + constants.BALANCE_TOLERANCE + min(1.0, source.load)
+        if self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
+            return 0
+        if job.estimator.estimate.is_measured:
+            return MAX_EXAMINED_CHUNKS
+        return max(0, target.slot_count - len(target.planned) - len(target.started))
 
     def _add_chunks(self, candidate: Candidate, chunks: BitMap) -> None:
         if chunks:

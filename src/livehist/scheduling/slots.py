@@ -75,6 +75,12 @@ class SlotScheduler:
             self._remove_if_empty(queue)
         return is_removed
 
+    def trim_queue(self, queue: ChunkQueue) -> None:
+        """Give up most of a packet that was underestimated, so that the sub-master's order applies to its chunks."""
+        if queue.estimate_queued_seconds() > 2 * queue.estimator.packet_seconds * self._slot_count:
+            chunks = itertools.chain.from_iterable(packet.chunks for packet in queue.packets)
+            queue.remove_queued_chunks(BitMap([chunk.index for chunk in chunks][self._slot_count :]))
+
     def discard_chunks(self, queue: ChunkQueue, indexes: BitMap) -> bool:
         """Drop `indexes`, and cancel every run that overlaps them. Return whether `queue` had any."""
         runs = [run for run in queue.runs if run.indexes.intersect(indexes)]
@@ -140,10 +146,10 @@ class SlotScheduler:
         if len(self.active_runs) < self._slot_count:
             return True
         active_queues = {run.queue for run in self.active_runs}
-        victims = [item for item in self._order if item in active_queues and self._order.should_preempt(queue, item)]
-        if victims:
-            self._suspend_run(next(run for run in reversed(self.active_runs) if run.queue is victims[-1]))
-        return bool(victims)
+        *_, last = filter(active_queues.__contains__, self._order)
+        if should_preempt := self._order.compute_lead(queue, last) > constants.PREEMPTION_LEAD_SECONDS:
+            self._suspend_run(next(run for run in reversed(self.active_runs) if run.queue is last))
+        return should_preempt
 
     def _suspend_run(self, run: Run) -> None:
         run.is_suspended = True
@@ -157,7 +163,7 @@ class SlotScheduler:
 
     def _prefetch_chunks(self, queue: ChunkQueue, packet: Packet) -> None:
         """Prefetch the chunks with which the next runs begin. A run prefetches its later chunks itself."""
-        if packet.assignment.servers and packet.chunks and packet.is_ready:
+        if (packet.assignment.servers or queue.waits_for_reads) and packet.chunks and packet.is_ready:
             packet.is_ready = False
             chunks = list(itertools.islice(packet.chunks, 2 * self._slot_count))
             self._commands.append(PrefetchChunks(queue, packet, chunks))

@@ -83,6 +83,7 @@ class WorkerMachine:
             self.slots.remove_run(run)
             if partial is not None and partial.coverage.issubset(run.indexes):
                 queue.record_result(run, partial, events)
+                self.slots.trim_queue(queue)
                 is_complete = self.outputs.add_partial(job_id, partial) and len(partial.coverage) == len(run.chunks)
             if events.startup_error:
                 self.slots.remove_queued_chunks(queue, queue.queued)
