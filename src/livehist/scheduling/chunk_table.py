@@ -16,15 +16,10 @@ _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 
 
 class ChunkTable:
-    """Arrays by chunk index.
-
-    A cost is a weight times the factor that an earlier query measured for the file. The edit may have changed that
-    factor, so costs only decide which chunks start first.
-    """
+    """Arrays by chunk index. `weights` include the cost factors that earlier queries measured for the files."""
 
     def __init__(self) -> None:
         self.weights = np.zeros(0, np.float32)
-        self._costs = np.zeros(0, np.float32)
         self._affinity_keys = np.zeros(0, np.uint32)
 
     def set_event_counts(self, event_counts: NDArray[np.int64]) -> None:
@@ -46,15 +41,18 @@ class ChunkTable:
         sample = chunks[:MAX_EXAMINED_CHUNKS] if len(chunks) > MAX_EXAMINED_CHUNKS else chunks
         return float(self.weights[_to_array(sample)].sum()) * len(chunks) / len(sample)
 
+    def find_max_weight(self, chunks: BitMap) -> float:
+        return float(self.weights[_to_array(chunks)].max(initial=0))
+
     def sort_by_cost(self, chunks: BitMap) -> NDArray[np.uint32]:
         """Return the indexes of `chunks`, the costliest first."""
         indexes = _to_array(chunks)
-        return indexes[np.argsort(-self._costs[indexes], kind="stable")]
+        return indexes[np.argsort(-self.weights[indexes], kind="stable")]
 
-    def select_costliest(self, chunks: BitMap, cost: float, min_count: int = 1) -> list[int]:
-        """Return at least `min_count` of the costliest `chunks`, in descending order, that add up to `cost`."""
+    def select_costliest(self, chunks: BitMap, weight: float, min_count: int = 1) -> list[int]:
+        """Return at least `min_count` of the costliest `chunks`, in descending order, that add up to `weight`."""
         indexes = self.sort_by_cost(chunks)
-        count = max(min_count, _count_items_for_total(self._costs[indexes], cost))
+        count = max(min_count, _count_items_for_total(self.weights[indexes], weight))
         return list(indexes[:count].tolist())
 
     def select_affine(self, chunks: BitMap, child: str, weight: float) -> BitMap:
@@ -67,10 +65,8 @@ class ChunkTable:
     def _set_rows(self, indexes: NDArray[Any], event_counts: ArrayLike, factors: ArrayLike, keys: ArrayLike) -> None:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self.weights)) > 0:
             padding = (0, max(missing_count, len(self.weights) // 2))
-            self.weights, self._costs = np.pad(self.weights, padding), np.pad(self._costs, padding)
-            self._affinity_keys = np.pad(self._affinity_keys, padding)
-        self.weights[indexes] = np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS)
-        self._costs[indexes] = np.multiply(self.weights[indexes], factors)
+            self.weights, self._affinity_keys = np.pad(self.weights, padding), np.pad(self._affinity_keys, padding)
+        self.weights[indexes] = np.multiply(np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS), factors)
         self._affinity_keys[indexes] = keys
 
 

@@ -91,8 +91,15 @@ class PacketScheduler(Generic[J]):
         return has_free_slot or sum(item.slot_seconds for item in ahead) < max_seconds
 
 
-def select_packet(job: PlannedJob, worker: Child, chunks: BitMap) -> list[int]:
-    """Return the costliest of the first `chunks`. Cheap chunks remain for the tail, and early views stay unbiased."""
-    cost = job.estimator.packet_seconds * worker.slot_count / job.estimator.estimate_rate(worker.name)
-    window = chunks[: constants.SORTED_CHUNKS_PER_SLOT * worker.slot_count]
-    return job.table.select_costliest(window, cost)
+def select_packet(job: PlannedJob, worker: Child, cross_site: BitMap) -> list[int]:
+    """Return the costliest of the next chunks of `worker`. Cheap ones remain for the tail of the job.
+
+    The chunks of a packet are all local, all from other workers or all among `cross_site`.
+    """
+    chunks = job.compute_assignable(worker.name)
+    chunks = chunks[: constants.SORTED_CHUNKS_PER_SLOT * worker.slot_count] | (chunks & cross_site)
+    for group in (cross_site, job.non_local):
+        if chunks.intersect(group):  # In a tie the group goes first, so that its transfers spread over the job.
+            chunks = max(chunks & group, chunks - group, key=job.table.find_max_weight)
+    weight = job.estimator.packet_seconds * worker.slot_count / job.estimator.estimate_rate(worker.name)
+    return job.table.select_costliest(chunks, weight)

@@ -219,7 +219,7 @@ class Placement:
             served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
             return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
         # A source that has other jobs serves only chunks that cost it much more to process.
-        min_ratio = 1 + constants.BALANCE_TOLERANCE + min(1.0, source.load)
+        min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + min(1.0, source.load)
         if self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
             return 0
         if job.estimator.estimate.is_measured:

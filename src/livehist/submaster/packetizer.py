@@ -203,10 +203,7 @@ class Packetizer(OutputCollector):
         if now >= self.lease_deadline or not worker.is_responsive(now) or not worker.slot_count:
             return
         while job := self._packets.select_job(worker):
-            chunks = job.compute_assignable(worker.name)
-            # Non-local chunks go first, so that their bytes arrive while local ones run.
-            chunks = chunks & job.cross_site or chunks & job.non_local or chunks
-            self._send_packet(worker, job, select_packet(job, worker, chunks))
+            self._send_packet(worker, job, select_packet(job, worker, job.cross_site))
 
     def _send_packet(self, worker: Child, job: SiteJob, indexes: Iterable[int], is_speculative: bool = False) -> None:
         assignment = self.locality.build_assignment(job, worker, indexes)
