@@ -51,10 +51,12 @@ class FairQueue(Generic[M]):
         self._virtual_times[member] = max(self._clock, self._virtual_times.get(member, 0.0))
         bisect.insort(self.members, member, key=self.get_tag)
 
-    def remove_member(self, member: M) -> None:
+    def remove_member(self, member: M, may_return: bool) -> None:
         self.members.remove(member)
         if not self.members:
             self._virtual_times.clear()
+        elif not may_return:
+            del self._virtual_times[member]
 
     def charge_member(self, member: M, seconds: float) -> None:
         self.members.remove(member)
@@ -91,10 +93,10 @@ class JobOrder(Generic[J]):
 
     def remove_job(self, job: J) -> None:
         jobs = self._jobs_by_user[job.spec.user]
-        jobs.remove_member(job)
+        jobs.remove_member(job, may_return=False)
         if not jobs.members:
             del self._jobs_by_user[job.spec.user]
-            self._users.remove_member(job.spec.user)
+            self._users.remove_member(job.spec.user, may_return=True)
 
     def charge_job(self, job: J, seconds_per_slot: float) -> None:
         """A negative value refunds an earlier estimate."""

@@ -117,6 +117,8 @@ class Packetizer(OutputCollector):
     def _remove_child(self, child: Child) -> None:
         super()._remove_child(child)
         self._packets.remove_worker(child.name)
+        for job in self.jobs.values():
+            job.startup_failures.clear_worker(child.name)
 
     def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
         super()._complete_job_directive(child, job, job_directive)
@@ -140,6 +142,7 @@ class Packetizer(OutputCollector):
             else job.compute_unfinished(name)
             for name in job.ledger.holders
         }
+        job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
         for root in self._find_stalled_roots(job, overdue_by_worker):
             self._classify_root(job, root, True, now)
         common = self.locality.compute_common_chunks(job)
