@@ -152,6 +152,10 @@ def is_histogram(value: Any) -> bool:
     return isinstance(value, bh.Histogram)
 
 
+def lacks_variances(histogram: Any) -> bool:
+    return not histogram._variance_known and histogram.variances() is None  # The flag saves a slow view of the bins.
+
+
 def get_axis_label(axis: Any) -> str:
     return str(getattr(axis, "label", "") or getattr(axis, "name", ""))
 

@@ -21,6 +21,7 @@ from livehist.export.contents import (
     is_complete,
     is_histogram,
     iter_named_outputs,
+    lacks_variances,
     list_bin_labels,
     summarize_view,
 )
@@ -66,7 +67,7 @@ def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: s
     root_bins[region] = bins
     model = uproot.to_writable(histogram)
     _set_members(model, compute_statistics(root_bins, list(map(list_coordinates, axes))))
-    if len(axes) == 1 and histogram.kind == "COUNT" and np.isnan(histogram.variances()).any():
+    if len(axes) == 1 and isinstance(storage, bh.storage.Weight) and np.isnan(root_bins["variance"]).any():
         _set_members(model, {"fOption": uproot.writing.identify.to_TString("HIST")})  # ROOT cannot draw NaN errors.
     for axis, member in zip(axes, ("fXaxis", "fYaxis", "fZaxis"), strict=False):
         if labels := list_bin_labels(axis):
@@ -80,7 +81,7 @@ def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) ->
     if not axes:
         axes, bins = [bh.axis.Integer(0, 1, underflow=False, overflow=False)], bins.reshape(1)
     storage = histogram.storage_type() if bins.dtype.names else bh.storage.Double()
-    if histogram.variances() is None:  # Without fSumw2, ROOT would report the square root of each bin as its error.
+    if lacks_variances(histogram):  # Without fSumw2, ROOT would report the square root of each bin as its error.
         storage, values = bh.storage.Weight(), bins
         bins = np.zeros(values.shape, [("value", float), ("variance", float)])
         bins["value"], bins["variance"] = values, np.where(values, np.nan, 0.0)
@@ -99,7 +100,7 @@ def _write_ranges(file: Any, name: str, fields: Sequence[str], ranges: Sequence[
 def write_root_file(view: View, path: Path) -> None:
     title_suffix = "" if is_complete(view) else f" [{format_status(view)}]"
     outputs = dict(iter_named_outputs(view.outputs))
-    if names := [name for name, value in outputs.items() if is_histogram(value) and value.variances() is None]:
+    if names := [name for name, value in outputs.items() if is_histogram(value) and lacks_variances(value)]:
         warnings.warn(
             f"the variances of {', '.join(names):.300} are unknown, so their bin errors in {path.name} are NaN; "
             "to keep sums of squared weights, fill a histogram with the Weight storage",

@@ -14,7 +14,9 @@ def list_coordinates(axis: Any) -> Floats:
     edges = axis.edges if axis.size else np.arange(2.0)
     if isinstance(axis, bh.axis.Integer | bh.axis.Boolean):
         return np.asarray(edges[:-1], np.float64)
-    coordinates: Floats = np.ma.masked_invalid([edges[:-1], edges[1:]]).mean(axis=0).filled(0.0)
+    limits = np.array([edges[:-1], edges[1:]])
+    is_finite = np.isfinite(limits)
+    coordinates: Floats = limits.sum(axis=0, where=is_finite) / np.maximum(is_finite.sum(axis=0), 1)
     return coordinates
 
 

@@ -16,6 +16,7 @@ from livehist.export.contents import (
     format_json,
     is_histogram,
     iter_named_outputs,
+    lacks_variances,
     summarize_view,
 )
 from livehist.model.view import View
@@ -28,7 +29,7 @@ def _serialize_histogram(histogram: Any, summary: dict[str, Any]) -> Any:
         storage = serialized["storage"]
         is_undefined = np.isfinite(storage["values"]) & ~np.isfinite(storage["variances"])
         storage["variances"] = np.where(is_undefined, 0.0, storage["variances"])
-    elif histogram.variances() is None:  # UHI has no such field, but boost-histogram reads this key.
+    elif lacks_variances(histogram):  # UHI has no such field, but boost-histogram reads this key.
         serialized["metadata"]["_variance_known"] = False
     for metadata in (owner.get("metadata", {}) for owner in (serialized, *serialized["axes"])):
         for key, value in metadata.items():

@@ -70,7 +70,8 @@ class Partial:
 
 def _count_segment_bytes(node: AnyNode | None) -> int:
     if isinstance(node, DictNode):
-        return sum(_count_segment_bytes(entry.node) for entry in node.entries.values())
+        children = [node.bundle and node.bundle.bins, *(entry.node for entry in node.entries.values())]
+        return sum(map(_count_segment_bytes, children))
     total = getattr(node, "total", None)
     return total.estimate_encoded_size() if isinstance(total, SegmentedArray) else 0
 
