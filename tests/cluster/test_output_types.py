@@ -1,5 +1,7 @@
 """Output types other than sums, through a cluster, the CLI, the dashboard's slices and the coffea Runner."""
 
+from collections import Counter
+
 import awkward as ak
 import hist
 import numpy as np
@@ -67,3 +69,22 @@ def test_runner_concatenates_lists_of_histograms_as_coffea_does(client):
     )
     assert [item.sum().value for item in outputs["list"]] == [20] * 4
     assert outputs["counting"].raw_count == 40
+
+
+def create_large_outputs(events):
+    x = np.asarray(events["x"])
+    keys = (100 * x[:, None] + np.arange(300)).astype(int).ravel().tolist()
+    variations = hist.Hist.new.StrCat([], growth=True, name="variation").Reg(50_000, 0, 40, name="x").Weight()
+    variations.fill(variation="nominal", x=x)
+    return {
+        "variations": livehist.fill_variations(variations, {"up": 2 * x, "down": x / 2}, x=x),
+        "counter": Counter(keys),
+        "events": {(1, key % 7, key) for key in keys},
+        "histograms": {f"h{index}": fill_histogram(x + index) for index in range(40)},
+    }
+
+
+def test_sparse_fills_and_many_keys_merge_on_a_cluster(client):
+    client.register_dataset("large_outputs", ["events.root"])
+    outputs = client.submit(create_large_outputs, "large_outputs", chunk_size=12).result(timeout=60).outputs
+    assert outputs == create_large_outputs({"x": np.arange(40.0)})

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 from livehist import fill_variations
+from livehist.environment.library_patches import SWITCH_VARIABLE
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.fills import patches, sparse_storage
 from livehist.outputs.fills.patches import install_fast_fills
@@ -25,7 +26,9 @@ AXES = [
     hist.axis.Regular(5, 0.1, 3, transform=hist.axis.transform.Pow(2)),
     hist.axis.Variable([0, 0.58, 2, 4]),
     hist.axis.Variable([0, 0.58, 2, 4], flow=False),
+    hist.axis.Variable([-np.inf, *np.geomspace(0.1, 3, 140), np.inf], overflow=False),
     hist.axis.Integer(0, 3),
+    hist.axis.Integer(-2, 3, underflow=False),
     hist.axis.Integer(0, 4, flow=False),
     hist.axis.Integer(0, 3, circular=True),
     hist.axis.Integer(0, 3, growth=True),
@@ -185,6 +188,13 @@ def test_entry_without_bin_before_scalar_axis_matches_stock_library(dropped_inde
     values[dropped_index] = -1
     expected = hist.Hist.new.Reg(2, 0, 1, flow=False).StrCat(["a"], name="variation").Double()
     assert fill_variations(expected.copy(), {"a": None}, values) == expected.fill(values, "a")
+
+
+def test_switch_leaves_library_unpatched(monkeypatch):
+    monkeypatch.setenv(SWITCH_VARIABLE, "1")
+    expected = dict(vars(bh.Histogram))
+    with install_fast_fills():
+        assert vars(bh.Histogram) == expected
 
 
 def test_fill_variations_calls_overridden_fill():

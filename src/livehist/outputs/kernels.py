@@ -35,6 +35,7 @@ PARAMETER_TYPES = {
     "measure_packed_size": "Bn",
     "run_calls": "qn",
     "add_regular_offsets": "qdndnnnn",
+    "add_variable_offsets": "qdndnnnn",
     "add_weights": "dnqdn",
     "add_scattered": "ddndnqqnqqnqqd",
 }

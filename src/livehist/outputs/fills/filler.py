@@ -8,7 +8,6 @@ import numpy as np
 
 from livehist.environment.library_patches import UnsupportedInputError
 from livehist.outputs.fills.binning import (
-    CoreAxis,
     EntryBins,
     convert_to_floats,
     find_indexes,
@@ -37,7 +36,8 @@ class Filler:
     Every call of `add_entries` must have the same, unmodified coordinate arrays; scalars and weights may differ.
     """
 
-    def __init__(self, storage: Any) -> None:
+    def __init__(self, storage: Any, is_single_fill: bool = False) -> None:
+        self._is_single_fill = is_single_fill
         self.storage = storage
         self._has_grown = False
         self._bins_by_strides: dict[tuple[int, ...], EntryBins] = {}
@@ -66,7 +66,12 @@ class Filler:
         is_in_core = core is not None and all(key[index] < core_extents[index] for index in key)
         row_extents = [1 if index in key else axis.extent for index, axis in enumerate(axes)]
         strides = list_strides(core_extents if is_in_core else row_extents)
-        bins = self._locate_entries([axes[i] for i in array_axes], arrays, tuple(strides[i] for i in array_axes))
+        if (array_strides := tuple(strides[index] for index in array_axes)) not in self._bins_by_strides:
+            is_optional = self._is_single_fill and is_in_core and not sparse
+            self._bins_by_strides[array_strides] = locate_entries(
+                [axes[index] for index in array_axes], arrays, array_strides, is_optional
+            )
+        bins = self._bins_by_strides[array_strides]
         if key and max(key) > array_axes[0] and (bins.offsets[::_BOOST_BLOCK_LENGTH] < 0).any():
             raise UnsupportedInputError  # boost-histogram may drop each block whose first entry has no bin.
         if not len(weights):
@@ -91,11 +96,6 @@ class Filler:
         if self._has_grown:
             histogram._hist = self.storage.build_core() if vars(bh.Histogram)["_hist"] is CORE_SLOT else self.storage
             histogram.axes = histogram._generate_axes_()
-
-    def _locate_entries(self, axes: list[CoreAxis], arrays: list[Any], strides: tuple[int, ...]) -> EntryBins:
-        if strides not in self._bins_by_strides:
-            self._bins_by_strides[strides] = locate_entries(axes, arrays, strides)
-        return self._bins_by_strides[strides]
 
 
 def _convert_weights(weight: Any, arrays: list[Any]) -> Floats:

@@ -16,6 +16,7 @@ from livehist.outputs.kernels import MAX_RESIDUAL_COUNT
 
 _BLOCK_LENGTH = 4  # Both count bins.
 _PREFETCH_DISTANCE = 48
+_MAX_SCAN_LENGTH = 64
 
 
 def _concatenate_vectors(builder: Any, vectors: list[Any]) -> Any:
@@ -159,9 +160,30 @@ def add_regular_offsets(
         fraction = (values[entry] - start) / span
         index = fraction * size if fraction < 1.0 else np.float64(size - ((fraction == 1.0) & (overflow == 0)))
         shifted_index = np.int64(np.int32(-1.0 if fraction < 0.0 else index)) + underflow
-        has_bin = (offsets[entry] >= 0) & (shifted_index >= 0) & (shifted_index < size + underflow + overflow)
-        offsets[entry] = offsets[entry] + shifted_index * stride if has_bin else -1
+        offsets[entry] = _add_offset(offsets[entry], shifted_index, size + underflow + overflow, stride)
     return 0
+
+
+def add_variable_offsets(
+    offsets: Any, values: Any, count: int, edges: Any, size: int, underflow: int, overflow: int, stride: int
+) -> int:
+    """The same as `add_regular_offsets`. The search ends in a scan, which has no unpredictable branch."""
+    for entry in range(count):
+        value, first, length = values[entry], np.int64(0), size + 1
+        while length > _MAX_SCAN_LENGTH:
+            half = length >> 1
+            first += 0 if value < edges[first + half] else half
+            length -= half
+        index = first + length - 1 - np.int64((value == edges[size]) & (overflow == 0))
+        for edge in range(first, first + length):
+            index -= np.int64(value < edges[edge])
+        offsets[entry] = _add_offset(offsets[entry], index + underflow, size + underflow + overflow, stride)
+    return 0
+
+
+@register_jitable
+def _add_offset(offset: Any, index: Any, extent: int, stride: int) -> Any:
+    return offset + index * stride if (offset >= 0) & (index >= 0) & (index < extent) else -1
 
 
 def add_weights(sums: Any, field_count: int, positions: Any, weights: Any, count: int) -> int:

@@ -25,7 +25,7 @@ from livehist.outputs.fills.sparse_storage import (
 
 # Below these, boost-histogram's lower cost per call wins.
 MIN_ENTRY_COUNT = 8192
-MIN_DELAYED_BIN_COUNT = 2**16
+MIN_DELAYED_BIN_COUNT = 2**14
 MIN_GROWING_BIN_COUNT = 512
 
 _initialize_stock: Any = bh.Histogram.__init__
@@ -45,22 +45,27 @@ def _initialize_histogram(self: Any, *axes: Any, storage: Any = None, **options:
     _initialize_stock(self, *axes, storage=storage, **options)
 
 
-def _is_large_fill(storage: Any, coordinates: Any) -> bool:
-    if type(storage) is SparseStorage or any(is_array(item) and len(item) >= MIN_ENTRY_COUNT for item in coordinates):
+def _is_filler_faster(storage: Any, coordinates: Any) -> bool:
+    if any(is_array(item) and len(item) >= MIN_ENTRY_COUNT for item in coordinates):
         return True
-    if 0 < storage.size() < MIN_GROWING_BIN_COUNT:
+    if type(storage) is not SparseStorage and 0 < storage.size() < MIN_GROWING_BIN_COUNT:
         return False
     axes = [storage.axis(index) for index in range(storage.rank())]
     bin_count = math.prod(axis.extent for axis in axes if not axis.traits_growth)
-    return bin_count >= MIN_GROWING_BIN_COUNT and any(axis.traits_growth for axis in axes)
+    if any(axis.traits_growth for axis in axes):
+        return type(storage) is SparseStorage or bool(bin_count >= MIN_GROWING_BIN_COUNT)
+    if type(storage) is not SparseStorage:
+        return False
+    storage.small_fill_count += 1  # Stay sparse until these calls have cost as much as the dense bins would.
+    return bool(storage.small_fill_count * MIN_ENTRY_COUNT < bin_count)
 
 
 @functools.wraps(_fill_stock)
 def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = None, threads: Any = None) -> Any:
     storage, coordinates, weight = CORE_SLOT.__get__(self), _fill_cast(values), _fill_cast(weight)
-    if sample is None and threads is None and _is_large_fill(storage, coordinates):
+    if sample is None and threads is None and _is_filler_faster(storage, coordinates):
         with suppress(UnsupportedInputError):
-            filler = Filler(storage)
+            filler = Filler(storage, is_single_fill=True)
             filler.add_entries(coordinates, weight)
             filler.update_histogram(self, is_weighted=weight is not None)
             return self

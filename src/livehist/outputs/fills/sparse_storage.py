@@ -39,6 +39,7 @@ class SparseStorage:
         self.core_type, self.axes, self.core = core_type, axes, core
         self._storage_type = core_type._storage_type
         self.field_count = FIELD_COUNT_BY_CORE_TYPE[core_type]
+        self.small_fill_count = 0
         self.key_axes: list[int] = []
         self.rows: dict[tuple[int, ...], _Row] = {}
 
