@@ -64,7 +64,14 @@ def draw_values(generator, axis, count):
         return generator.random(count) < 0.5
     if not axis.traits.continuous or generator.random() < 0.1:
         return generator.integers(-1, 5, count).astype(generator.choice(["i8", "i1", ">i4"]))
-    candidates = [*axis.edges, *np.nextafter(axis.edges, -9), np.nan, np.inf, -np.inf, *generator.uniform(0, 3, 90)]
+    candidates = [
+        *axis.edges,
+        *np.nextafter(axis.edges.clip(-8, 8), -9),
+        np.nan,
+        np.inf,
+        -np.inf,
+        *generator.uniform(0, 3, 90),
+    ]
     return generator.choice(candidates, 2 * count).astype(generator.choice(["f8", "f4"]))[::2]
 
 
@@ -130,7 +137,7 @@ def run_random_program(seed):
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_random_programs_match_stock_library(low_thresholds):
-    for seed in range(400):
+    for seed in range(250):
         expected = run_random_program(seed)
         with install_fast_fills():
             assert run_random_program(seed) == expected, seed

@@ -70,7 +70,7 @@ class Partial:
 
 def _count_segment_bytes(node: AnyNode | None) -> int:
     if isinstance(node, DictNode):
-        children = [node.bundle and node.bundle.bins, *(entry.node for entry in node.entries.values())]
+        children = [node.bundle.bins if node.bundle else None, *(entry.node for entry in node.entries.values())]
         return sum(map(_count_segment_bytes, children))
     total = getattr(node, "total", None)
     return total.estimate_encoded_size() if isinstance(total, SegmentedArray) else 0
