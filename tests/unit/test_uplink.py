@@ -1,5 +1,6 @@
 """Both sides of the control protocol, connected in memory."""
 
+import math
 import random
 from types import SimpleNamespace
 
@@ -78,7 +79,7 @@ def uplink(parent):
 def test_lease_begins_after_the_handshake_and_runs_from_the_report(parent):
     uplink = build_uplink()
     exchange_messages(uplink, parent, now=100.0)
-    assert (parent.slot_count, uplink.lease_deadline) == (0, 100.0)
+    assert (parent.slot_count, uplink.lease_deadline) == (0, -math.inf)
     assert uplink.accept_directive(parent.answer_report(build_report(uplink, now=101.0)), now=150.0)
     assert (parent.slot_count, uplink.lease_deadline) == (1, 101.0 + LEASE_SECONDS)
 
@@ -100,11 +101,12 @@ def test_delayed_directive_of_the_previous_parent_is_ignored(parent, uplink):
     assert not uplink.accept_directive(delayed, 0.0)
 
 
-def test_notices_and_capacity_are_repeated_until_acknowledged(parent, uplink):
+def test_events_and_capacity_of_a_lost_report_are_repeated(parent, uplink):
     for _ in range(2):
         uplink.add_events(JobEvents("job", usage=Usage(chunk_count=1)))
     uplink.set_capacity(build_capacity(4))
     build_report(uplink)
+    exchange_messages(uplink, parent)  # The parent detects the loss.
     assert [events.usage.chunk_count for events in exchange_messages(uplink, parent).job_events] == [2]
     report = build_report(uplink)
     assert (report.job_events, report.capacity, parent.slot_count) == ([], None, 4)
@@ -145,11 +147,28 @@ def test_messages_list_only_the_jobs_that_changed(parent, uplink):
     parent.remove_chunks("102", BitMap([0]))
     report, directive = exchange_job_reports(uplink, parent, job_reports)
     assert (list(report.job_reports), report.removed_job_ids) == (["100"], ["101"])
-    assert {job_id: list(item.revoked) for job_id, item in directive.job_directives.items()} == {"102": [0]}
+    assert (len(directive.job_directives), directive.job_directives["102"].revoked) == (3, BitMap([0]))
     assert [len(parent.jobs[job_id].ledger.pending) for job_id in ("100", "101", "103")] == [9, 10, 8]
     report, directive = exchange_job_reports(uplink, parent, job_reports)
-    assert (report.job_reports, report.removed_job_ids, directive.job_directives) == ({}, [], {})
-    assert not parent.children["worker"].updates
+    assert (report.job_reports, report.removed_job_ids, len(directive.job_directives)) == ({}, [], 2)
+
+
+def test_unacknowledged_changes_are_not_repeated(parent, uplink):
+    job_reports = parent.add_jobs(300)
+    reports = [uplink.build_report(job_reports, 0, 0.0) for _ in range(3)]
+    assert [len(report.job_reports) for report in reports] == [300, 0, 0]
+    assert [len(parent.answer_report(report).job_directives) for report in reports] == [300, 1, 1]
+
+
+def test_lease_is_not_extended_until_a_lost_revocation_has_been_repeated(parent, uplink):
+    job_reports = parent.add_jobs(10)
+    exchange_job_reports(uplink, parent, job_reports)
+    parent.remove_chunks("9", BitMap([0]))
+    assert parent.take_directives(LEASE_SECONDS, 0.0)
+    for expected_deadline in (LEASE_SECONDS, 1.0 + LEASE_SECONDS):
+        directive = parent.answer_report(uplink.build_report(job_reports, 0, 1.0))
+        assert uplink.accept_directive(directive, 1.0) and uplink.lease_deadline == expected_deadline
+    assert directive.job_directives["9"].revoked == BitMap([0])
 
 
 def test_job_that_is_not_covered_keeps_its_state_and_its_events(parent, uplink):
@@ -158,6 +177,7 @@ def test_job_that_is_not_covered_keeps_its_state_and_its_events(parent, uplink):
     uplink.add_events(JobEvents("0"))
     report = uplink.build_report({}, 0, 0.0, other_job_ids={"0"})
     assert (report.removed_job_ids, report.job_events) == ([], [])
+    parent.answer_report(report)
     assert len(parent.receive_report(uplink.build_report(job_reports, 0, 0.0), 0.0)) == 1
 
 

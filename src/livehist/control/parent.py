@@ -3,7 +3,6 @@
 import itertools
 import math
 from abc import ABC, abstractmethod
-from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
 
@@ -19,7 +18,6 @@ LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
 MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chunks.
 MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
-_EMPTY_JOB_DIRECTIVE = JobDirective()
 
 
 class ScheduledJob(Protocol):
@@ -31,21 +29,13 @@ J = TypeVar("J", bound=ScheduledJob)
 
 
 @dataclass(slots=True)
-class _Update:
-    """`job_directive` was first sent in directive `sequence`. With None, the next one counts as new even if equal."""
-
-    sequence: int = 0
-    job_directive: JobDirective | None = None
-    is_reconciled: bool = False
-
-
-@dataclass(slots=True)
 class Child:
     """`report` is its latest, with the unchanged job reports filled in.
 
-    `job_ids` are the jobs in which it is a holder, the least recently reconciled first. `updates` has the dirty jobs:
-    every exchange covers them, until the child has acknowledged their job directives. `credit_sequences` has the
-    last directive with a credit.
+    `job_ids` are the jobs in which it is a holder, the least recently reconciled first. Its next directive covers
+    `dirty_job_ids` and builds on directive `base_sequence`. A job is reconciled when the child acknowledges the
+    directive in `reconcile_sequences`, even if its report is unchanged. `credit_sequences` has the last directive with
+    a credit.
     """
 
     name: str
@@ -56,12 +46,10 @@ class Child:
     slot_count: int = 0
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
-    updates: defaultdict[str, _Update] = field(default_factory=lambda: defaultdict(_Update))
+    dirty_job_ids: dict[str, None] = field(default_factory=dict)
+    base_sequence: int = 0
+    reconcile_sequences: dict[str, int] = field(default_factory=dict)
     credit_sequences: dict[str, float] = field(default_factory=dict)
-
-    def mark_dirty(self, job_id: str) -> None:
-        update = self.updates[job_id]
-        update.job_directive, update.is_reconciled = None, False
 
     def is_responsive(self, now: float) -> bool:
         return now - self.last_received_at < MAX_REPORT_AGE_SECONDS
@@ -96,17 +84,18 @@ class Parent(ABC, Generic[J]):
         if report.parent_incarnation != self.incarnation or not (child := child or self._attach_child(report, now)):
             self._unattached.append(report)
             return []
-        # One unchanged job is reconciled too, because credit decisions also depend on the time.
-        for job_id in [*_complete_report(report, child.report), *itertools.islice(child.job_ids, 1)]:
-            child.mark_dirty(job_id)
-        child.report, child.last_received_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
-        if report.capacity is not None and report.capacity != child.capacity:
-            self._set_capacity(child, report.capacity)
         self._schedule_directive(child.name)
-        for job_id in list(child.updates):
-            if job := self.jobs.get(job_id):
-                self._reconcile(child, job, report.job_reports.get(job_id) or JobReport(), now)
-            child.updates[job_id].is_reconciled = True
+        if report.capacity is None and report.sequence > previous_sequence + 1:
+            child.base_sequence = self._sequence  # Requests a snapshot.
+            return []
+        changed_job_ids = _complete_report(report, child.report)
+        child.report, child.last_received_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
+        if report.capacity is not None:
+            child.base_sequence = 0
+            changed_job_ids += child.job_ids
+            if report.capacity != child.capacity:
+                self._set_capacity(child, report.capacity)
+        self._reconcile_jobs(child, changed_job_ids, now)
         job_events = [
             item for item in report.job_events if item.sequence > previous_sequence and item.job_id in self.jobs
         ]
@@ -118,13 +107,16 @@ class Parent(ABC, Generic[J]):
         if job is None or not job.ledger.accept_delivery(sender, coverage):
             return False
         if sender in job.ledger.holders:
-            self.children[sender].mark_dirty(job_id)
+            self._mark_dirty(sender, job_id)
         self._notify_holders(job)
         return True
 
     def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
         if job := self.jobs.get(job_id):
             job.ledger.remove_chunks(chunks)
+            for name, holder in job.ledger.holders.items():
+                if holder.delivered and holder.delivered.intersect(chunks):
+                    self._mark_dirty(name, job_id)
             self._notify_holders(job)
 
     def end_job(self, job_id: str) -> None:
@@ -143,6 +135,7 @@ class Parent(ABC, Generic[J]):
             child = self.children[name]
             lease = min(LEASE_SECONDS, now - child.last_received_at + lease_seconds)
             directive = self._build_directive(child.report, lease)
+            directive.base_sequence, child.base_sequence = child.base_sequence, self._sequence
             directive.job_directives = self._take_job_directives(child)
             ended_job_ids = child.report.job_reports.keys() - self.jobs.keys()
             directive.ended_job_ids = sorted(ended_job_ids | (child.report.executor_job_ids - self.jobs.keys()))
@@ -196,7 +189,7 @@ class Parent(ABC, Generic[J]):
     def _assign(self, child: Child, job: J, chunks: BitMap, assignment: Assignment) -> None:
         if job.ledger.pending and job.ledger.pending.issubset(chunks):  # The partials of idle holders become final.
             for name in job.ledger.holders:
-                self.children[name].mark_dirty(job.spec.id)
+                self.children[name].reconcile_sequences.setdefault(job.spec.id, 0)
         job.ledger.assign_chunks(child.name, chunks, self._sequence)
         child.job_ids[job.spec.id] = None
         self.credits.revoke_final((job.spec.id, child.name))
@@ -214,8 +207,12 @@ class Parent(ABC, Generic[J]):
 
     def _notify_child(self, name: str, job_id: str) -> None:
         """Send the holder `name` what `_complete_job_directive` now gives for `job_id`."""
-        self.children[name].mark_dirty(job_id)
+        self._mark_dirty(name, job_id)
         self._schedule_directive(name)
+
+    def _mark_dirty(self, name: str, job_id: str) -> None:
+        child = self.children[name]
+        child.dirty_job_ids[job_id], child.reconcile_sequences[job_id] = None, self._sequence
 
     def _schedule_directive(self, name: str) -> None:
         self._due_children[name] = None
@@ -224,29 +221,33 @@ class Parent(ABC, Generic[J]):
         job_directives = self._job_directives.setdefault(name, {})
         if job_id not in job_directives:
             job_directives[job_id] = JobDirective()
-            self.children[name].mark_dirty(job_id)
+            self._mark_dirty(name, job_id)
         return job_directives[job_id]
 
     def _take_job_directives(self, child: Child) -> dict[str, JobDirective]:
-        prepared, job_directives = self._job_directives.pop(child.name, {}), {}
-        for job_id, update in list(child.updates.items()):
-            job_directive = prepared.get(job_id) or JobDirective()
-            if job_id in child.job_ids:
-                self._complete_job_directive(child, self.jobs[job_id], job_directive)
-                if job_directive.has_credit:
-                    child.credit_sequences[job_id] = self._sequence
-            is_empty = job_directive == _EMPTY_JOB_DIRECTIVE
-            if not is_empty and job_directive != update.job_directive:
-                update.sequence, update.job_directive = self._sequence, job_directive
-            if update.sequence <= child.acknowledged_sequence and update.is_reconciled:
-                del child.updates[job_id]
-            elif not is_empty:
-                job_directives[job_id] = job_directive
+        job_directives = self._job_directives.pop(child.name, {})
+        job_ids, child.dirty_job_ids = child.dirty_job_ids, {}
+        for job_id in filter(child.job_ids.__contains__, job_ids):
+            job_directive = job_directives.setdefault(job_id, JobDirective())
+            self._complete_job_directive(child, self.jobs[job_id], job_directive)
+            if job_directive.has_credit:
+                child.credit_sequences[job_id] = self._sequence
         return job_directives
 
     def _complete_job_directive(self, child: Child, job: J, job_directive: JobDirective) -> None:
-        """Add what follows from the ledger. Directives repeat it until the child acknowledges one of them."""
+        """Add what follows from the ledger. It is sent again whenever the job is dirty."""
         job_directive.revoked = job.ledger.compute_revoked(job.ledger.holders[child.name]) or None
+
+    def _reconcile_jobs(self, child: Child, changed_job_ids: list[str], now: float) -> None:
+        sequences = child.reconcile_sequences
+        acknowledged_job_ids = [job_id for job_id in sequences if sequences[job_id] <= child.acknowledged_sequence]
+        for job_id in acknowledged_job_ids:
+            del sequences[job_id]
+        # One more job is reconciled in turn, because credit decisions also depend on the time.
+        for job_id in dict.fromkeys([*changed_job_ids, *acknowledged_job_ids, *itertools.islice(child.job_ids, 1)]):
+            if job := self.jobs.get(job_id):
+                child.dirty_job_ids[job_id] = None
+                self._reconcile(child, job, child.report.job_reports.get(job_id) or JobReport(), now)
 
     def _reconcile(self, child: Child, job: J, job_report: JobReport, now: float) -> None:
         job_id = job.spec.id
@@ -289,9 +290,9 @@ class Parent(ABC, Generic[J]):
 
 
 def _complete_report(report: Report, previous: Report) -> list[str]:
-    """Move the unchanged job reports from `previous` to `report`, and return the IDs of the other jobs."""
+    """Move the unchanged job reports from `previous` to `report`, and return the IDs that `report` listed."""
     if report.capacity is not None:
-        return [*report.job_reports, *previous.job_reports]
+        return list(report.job_reports)
     changed, report.job_reports = report.job_reports, previous.job_reports
     report.job_reports.update(changed)
     for job_id in report.removed_job_ids:

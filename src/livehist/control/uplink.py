@@ -12,7 +12,7 @@ MAX_UNACKNOWLEDGED_EVENTS = 1000
 
 
 class Uplink:
-    """Numbers reports, filters stale directives, and repeats each change until it is acknowledged."""
+    """Reduces reports to their changes, filters stale directives, and sends a snapshot after any loss."""
 
     def __init__(self, name: str, address: str, incarnation: str, capacity: Capacity) -> None:
         self.name = name
@@ -21,12 +21,12 @@ class Uplink:
         self.lease_deadline = -math.inf
         self.last_received_at = -math.inf
         self.reported_at = -math.inf
+        self.needs_snapshot = True
         self._address = address
         self._incarnation = incarnation
         self._capacity = capacity
-        self._snapshot_sequence = 1  # Reports are snapshots until this one is acknowledged.
+        self._is_synchronized = False  # No directive has been missed since the last one that answered a snapshot.
         self._job_reports: dict[str, JobReport] = {}
-        self._change_sequences: dict[str, int] = {}  # By job ID: the first report with its unacknowledged change.
         self._sequence = 0
         self._acknowledged_sequence = 0
         self._directive_sequence = 0
@@ -35,7 +35,7 @@ class Uplink:
 
     def set_capacity(self, capacity: Capacity) -> None:
         self._capacity = capacity
-        self._snapshot_sequence = self._sequence + 1
+        self.needs_snapshot = True
 
     def add_events(self, events: JobEvents) -> None:
         if events.job_id not in self._new_events:
@@ -51,16 +51,17 @@ class Uplink:
         """
         self._sequence += 1
         self.reported_at = now
-        for job_id in sorted(self._job_reports.keys() - other_job_ids - job_reports.keys()):
+        is_snapshot, self.needs_snapshot = self.needs_snapshot, False
+        removed_job_ids = sorted(self._job_reports.keys() - other_job_ids - job_reports.keys())
+        for job_id in removed_job_ids:
             del self._job_reports[job_id]
-            self._change_sequences[job_id] = self._sequence
-        for job_id, job_report in job_reports.items():
-            if job_report != self._job_reports.get(job_id):
-                self._job_reports[job_id], self._change_sequences[job_id] = job_report, self._sequence
-        for job_id in sorted(self._new_events.keys() - other_job_ids):
-            self._sent_events.append(replace(self._new_events.pop(job_id), sequence=self._sequence))
-        is_snapshot = self._acknowledged_sequence < self._snapshot_sequence
-        job_ids = self._job_reports.keys() if is_snapshot else self._change_sequences.keys()
+        changed = {job_id: item for job_id, item in job_reports.items() if item != self._job_reports.get(job_id)}
+        self._job_reports.update(changed)
+        new_events = [
+            replace(self._new_events.pop(job_id), sequence=self._sequence)
+            for job_id in sorted(self._new_events.keys() - other_job_ids)
+        ]
+        self._sent_events.extend(new_events)
         return Report(
             name=self.name,
             address=self._address,
@@ -69,9 +70,9 @@ class Uplink:
             sent_at=now,
             parent_incarnation=self.parent_incarnation,
             acknowledged_sequence=self._directive_sequence,
-            job_reports={job_id: self._job_reports[job_id] for job_id in job_ids if job_id in self._job_reports},
-            removed_job_ids=[job_id for job_id in job_ids if job_id not in self._job_reports],
-            job_events=list(self._sent_events),
+            job_reports=dict(self._job_reports) if is_snapshot else changed,
+            removed_job_ids=removed_job_ids,
+            job_events=list(self._sent_events) if is_snapshot else new_events,
             busy_slot_count=busy_slot_count,
             capacity=self._capacity if is_snapshot else None,
         )
@@ -84,19 +85,19 @@ class Uplink:
             is_newer = directive.acknowledged_sequence > self._acknowledged_sequence
         if not is_newer or directive.child_incarnation != self._incarnation:
             return False
-        if directive.needs_capacity or directive.incarnation != self.parent_incarnation:
-            self.set_capacity(self._capacity)
+        is_new_parent = directive.needs_capacity or directive.incarnation != self.parent_incarnation
+        if is_new_parent:
             self._sent_events.clear()  # They may have been applied, and a failure must not count twice.
+        if is_new_parent or directive.base_sequence > self._directive_sequence:
+            self.needs_snapshot, self._is_synchronized = True, False
+        if directive.base_sequence == 0 and not directive.needs_capacity:
+            self._is_synchronized = True
+        if self._is_synchronized or directive.lease_deadline < self.lease_deadline:
+            self.lease_deadline = directive.lease_deadline
         self.parent_address, self.parent_incarnation = directive.address, directive.incarnation
-        self.lease_deadline = directive.lease_deadline
         self.last_received_at = now
         self._directive_sequence = directive.sequence
         self._acknowledged_sequence = max(self._acknowledged_sequence, directive.acknowledged_sequence)
         while self._sent_events and self._sent_events[0].sequence <= directive.acknowledged_sequence:
             self._sent_events.popleft()
-        self._change_sequences = {
-            job_id: sequence
-            for job_id, sequence in self._change_sequences.items()
-            if sequence > directive.acknowledged_sequence
-        }
         return True

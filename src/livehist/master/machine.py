@@ -108,7 +108,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._unheard_sites.discard(child.name)
         for events in job_events:
             self._apply_events(self.jobs[events.job_id], child, events, now)
-        for job in [self.jobs[job_id] for job_id in child.updates if job_id in self.jobs]:
+        for job in [self.jobs[job_id] for job_id in child.dirty_job_ids if job_id in self.jobs]:
             self._update_progress(job, child, now)
             self._grant_chunks(job, now)
 

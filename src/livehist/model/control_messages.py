@@ -1,8 +1,9 @@
 """The control protocol between a parent and a child: master and sub-master, or sub-master and worker.
 
 A `Report` is heartbeat, pull and claim in one, and a `Directive` answers it. Each lists the jobs that have changed
-since the last message that the peer acknowledged. Both are numbered, and a receiver ignores any that is older than one
-it has seen, so duplication and reordering become loss, which the next exchange repairs.
+since the previous one. Both are numbered, and a receiver ignores any that is older than one it has seen, so duplication
+and reordering become loss. A loss in either direction is repaired by a snapshot: a report and its directive that list
+every job.
 """
 
 from msgspec import Struct, field
@@ -155,6 +156,10 @@ class JobDirective(Struct, omit_defaults=True):
 class Directive(Message):
     """`lease_deadline` is on the child's clock.
 
+    A child that has not applied directive `base_sequence` sends a snapshot, and does not extend its lease until the
+    answer, since it may have missed a revocation. `base_sequence` is 0 in that answer, and `sequence` if the parent has
+    missed a report.
+
     A directive with `needs_capacity` is the handshake for a child that is not attached. It has the parent's numeric
     `profile`, and the child acknowledges it only if its own matches.
     """
@@ -167,6 +172,7 @@ class Directive(Message):
     lease_deadline: float
     job_directives: dict[str, JobDirective] = {}
     ended_job_ids: list[str] = []
+    base_sequence: int = 0
     needs_capacity: bool = False
     profile: dict[str, str] | None = None
 

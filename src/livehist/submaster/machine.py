@@ -95,10 +95,9 @@ class SubmasterMachine:
                 metrics.record_delivery(len(content), is_accepted)
 
     def receive_directive(self, directive: Directive, now: float) -> None:
-        is_new_leader = directive.incarnation != self.uplink.parent_incarnation
         if not self.uplink.accept_directive(directive, now):
             return
-        if is_new_leader or directive.needs_capacity:
+        if self.uplink.needs_snapshot:
             self._unreported_job_ids = dict.fromkeys(self._outboxes)
         for job_id in directive.ended_job_ids:
             self.packetizer.end_job(job_id)
@@ -108,13 +107,13 @@ class SubmasterMachine:
         for job_id, job_directive in directive.job_directives.items():
             self._apply_job_directive(job_id, job_directive)
         # The lease is renewed only now that the saved chunks are gone.
-        self.packetizer.lease_deadline = directive.lease_deadline
+        self.packetizer.lease_deadline = self.uplink.lease_deadline
         for job_id, job_directive in directive.job_directives.items():
             if job_directive.job is not None:
                 self._get_outbox(job_id)
                 self._report_job(job_id)
             self.packetizer.apply_job_directive(job_id, job_directive, now)
-        self._is_report_due |= directive.needs_capacity
+        self._is_report_due |= self.uplink.needs_snapshot
 
     def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
         if not self.packetizer.accept_delivery(job_id, sender, partial.coverage):

@@ -56,7 +56,7 @@ class WorkerMachine:
         if not self.uplink.accept_directive(directive, now):
             return
         self._attach_deadline = now + SILENCE_TIMEOUT_SECONDS
-        self._is_report_due |= directive.needs_capacity
+        self._is_report_due |= self.uplink.needs_snapshot
         for job_id in directive.ended_job_ids:
             self.outputs.end_job(job_id)
             if queue := self._queues.get(job_id):
