@@ -4,7 +4,7 @@
 CHUNK_OVERHEAD_EVENTS = 5_000
 DEFAULT_SECONDS_PER_WEIGHT = 2.5e-7  # A scan of a few columns. An underestimate is corrected after one run.
 DEFAULT_STARTUP_SECONDS = 0.05
-TRANSFER_SECONDS_PER_BYTE = 2e-8  # The CPU time at each end of a transfer, and one job's part of a link.
+TRANSFER_SECONDS_PER_BYTE = 1.5e-8  # The CPU time at each end of a transfer, and one job's part of a link.
 SAMPLE_COUNT = 32
 SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
 GRACE_SECONDS = 0.5  # plus this.
@@ -14,6 +14,7 @@ SLOW_ROOT_RETRY_SECONDS = 60.0
 # Order. Virtual time and priority are in seconds of all slots of a node.
 MAX_PRIORITY_SECONDS = 4.0
 HALF_PRIORITY_SECONDS = 0.3  # A job that needs the whole cluster for this long has half of the maximum priority.
+UNCROWDED_USER_COUNT = 6  # With more active users, a job must be proportionally shorter for the same priority.
 MAX_LAG_SECONDS = 1.0
 PREEMPTION_LEAD_SECONDS = 0.25
 

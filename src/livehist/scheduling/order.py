@@ -20,11 +20,12 @@ M = TypeVar(
 )
 
 
-def compute_priority(cluster_seconds: float) -> float:
+def compute_priority(cluster_seconds: float, user_count: int) -> float:
     """Return the priority of a job that has used, or is expected to use, all slots for `cluster_seconds`.
 
     It is rounded, because every change is sent to all nodes that run the job.
     """
+    cluster_seconds *= max(1.0, user_count / constants.UNCROWDED_USER_COUNT)
     priority = constants.MAX_PRIORITY_SECONDS / (1 + cluster_seconds / constants.HALF_PRIORITY_SECONDS)
     return math.ceil(10 * priority) / 10
 

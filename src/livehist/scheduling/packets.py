@@ -49,7 +49,10 @@ class PacketScheduler(Generic[J]):
         if chunk_count := len(job.compute_unfinished(worker.name)):
             seconds = job.table.sum_weights(job.compute_queued(worker.name)) * job.estimator.estimate_rate(worker.name)
             seconds += job.get_backlog(worker.name).started_seconds
-            seconds = min(seconds, constants.PACKET_SECONDS * min(chunk_count, worker.slot_count))
+            # The lower bounds limit the number of jobs at a worker, whatever their estimates.
+            min_seconds = constants.RUN_SECONDS / (2 if job.estimator.estimate.is_measured else 1)
+            slot_count = min(chunk_count, worker.slot_count)
+            seconds = min(max(seconds, min_seconds * slot_count), constants.PACKET_SECONDS * slot_count)
             unfinished[job] = _Unfinished(chunk_count, seconds)
         if seconds != charged_seconds:
             self.order.charge_job(job, (seconds - charged_seconds) / max(1, site_slot_count))
@@ -73,14 +76,14 @@ class PacketScheduler(Generic[J]):
                 offers.remove(job)
 
     def _would_start_soon(self, job: J, worker: Child) -> bool:
-        """A job does not wait for longer ones while its user lags, or for those that are far behind it in the order.
+        """A job does not wait for much longer ones while its user lags, or for those far behind it in the order.
 
         That distance grows with the number of users or own jobs at `worker`, since suspended runs occupy memory.
         """
         unfinished, margin = self._unfinished[worker.name], constants.PREEMPTION_LEAD_SECONDS
         rivals = {other if other.spec.user == job.spec.user else other.spec.user for other in unfinished} - {job}
         min_lead = margin * max(1.0, len(rivals) / worker.slot_count)
-        min_priority = job.priority - margin if self.order.get_lag(job) > margin else 0.0
+        min_priority = job.priority - constants.MAX_LAG_SECONDS if self.order.get_lag(job) > margin else 0.0
         ahead = [
             item
             for other, item in unfinished.items()

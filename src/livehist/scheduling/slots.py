@@ -147,9 +147,15 @@ class SlotScheduler:
             return True
         active_queues = {run.queue for run in self.active_runs}
         *_, last = filter(active_queues.__contains__, self._order)
-        if should_preempt := self._order.compute_lead(queue, last) > constants.PREEMPTION_LEAD_SECONDS:
-            self._suspend_run(next(run for run in reversed(self.active_runs) if run.queue is last))
-        return should_preempt
+        if self._order.compute_lead(queue, last) <= constants.PREEMPTION_LEAD_SECONDS:
+            return False
+        # A suspended run occupies memory, so a job of similar length waits for a run that ends on time.
+        is_shorter = queue.priority > last.priority + constants.PREEMPTION_LEAD_SECONDS
+        for run in reversed(last.runs):
+            if not run.is_suspended and (is_shorter or run.active_seconds > last.estimator.packet_seconds):
+                self._suspend_run(run)
+                return True
+        return False
 
     def _suspend_run(self, run: Run) -> None:
         run.is_suspended = True
