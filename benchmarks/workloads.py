@@ -96,3 +96,12 @@ class HeavyAnalysis:
         if self.has_large_result:
             outputs["variations"] = fill_weight_variations(events)
         return outputs
+
+
+def fill_many_plots(events):
+    """Return 2,000 dense histograms of 60 variations each: 200 MB."""
+    variations = ["nominal", *(f"variation_{index}" for index in range(59))]
+    histogram = hist.Hist.new.Reg(100, 0, 100, name="met").StrCat(variations, name="variation").Weight()
+    for variation in variations:
+        histogram.fill(events.MET_pt, variation, weight=events.genWeight)
+    return {f"met_{index}": histogram for index in range(2000)}

@@ -44,3 +44,26 @@ The description is now larger than the slices. Omitting it when unchanged is the
   rotate, and log axes have one tick per decade.
 - `livehist run` closes the server as soon as the query ends, which raced with the delivery of the final view. The
   server now sends each page the latest view before it exits.
+
+## From uPlot to scenes
+
+Talks need vector files of exactly what is on the screen, and uPlot paints only a canvas. It also supplied little of what the plots
+draw: errors, stacks, maps and category axes were already our code, and its linear ticks gave "0 0 0" near 0.0005.
+
+| Option | Outcome |
+| --- | --- |
+| Keep uPlot, and draw exported files again with matplotlib | Not built: two layouts of every feature, which would drift apart |
+| Draw SVG in Python only | Not built: zoom and toggles would need a kernel, and the page's policy forbids parsing markup |
+| A PDF library in the browser | Not built: its standard fonts lack the Greek letters of axis labels |
+| A list of paths, texts and images | Chosen. The screen, SVG and PNG are one rendering; matplotlib replays the same list for PDF. |
+
+Maps are painted at the screen's resolution, so their cost does not depend on their bins.
+
+A notebook that is executed without a browser has no scene, so its stored image is drawn by matplotlib from the same messages. It is a
+second output, since JupyterLab does not fall back to an image in the widget's own output. The live widget hides it with one style rule.
+
+## Stop while a cell runs
+
+JupyterLab 4.7 sends comm messages to the kernel's main shell by default, where they wait for the running cell. Moving the widget's
+own comm to a subshell did nothing: ipykernel 7.4 routes a comm's messages to the shell that last sent on it, which our updates make
+the main shell. A second comm, on which the kernel never sends, works.

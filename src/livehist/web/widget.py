@@ -8,6 +8,7 @@ import urllib.parse
 from typing import Any
 
 import anywidget
+import comm
 import traitlets
 from IPython.core.getipython import get_ipython
 from IPython.display import DisplayHandle, display
@@ -30,7 +31,7 @@ class QueryWidget(anywidget.AnyWidget):
     _esm = bundle_script("widget_entry.js")
     _css = read_asset("style.css")
     query_id = traitlets.Unicode().tag(sync=True)
-    image_class = traitlets.Unicode().tag(sync=True)
+    widget_id = traitlets.Unicode().tag(sync=True)
     settings = traitlets.Unicode().tag(sync=True)
     catalog = traitlets.Unicode('{"plots": [], "note": ""}').tag(sync=True)
     view = traitlets.Unicode().tag(sync=True)
@@ -50,8 +51,9 @@ class QueryWidget(anywidget.AnyWidget):
         self._is_live = True
         self._shell = get_ipython()
         settings = urllib.parse.quote(json.dumps({"compare": compare.id} if compare else {}))
-        super().__init__(query_id=query.id, image_class=f"livehist-{self._image_output.display_id}", settings=settings)
-        self.on_msg(self._handle_command)
+        super().__init__(widget_id=f"livehist-{self._image_output.display_id}", query_id=query.id, settings=settings)
+        self.on_msg(lambda widget, text, buffers: self._feed.handle_command(text))
+        comm.get_comm_manager().register_target(self.widget_id, self._accept_command_comm)
         self._feed.start()
         query.client.call_before_close(self._detach)
         if self._shell is not None:
@@ -73,8 +75,8 @@ class QueryWidget(anywidget.AnyWidget):
         with self._image_lock:
             self._image_output.display(self._image_bundle, raw=True)
 
-    def _handle_command(self, widget: Any, text: str, buffers: Any) -> None:
-        self._feed.handle_command(text)
+    def _accept_command_comm(self, command_comm: Any, _: Any) -> None:
+        command_comm.on_msg(lambda message: self._feed.handle_command(message["content"]["data"]["text"]))
 
     def _publish_message(self, topic: Topic, text: str) -> None:
         if self.has_trait(topic):
@@ -113,7 +115,8 @@ class QueryWidget(anywidget.AnyWidget):
             if key == self._image_key:
                 return
             png, text = base64.b64encode(encode_image(json.loads(self.catalog), view)).decode(), describe_view(view)
-            markup = f'<img class="{self.image_class}" alt="{html.escape(text)}" src="data:image/png;base64,{png}">'
+            source = f"data:image/png;base64,{png}"
+            markup = f'<img class="{self.widget_id}" alt="{html.escape(text)}" src="{source}">'
             self._image_key, self._image_bundle = key, {"text/html": markup, "image/png": png, "text/plain": text}
             self._image_output.update(self._image_bundle, raw=True)
 

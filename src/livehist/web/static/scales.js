@@ -55,7 +55,7 @@ function listTickValues([lower, upper], isLog, maxCount) {
 /** Return at most about `maxCount` [value, label] pairs. */
 export function listTicks({ domain, isLog, categories }, maxCount) {
   if (!categories) {
-    const values = listTickValues(domain, isLog, Math.max(3, maxCount));
+    const values = listTickValues(domain, isLog, Math.max(5, maxCount));
     return formatTicks(values).map((label, index) => [values[index], label]);
   }
   const step = Math.ceil((domain[1] - domain[0]) / maxCount);

@@ -6,7 +6,7 @@ import { assignMarks, buildLayers, selectContents } from "./layers.js";
 import { computeExtent, findBin, getEdges, getFullDomain } from "./scales.js";
 import { TEXT_COLOR, createPath, listCorners } from "./scene.js";
 
-const MAX_RATIO_DEVIATION = 1.5;
+const RATIO_OUTLIER_FRACTION = 0.05;
 const STYLE_BY_MARK = {
   area: (color) => ({ fill: color }),
   band: (color) => ({ fill: color, opacity: 0.22 }),
@@ -90,10 +90,12 @@ function computeValueDomain(layers, indexes, { isLog, isProfile }) {
   return [lower && lower - margin, upper && upper + margin];
 }
 
+/** The most extreme ratios, which usually come from nearly empty bins, may lie outside the domain. */
 function computeRatioDomain(layers, indexes) {
-  const [lower, upper] = computeExtent([0.95, 1.05, ...listValues(layers, indexes, 0)]);
-  const deviation = 1.15 * Math.min(MAX_RATIO_DEVIATION, Math.max(1 - lower, upper - 1));
-  return [Math.max(0, 1 - deviation), 1 + deviation];
+  const ratios = Float64Array.from(listValues(layers.slice(1), indexes, 0).filter(Number.isFinite)).sort();
+  const outlierCount = Math.floor(RATIO_OUTLIER_FRACTION * ratios.length);
+  const [lower, upper] = computeExtent([0.95, 1.05, ratios[outlierCount], ratios.at(-1 - outlierCount)]);
+  return [lower - 0.2 * (upper - lower), upper + 0.2 * (upper - lower)];
 }
 
 function describeFlow(allSeries) {

@@ -6,12 +6,31 @@ import { Settings } from "./settings.js";
 
 const HEARTBEAT_TIMEOUT_MS = 4000;
 
+/**
+ * Where the kernel has subshells, commands get a comm on one, which handles them while a cell runs. The widget's own
+ * comm cannot do that: ipykernel delivers its messages to the shell that last sent on it.
+ */
+async function openCommandChannel(model) {
+  const kernel = model.widget_manager?.kernel;
+  if (!kernel?.supportsSubshells) return { send: ({ text }) => model.send(text), close() {} };
+  const comm = Object.assign(kernel.createComm(model.get("widget_id")), { commsOverSubshells: "perComm" });
+  await comm.subshellStarted;
+  comm.open({});
+  return comm;
+}
+
 function render({ model, el: root }) {
+  const pendingChannel = openCommandChannel(model);
+  const useChannel = (action) => pendingChannel.then(action).catch(console.warn);
   const settings = new Settings(model.get("settings"), (text) => {
     model.set("settings", text);
     model.save_changes();
   });
-  const page = new QueryPage(root, (command) => model.send(JSON.stringify(command)), settings);
+  const page = new QueryPage(
+    root,
+    (command) => useChannel((channel) => channel.send({ text: JSON.stringify(command) })),
+    settings,
+  );
   for (const topic of ["error", "catalog", "view", "overlay", "queries", "diagnostics"]) {
     const deliverMessage = () => model.get(topic) && page.receive(topic, JSON.parse(model.get(topic)));
     model.on(`change:${topic}`, deliverMessage);
@@ -26,10 +45,11 @@ function render({ model, el: root }) {
     page.receive(topic, JSON.parse(message));
   });
   // The image in the cell's next output is for readers who cannot run the widget.
-  root.append(createElement("style", {}, `.${CSS.escape(model.get("image_class"))} { display: none; }`));
+  root.append(createElement("style", {}, `.${CSS.escape(model.get("widget_id"))} { display: none !important; }`));
   return () => {
     clearTimeout(timer);
     page.destroy();
+    useChannel((channel) => channel.close());
   };
 }
 

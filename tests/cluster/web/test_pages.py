@@ -1,95 +1,21 @@
-"""The live pages in Chromium, and the widget in a Jupyter kernel, against a real cluster."""
+"""The live pages in Chromium, against a real cluster."""
 
 import json
+import os
 import re
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 
 import pytest
-from jupyter_client.kernelspec import KernelSpecManager
-from jupyter_client.manager import KernelManager
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 import livehist
-from livehist.testing.generator import write_file
 from livehist.web.query_feed import QueryFeed
 from livehist.web.server import WebServer
-from tests.cluster.web_analyses import MARKUP, fill_histograms, fill_many_histograms, raise_markup_error
-
-EVENT_COUNT = 4000
-CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
-FIRST_SERIES_COLOR = "#3f90da"
-
-expect.set_options(timeout=60_000)
-
-
-@pytest.fixture(scope="module")
-def roots(tmp_path_factory):
-    return {site: tmp_path_factory.mktemp(site) for site in ("cern", "fnal")}
-
-
-@pytest.fixture(scope="module")
-def cluster(roots):
-    settings = {"master": {"memory_limit_bytes": 1}}  # Admits one query at a time.
-    with livehist.LocalCluster(roots, workers_per_site=1, wan_rtt_ms=0, node_settings=settings) as cluster:
-        yield cluster
-
-
-def register_dataset(client, roots, name, seed):
-    for index, root in enumerate(roots.values()):
-        write_file(root / name / f"{index}.root", seed=seed, file_index=index, event_count=EVENT_COUNT)
-    client.register_dataset(name, f"{name}/*.root")
-
-
-@pytest.fixture(scope="module")
-def client(cluster, roots):
-    client = cluster.connect()
-    for seed, name in enumerate(["data", "dy"]):
-        register_dataset(client, roots, name, seed)
-    return client
-
-
-@pytest.fixture(scope="module")
-def server(client):
-    with WebServer(client) as server:
-        yield server
-
-
-@pytest.fixture(scope="module")
-def browser(require_program):
-    executable_path = require_program("chromium")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable_path, args=CHROMIUM_ARGUMENTS)
-
-
-@pytest.fixture
-def page(browser):
-    """A page that fails its test on a script error or a violation of the content security policy."""
-    errors = []
-    with browser.new_context(viewport={"width": 1500, "height": 900}) as context:
-        page = context.new_page()
-        page.on("pageerror", lambda error: errors.append(error))
-        page.add_init_script("addEventListener('securitypolicyviolation', (event) => reportError(event.blockedURI))")
-        yield page
-    assert errors == []
-
-
-@pytest.fixture
-def slow_query(client):
-    query = client.submit(fill_histograms, {"dy": {"delay_seconds": 0.2}}, chunk_size=2, name="slow")
-    yield query
-    if not query.get_info().status.is_final:
-        query.cancel()
-
-
-def get_card(page, title):
-    return page.get_by_role("region", name=title, exact=True)
-
-
-def check_central_bin(card, expected_text):
-    expect(card).to_have_attribute("aria-busy", "false")
-    card.locator(".lh-pointer-area").hover()
-    expect(card.locator(".lh-readout")).to_contain_text(expected_text)
+from tests.cluster.web.analyses import MARKUP, fill_histograms, fill_many_histograms, raise_markup_error
+from tests.cluster.web.pages import EVENT_COUNT, FIRST_SERIES_COLOR, check_central_bin, get_card, register_dataset
 
 
 def test_datasets_are_stacked_overlaid_and_scaled(client, server, page):
@@ -155,7 +81,7 @@ def test_partition_is_shown_as_a_stall_and_stop_keeps_the_result(cluster, server
     finally:
         cluster.heal_network()
     expect(page.get_by_text("Updates have stalled")).to_be_hidden()
-    page.get_by_role("button", name="Stop").click()
+    page.get_by_role("button", name="Stop", exact=True).click()
     expect(page.locator(".lh-badge")).to_have_text("stopped")
     result = slow_query.result()
     expect(page.locator(".lh-statistics")).to_contain_text(f"{result.event_count:,} of 8,000")
@@ -225,37 +151,62 @@ def test_request_without_the_token_is_refused(server, path):
         opener.open(f"{server.get_url().rsplit('/', 2)[0]}/{path}")
 
 
-@pytest.fixture
-def kernel(tmp_path, monkeypatch):
-    monkeypatch.setenv("IPYTHONDIR", str(tmp_path))
-    specifications = KernelSpecManager(kernel_dirs=[])  # Leaves only the kernel of this interpreter.
-    manager = KernelManager(kernel_spec_manager=specifications, connection_file=str(tmp_path / "kernel.json"))
-    manager.start_kernel()
-    kernel = manager.client()
-    try:
-        kernel.start_channels()
-        kernel.wait_for_ready(timeout=60)
-        yield kernel
-    finally:
-        kernel.stop_channels()
-        manager.shutdown_kernel(now=True)
+def test_unreadable_range_is_shown_while_the_query_waits(client, roots, server, page):
+    register_dataset(client, roots, "waiting", seed=3)
+    (roots["fnal"] / "waiting" / "1.root").unlink()
+    query = client.submit(fill_histograms, "waiting", unavailable_timeout=600)
+    page.goto(server.get_url(query.id))
+    expect(page.get_by_text("4,000 events cannot be read")).to_be_visible()
+    expect(page.get_by_role("cell", name="waiting/1.root", exact=True)).to_be_visible()
+    expect(page.locator(".lh-statistics")).to_contain_text("Time left\N{EN DASH}")
+    expect(get_card(page, "met / waiting")).to_be_visible()
+    query.cancel()
+    expect(page.get_by_text("it has no result")).to_be_visible()
+    expect(get_card(page, "met / waiting")).to_have_count(0)
 
 
-def receive_widget_view(kernel, is_expected):
-    """Return the comm ID and the first update of the `view` trait that satisfies `is_expected`."""
-    while True:
-        message = kernel.get_iopub_msg(timeout=60)
-        assert message["msg_type"] != "error", message["content"]
-        text = message["content"].get("data", {}).get("state", {}).get("view")
-        if text and is_expected(view := json.loads(text)):
-            return message["content"]["comm_id"], view
+def test_cluster_page_keeps_its_focus_and_reports_lost_nodes(roots, page):
+    with livehist.LocalCluster({"cern": roots["cern"]}) as cluster, WebServer(client := cluster.connect()) as server:
+        register_dataset(client, {"cern": roots["cern"]}, "listed", seed=4)
+        client.submit(fill_histograms, "listed", name="other").result()
+        query = client.submit(fill_histograms, {"listed": {"delay_seconds": 0.2}}, chunk_size=4, name="x" * 200)
+        page.goto(server.get_url())
+        (card := get_card(page, "Running and queued queries")).get_by_role("link").focus()
+        expect(card).not_to_have_text(card.text_content())
+        expect(card.get_by_role("link")).to_be_focused()
+        expect(card.get_by_role("columnheader", name="Covered")).to_be_in_viewport(ratio=1)
+        page.get_by_label("Filter queries").fill(f"listed analyses.py {query.id}")
+        expect(page.locator("td a")).to_have_text(["x" * 200])
+        cluster.kill_node(next(node.name for node in cluster.nodes if node.role == "worker"))
+        expect(get_card(page, "Workers").locator(".lh-unreachable")).to_have_count(1)
+        cluster.kill_node(next(node.name for node in cluster.nodes if node.role == "master"))
+        expect(page.get_by_text("The cluster has not answered")).to_be_visible()
+        expect(page.locator(".lh-reachable")).to_have_count(0)
 
 
-def test_widget_updates_in_a_kernel_and_stops_the_query(cluster, slow_query, kernel):
-    kernel.execute(f"import livehist; client = livehist.connect({cluster.url!r}, {cluster.token!r})")
-    kernel.execute(f"livehist.show(client.get_query({slow_query.id!r}))")
-    comm_id, _ = receive_widget_view(kernel, lambda view: view["slices"])
-    data = {"method": "custom", "content": json.dumps({"type": "control", "action": "stop"})}
-    kernel.shell_channel.send(kernel.session.msg("comm_msg", {"comm_id": comm_id, "data": data}))
-    _, view = receive_widget_view(kernel, lambda view: view["summary"]["status"] == "stopped")
-    assert view["slices"][0]["series"][0]["values"] == slow_query.result().outputs["met"]["dy"].values().tolist()
+def test_result_stays_viewable_after_the_server_exits(client, page):
+    query = client.submit(fill_many_histograms, "dy")
+    with WebServer(client) as server:
+        page.goto(server.get_url(query.id))
+        expect(page.locator(".lh-badge")).to_have_text("complete")
+    get_card(page, "met_39").scroll_into_view_if_needed()
+    check_central_bin(get_card(page, "met_39"), f"{query.result().outputs['met_39'][2]:g}")
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download ranges").click()
+    assert json.loads(download.value.path().read_text())["event_count"] == 2 * EVENT_COUNT
+
+
+def test_command_serves_the_page_until_it_is_closed(cluster, page, slow_query):
+    environment = os.environ | {"LIVEHIST_URL": cluster.url, "LIVEHIST_TOKEN": cluster.token}
+    command = [sys.executable, "-um", "livehist", "query", "attach", slow_query.id]
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            page.goto(next(line.split()[-1] for line in process.stdout if line.startswith("Live plots")))
+            expect(card := get_card(page, "met / dy")).to_be_visible()
+            page.get_by_role("button", name="Stop", exact=True).click()
+            assert any(line.startswith("Serving the plots") for line in process.stdout)
+            page.reload()
+            check_central_bin(card, "[40, 60)")
+        finally:
+            page.close()
+        assert process.wait(60) == 0

@@ -1,0 +1,97 @@
+"""The widget in JupyterLab, and notebooks that are read without their kernel."""
+
+import base64
+import io
+import json
+import subprocess
+import sys
+import time
+
+import matplotlib.image
+import nbclient
+import nbformat
+import pytest
+from playwright.sync_api import expect
+
+from tests.cluster.web.pages import check_central_bin, get_card
+
+
+@pytest.fixture
+def build_notebook(cluster, tmp_path, monkeypatch, pytestconfig):
+    for name in ("IPYTHONDIR", "JUPYTER_CONFIG_DIR", "JUPYTER_DATA_DIR", "JUPYTER_RUNTIME_DIR"):
+        monkeypatch.setenv(name, str(tmp_path / name))
+    monkeypatch.setenv("PYTHONPATH", str(pytestconfig.rootpath))
+    first_source = (
+        "import livehist\nfrom tests.cluster.web.analyses import fill_histograms\n"
+        f"client = livehist.connect({cluster.url!r}, {cluster.token!r})\nclient"
+    )
+
+    def build_notebook(*sources):
+        cells = list(map(nbformat.v4.new_code_cell, [first_source, *sources]))
+        return nbformat.v4.new_notebook(cells=cells, metadata={"kernelspec": {"name": "python3", "display_name": ""}})
+
+    return build_notebook
+
+
+@pytest.fixture
+def open_notebook(build_notebook, tmp_path, page):
+    options = ["--allow-root", "--no-browser", "--ip=127.0.0.1", "--port=0", "--LabApp.expose_app_in_browser=True"]
+    options += ["--LabApp.news_url=None", "--LabApp.check_for_updates_class=jupyterlab.NeverCheckForUpdate"]
+    options += ["--LabApp.extension_manager=readonly"]
+
+    def open_notebook(*sources):
+        nbformat.write(build_notebook(*sources), tmp_path / "analysis.ipynb")
+        while not list(tmp_path.glob("JUPYTER_RUNTIME_DIR/jpserver-*-open.html")):
+            assert process.poll() is None
+            time.sleep(0.1)
+        server = json.loads(next(tmp_path.glob("JUPYTER_RUNTIME_DIR/jpserver-*.json")).read_text())
+        page.goto(f"{server['url']}lab/tree/analysis.ipynb?token={server['token']}")
+        expect(page.get_by_text("| Idle")).to_be_visible()
+        run_command(page, "notebook:run-all-cells")
+
+    with subprocess.Popen([sys.executable, "-m", "jupyterlab", *options], cwd=tmp_path) as process:
+        yield open_notebook
+        process.terminate()
+
+
+def run_command(page, name):
+    page.evaluate("(name) => { jupyterapp.commands.execute(name); }", name)
+
+
+def test_executed_notebook_has_an_image_of_the_result_and_informative_displays(client, build_notebook):
+    sources = ["query = client.submit(fill_histograms, ['data', 'dy'])\nlivehist.show(query)", "query.result()"]
+    notebook = nbclient.execute(build_notebook(*sources, "query", "client.get_dataset('dy')"))
+    client_data, image_data, *others = (cell.outputs[-1].data for cell in notebook.cells)
+    assert "complete: 16,000 of 16,000 events" in image_data["text/plain"]
+    assert matplotlib.image.imread(io.BytesIO(base64.b64decode(image_data["image/png"]))).shape[0] > 600
+    assert "Slots at cern" in client_data["text/html"]
+    for data, expected_text in zip(others, ["&lt;b id=", "16,000 of 16,000", "8,000"], strict=True):
+        assert expected_text in data["text/html"]
+
+
+def test_widget_is_live_and_stops_the_query_while_a_cell_runs(slow_query, open_notebook, page):
+    source = f"query = client.get_query({slow_query.id!r})\nlivehist.show(query)"
+    open_notebook(source, "\n" * 150, "print('waiting'.upper())\nprint(query.result().status.upper())")
+    expect(page.get_by_text("WAITING", exact=True)).to_be_attached()
+    page.evaluate("() => jupyterapp.shell.currentWidget.content.scrollToItem(1, 'start')")
+    check_central_bin(get_card(page, "met / dy"), "[40, 60)")
+    expect(page.locator(".lh-statistics")).not_to_have_text(page.locator(".lh-statistics").text_content())
+    page.get_by_role("button", name="Stop", exact=True).click()
+    expect(page.locator(".lh-badge")).to_have_text("stopped")
+    expect(page.locator("img[class^=livehist]")).to_be_attached()
+    expect(page.locator("img[class^=livehist]")).to_be_hidden()
+
+
+def test_widget_offers_to_stop_earlier_runs_and_reports_a_kernel_restart(client, slow_query, open_notebook, page):
+    open_notebook(
+        "livehist.show(client.submit(fill_histograms, {'dy': {'delay_seconds': 1}}, chunk_size=2, name='slow'))"
+    )
+    expect(page.get_by_text("Earlier runs of this analysis")).to_contain_text(slow_query.id)
+    page.get_by_role("button", name="Stop earlier runs").click()
+    assert slow_query.result(timeout=60).status == "stopped"
+    expect(page.locator(".lh-badge")).to_have_text("running")
+    page.evaluate("() => jupyterapp.shell.currentWidget.sessionContext.restartKernel()")
+    query = client.get_query(client.list_queries()[0].id)
+    expect(page.get_by_text("No kernel updates this view")).to_contain_text(query.id)
+    expect(page.get_by_role("button", name="Stop", exact=True)).to_be_hidden()
+    query.cancel()
