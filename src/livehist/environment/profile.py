@@ -86,6 +86,7 @@ def build_profile_environment() -> dict[str, str]:
     environment |= {"PYTHONHASHSEED": "0", "NUMBA_CPU_FEATURES": ""}
     # awkward imports pyarrow, whose allocator would start a thread in the template before it forks.
     environment["JE_ARROW_MALLOC_CONF"] = "background_thread:false"
+    environment["ARROW_DEFAULT_MEMORY_POOL"] = "system"  # It reuses the executor's heap instead of faulting in another.
     if _get_instruction_set() == _X86_64_V3:
         targets = {"NPY_ENABLE_CPU_FEATURES": "X86_V3", "NUMBA_CPU_NAME": _X86_64_V3, "OPENBLAS_CORETYPE": "Haswell"}
     elif _get_instruction_set() == "x86_64":

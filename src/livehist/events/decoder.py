@@ -125,9 +125,9 @@ class RangeDecoder:
             counts = self._decode_flat_baskets(self._schema[counter], boundaries[0], boundaries[-1])
             self._offsets_by_range[key] = baskets.compute_offsets(counts)
         offsets = self._offsets_by_range[key]
-        entry_counts = [boundary - boundaries[0] for boundary in boundaries[1:]]
-        expected_ends = [offsets.item(count) * item_size + count * header_size for count in entry_counts]
-        return offsets if expected_ends == list(itertools.accumulate(keys.data_sizes)) else None
+        entries = np.array(boundaries) - boundaries[0]
+        ends = offsets[entries] * item_size + entries * header_size
+        return offsets if (ends[1:] - ends[:-1]).tolist() == keys.data_sizes else None
 
     def _decode_list_run(self, branch: Branch, run: BlockRun) -> tuple[Offsets, NDArray[Any], bool]:
         """Return the offsets, the values, and whether the offsets are those of the branch's counter."""
@@ -153,6 +153,8 @@ class RangeDecoder:
             return self._share_offsets(collection, lambda: _rebase_offsets(offset_parts[0])), value_parts[0]
 
         def concatenate_offsets() -> Offsets:
+            if len(offset_parts) == 1:
+                return offset_parts[0] - offset_parts[0].item(0)
             return np.concatenate([[0], *map(np.diff, offset_parts)]).cumsum()
 
         values = _concatenate_values(value_parts, stream, branch.item_shape)

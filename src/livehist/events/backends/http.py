@@ -21,8 +21,8 @@ from livehist.events.backends.retries import ThrottledError, TransientError, cal
 from livehist.model.codec import Buffer
 from livehist.model.urls import strip_credentials
 
-MAX_CONNECTION_COUNT = 8
-MAX_GAP_BYTES = 32 << 10
+MAX_CONNECTION_COUNT = 32
+MAX_GAP_BYTES = 128 << 10
 MAX_COALESCED_BYTES = 8 << 20
 
 _READ_SIZE = 1 << 20

@@ -24,6 +24,7 @@ from livehist.model.urls import redact_message, split_parameters, strip_credenti
 # A server's default limits are 1024 segments per vector read and 2 MiB - 16 bytes per segment.
 MAX_SEGMENT_COUNT = 1024
 MAX_SEGMENT_BYTES = 1 << 20
+MAX_CONCURRENT_READ_COUNT = 8
 MAX_CONCURRENT_STAT_COUNT = 16
 
 _NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
@@ -69,7 +70,8 @@ class XrootdFile:
     def __init__(self, url: str) -> None:
         self._url = url
         self._idle_files: list[Any] = []
-        status = call_with_retries(lambda: self._use_file(self._read_status), url)
+        # Without `force`, the client returns the status that came with the response to the open request.
+        status = call_with_retries(lambda: self._use_file(lambda file: _call_server(url, file.stat)), url)
         self.size: int = status.size
         self.stamp = self.full_stamp = _encode_stamp(status)
         self.stamp_valid_from: float = status.modtime + 1.0
@@ -96,18 +98,20 @@ class XrootdFile:
             raise TransientError("the server returned other ranges than those requested")
         return [chunk.buffer for chunk in response.chunks]
 
+    def _read_batch(self, segments: list[ByteRange]) -> list[bytes]:
+        byte_count = sum(size for _, size in segments)
+        operation = functools.partial(self._read_segments, segments, byte_count)
+        return list(call_with_retries(functools.partial(self._use_file, operation), self._url, byte_count))
+
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         segments_by_range = [
             [(offset + start, min(MAX_SEGMENT_BYTES, size - start)) for start in range(0, size, MAX_SEGMENT_BYTES)]
             for offset, size in ranges
         ]
         remaining_segments = itertools.chain.from_iterable(segments_by_range)
-        contents: list[bytes] = []
-        while segments := list(itertools.islice(remaining_segments, MAX_SEGMENT_COUNT)):
-            byte_count = sum(size for _, size in segments)
-            operation = functools.partial(self._read_segments, segments, byte_count)
-            contents += call_with_retries(functools.partial(self._use_file, operation), self._url, byte_count)
-        remaining_contents = iter(contents)
+        batches = iter(lambda: list(itertools.islice(remaining_segments, MAX_SEGMENT_COUNT)), [])
+        with ThreadPoolExecutor(MAX_CONCURRENT_READ_COUNT) as pool:
+            remaining_contents = itertools.chain(*pool.map(self._read_batch, batches))
         return [b"".join(itertools.islice(remaining_contents, len(segments))) for segments in segments_by_range]
 
     def close(self) -> None:

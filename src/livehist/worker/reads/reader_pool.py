@@ -17,6 +17,14 @@ from livehist.system.channel import AsyncChannel
 
 FetchIndex = Callable[[], Awaitable[bytes]]
 
+_READER_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",  # A process that forks must have no other thread.
+    # Otherwise the LZMA dictionary of each basket and the buffers of each call are mapped and faulted in anew.
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+}
+
 
 @dataclass
 class _Reader:
@@ -45,7 +53,7 @@ class ReaderPool:
             with peer:
                 process = subprocess.Popen(
                     [sys.executable, "-P", "-m", "livehist.executor.file_reader"],
-                    env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # A process that forks must have no other thread.
+                    env=os.environ | _READER_ENVIRONMENT,
                     stdin=peer.fileno(),
                     stdout=subprocess.DEVNULL,
                     process_group=0,
