@@ -42,6 +42,7 @@ CLUSTER_COUNTS = [1, 20, 2000]
 STORAGES = ["path", "http-0", "http-40", "root-0", "root-40"]  # The number is the round-trip time in ms.
 NAMES = ["met", "weight", "jet_pt", "jet_eta"]
 UNUSED_COLUMN_COUNT = 4
+FILE_COUNT = 4  # Per query. They are one file, which both readers open anew each time.
 MBIT_PER_SECOND = 10_000
 
 
@@ -98,7 +99,8 @@ def run_servers(*arguments):
 
 async def time_query(pool, file, expected):
     # Another revision gives the file other cache keys.
-    chunks = ChunkPlan({"data": [replace(file, revisions=(*file.revisions, secrets.token_bytes(24)))]}).chunks
+    files = [replace(file, revisions=(*file.revisions, secrets.token_bytes(24))) for _ in range(FILE_COUNT)]
+    chunks = ChunkPlan({str(index): [file] for index, file in enumerate(files)}).chunks
     result = await pool.run_packet(job := build_job(sum_columns), chunks, {})
     pool.end_jobs([job.id])
     assert not result.failures, result.failures
@@ -117,7 +119,7 @@ async def compare_readers(directory, roots, options):
                 file = replace(describe_file(location, name, "Events", root.index_directory), replicas=(root.name,))
                 for _ in range(options.repeats):
                     start_time = time.perf_counter()
-                    expected = read_with_peer(location, file_format)
+                    expected = sum(read_with_peer(location, file_format) for _ in range(FILE_COUNT))
                     peer_seconds = time.perf_counter() - start_time
                     pool._reads.predictor = ColumnPredictor()
                     rows.append([peer_seconds, *[await time_query(pool, file, expected) for _ in range(2)]])
@@ -130,7 +132,7 @@ def main():
     parser.add_argument("--formats", nargs="+", choices=FORMATS, default=FORMATS)
     parser.add_argument("--clusters", nargs="+", type=int, default=CLUSTER_COUNTS, help="per file")
     parser.add_argument("--storages", nargs="+", choices=STORAGES, default=STORAGES)
-    parser.add_argument("--events", type=int, default=2_000_000)
+    parser.add_argument("--events", type=int, default=1_000_000)
     parser.add_argument("--repeats", type=int, default=3, help="each cell has their median and worst seconds")
     options = parser.parse_args()
     configure_allocator()

@@ -22,7 +22,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.worker.reads.prediction import ColumnPredictor
-from livehist.worker.reads.service import ReadService
+from livehist.worker.reads.service import MAX_PREFETCHES_PER_SLOT, ReadService
 from tests.event_files import (
     ENTRY_COUNT,
     build_columns,
@@ -157,6 +157,21 @@ def test_edited_query_prefetches_a_new_file_in_one_call(worker, write_file):
         worker.runner.run(worker.service.prefetch_chunk(build_job("edited"), chunk, SERVERS))
         assert worker.network.call_count == 1
     assert worker.check_columns(chunk.file, "edited") == 0
+
+
+def test_prefetches_beyond_the_limit_wait(worker):
+    async def prefetch_chunks(file):
+        is_link_up = asyncio.Event()
+        worker.network.fault = is_link_up.wait
+        chunks = [Chunk(index, index, "data", replace(file, name=str(index)), 0, 1) for index in range(20)]
+        prefetches = asyncio.gather(*(worker.service.prefetch_chunk(build_job("a"), item, SERVERS) for item in chunks))
+        await asyncio.sleep(0.1)
+        assert worker.network.call_count <= MAX_PREFETCHES_PER_SLOT
+        is_link_up.set()
+        await prefetches
+
+    worker.runner.run(prefetch_chunks(worker.add_file(write_ttree, "remote")))
+    assert worker.network.call_count == 20
 
 
 def test_later_chunks_take_one_call_each(worker):

@@ -26,6 +26,7 @@ MIN_CHARGED_BYTES = 64 << 10  # Per entry, which bounds the number of files and 
 MAX_DISK_FRACTION = 0.25  # Of the space that would be free without the cache.
 
 _CHECKSUM_SIZE = 8
+_MEMORY_OVERHEAD_BYTES = 512  # Per entry.
 
 logger = logging.getLogger(__name__)
 
@@ -83,10 +84,14 @@ class ColumnCache:
         entry = content[_CHECKSUM_SIZE:]
         return entry if content[:_CHECKSUM_SIZE] == _compute_checksum(key, entry) else None
 
+    def keep_in_memory(self, key: str, entry: Buffer) -> bytes:
+        """Return the kept copy. A slice would retain the whole reply that it arrived in."""
+        self.memory.put(key, copy := bytes(entry), len(entry) + _MEMORY_OVERHEAD_BYTES)
+        return copy
+
     def save_entries(self, entry_by_key: Mapping[str, Buffer]) -> None:
         """Never blocks. While the disk is `MAX_UNWRITTEN_BYTES` behind, entries stay only in memory."""
-        for key, entry in entry_by_key.items():
-            self.memory.put(key, entry, len(entry))
+        entry_by_key = {key: self.keep_in_memory(key, entry) for key, entry in entry_by_key.items()}
         byte_count = sum(max(len(entry), MIN_CHARGED_BYTES) for entry in entry_by_key.values())
         with self._lock:
             if self.is_persistent and byte_count and self._unwritten_bytes < MAX_UNWRITTEN_BYTES:

@@ -93,7 +93,10 @@ class ReadService:
 
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
         with suppress(LivehistError):  # The chunk reports it when it runs.
-            if task := self._start_prefetch(job, chunk, self.locate_file(chunk, servers), servers):
+            location = self.locate_file(chunk, servers)
+            while not self._start_prefetch(job, chunk, location, servers):
+                await asyncio.wait(self._prefetches.values(), return_when=asyncio.FIRST_COMPLETED)
+            if task := self._prefetches.get(_get_prefetch_key(job, chunk)):
                 await asyncio.wait([task])
 
     def prefetch_packet(self, packet: RunPacket, servers: Mapping[str, str], first_position: int = 0) -> None:
@@ -121,8 +124,7 @@ class ReadService:
                 raise error
         if request.runs is not None:
             return await self._serve_runs(replica, request.runs)
-        prediction = ColumnPrediction(self.predictor.predict_names(job), chunk.start, chunk.stop)
-        return [await self._load_index(replica, prediction)]
+        return [await self._load_index(replica, self._predict_columns(job, chunk))]
 
     def _get_replica(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
@@ -134,18 +136,23 @@ class ReadService:
 
     def _start_prefetch(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
-    ) -> asyncio.Task[LivehistError | None] | None:
-        """Return the chunk's running prefetch, if it needs one and the limit permits it."""
-        if location is not None and not is_url(location.location):
-            return None
+    ) -> bool:
+        """Return False if the chunk needs a prefetch but too many are running."""
         key = _get_prefetch_key(job, chunk)
-        if key not in self._prefetches and len(self._prefetches) < self._max_prefetch_count:
-            prediction = ColumnPrediction(self.predictor.predict_names(job), chunk.start, chunk.stop)
-            if key not in self._prefetched_names or not prediction.names <= self._prefetched_names[key]:
-                replica = self._get_replica(job, chunk, location, servers)
-                self._prefetches[key] = asyncio.create_task(self._prefetch_runs(key, replica, prediction))
-                self._prefetches[key].add_done_callback(lambda _: self._prefetches.pop(key))
-        return self._prefetches.get(key)
+        if key in self._prefetches or (location is not None and not is_url(location.location)):
+            return True
+        prediction = self._predict_columns(job, chunk)
+        if key in self._prefetched_names and prediction.names <= self._prefetched_names[key]:
+            return True
+        if len(self._prefetches) >= self._max_prefetch_count:
+            return False
+        replica = self._get_replica(job, chunk, location, servers)
+        self._prefetches[key] = asyncio.create_task(self._prefetch_runs(key, replica, prediction))
+        self._prefetches[key].add_done_callback(lambda _: self._prefetches.pop(key))
+        return True
+
+    def _predict_columns(self, job: Job, chunk: Chunk) -> ColumnPrediction:
+        return ColumnPrediction(self.predictor.predict_names(job), chunk.start, chunk.stop)
 
     async def _prefetch_runs(
         self, key: _PrefetchKey, replica: Replica, prediction: ColumnPrediction
@@ -171,7 +178,7 @@ class ReadService:
             if entries:
                 self._save_runs(replica, plan_prefetch(decode_record(index, FileIndex), prediction), entries)
             if isinstance(replica, LocatedReplica):
-                self._cache.memory.put(key, index, len(index) + len(key))
+                self._cache.keep_in_memory(key, index)
             elif index:
                 self._cache.save_entries({key: index})
             return index
