@@ -4,6 +4,7 @@ import lzma
 import shutil
 
 import awkward as ak
+import numpy as np
 import pytest
 import uproot
 import uvloop
@@ -106,6 +107,16 @@ def test_lzma_is_decompressed_once_even_across_a_restart(worker, monkeypatch, re
     worker.start()
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
     assert worker.check_columns(file, "next") == 0
+
+
+def test_cached_columns_are_smaller_than_their_lzma_baskets(worker):
+    values = np.random.default_rng(1).exponential(30, ak.sum(COLUMNS.nMuon)).astype(np.float16).astype(np.float32)
+    columns = ak.with_field(COLUMNS, ak.unflatten(values, COLUMNS.nMuon), "Muon_pt")
+    worker.check_columns(worker.add_file(write_lzma, "local", columns), expected=columns)
+    worker.stop()
+    with uproot.open(worker.directory / "sample") as file:
+        basket_bytes = sum(file["Events"][name].compressed_bytes for name in ["nMuon", *NAMES])
+    assert sum(path.stat().st_size for path in (worker.directory / "columns").iterdir()) < basket_bytes
 
 
 def test_file_service_sends_what_its_node_has_transcoded(worker, monkeypatch):

@@ -1,5 +1,6 @@
 """Runs of blocks: the unit in which columns are requested, cached and decoded."""
 
+import functools
 import itertools
 import struct
 from collections.abc import Iterable, Sequence
@@ -20,7 +21,7 @@ _ROW_SIZE = 24
 _MIN_SHARED_FRACTION = 1 / 8
 
 
-class BlockRun(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, gc=False):
+class BlockRun(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, dict=True):
     """Consecutive baskets, pages or Parquet column chunks of `stream`, from the entry or page element `start` on.
 
     `rows` and `checksums` are slices of the `FileIndex` tables, so a run can be read and verified without the index.
@@ -48,7 +49,7 @@ class BlockRun(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, gc
     def offsets(self) -> list[int]:
         return self._list_column(0)
 
-    @property
+    @functools.cached_property
     def sizes(self) -> list[int]:
         return self._list_column(1)
 

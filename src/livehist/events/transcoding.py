@@ -14,10 +14,11 @@ from livehist.events.runs import BlockRun, split_content
 from livehist.model.codec import Buffer
 
 # Part of every cache key. Raise it whenever `transcode_run` gives other bytes.
-TRANSCODING_VERSION = 1
+TRANSCODING_VERSION = 2
 MAX_UNCOMPRESSED_BYTES = 128 << 20
 
 _MAX_SHUFFLED_SIZE_RATIO = 1.25
+_PADDING_BYTES = 64  # Blosc does not bit-shuffle a block unless it has a multiple of 8 items.
 
 blosc.use_threads = False
 
@@ -48,16 +49,28 @@ class TranscodedRun(msgspec.Struct, frozen=True, array_like=True):
 RunContent = list[Buffer] | TranscodedRun  # The list has the blocks as the file stores them.
 
 
-def _compress(content: Any, codec: bytes, item_size: int, shuffle: int = blosc.BITSHUFFLE) -> memoryview:
-    level = 5 if codec == b"lz4" else 1
-    return memoryview(blosc.compress(content, codec, level, shuffle, typesize=item_size) if len(content) else b"")
+def _compress(content: NDArray[Any], codec: bytes, item_size: int, shuffle: int = blosc.BITSHUFFLE) -> memoryview:
+    if not content.size:
+        return memoryview(b"")
+    padded = np.append(content.view(np.uint8), np.zeros(-content.nbytes % _PADDING_BYTES, np.uint8))
+    return memoryview(blosc.compress(padded, codec, 5 if codec == b"lz4" else 1, shuffle, typesize=item_size))
 
 
 def _decompress(compressed: memoryview, size: int) -> NDArray[np.uint8]:
-    content = np.empty(size, np.uint8)
+    padded = np.empty(size + -size % _PADDING_BYTES, np.uint8)
     if size:
-        blosc.decompress(compressed, content)
-    return content
+        blosc.decompress(compressed, padded)
+    return padded[:size]
+
+
+def _compress_values(values: NDArray[np.uint8], item_size: int, target_bytes: int) -> memoryview:
+    """Use the fastest codec that reaches `target_bytes`, or else the one with the smallest result."""
+    compressed = _compress(values, b"lz4", item_size)
+    if len(compressed) > target_bytes:
+        compressed = _compress(values, b"zstd", item_size)
+    if len(compressed) > _MAX_SHUFFLED_SIZE_RATIO * target_bytes:  # Headers between the values misalign them.
+        compressed = min(compressed, _compress(values, b"zstd", 1, blosc.NOSHUFFLE), key=len)
+    return compressed
 
 
 def transcode_run(run: BlockRun, stored: Buffer) -> bytes:
@@ -78,12 +91,11 @@ def transcode_run(run: BlockRun, stored: Buffer) -> bytes:
         decompress_into(payload, size, destination[:size])
         trailers += destination[data_size:size]
         destination = destination[data_size:]
-    values = data[: sum(data_sizes)]
-    compressed = _compress(values, b"lz4", 1 if stream.is_split else np.dtype(stream.dtype).itemsize)
-    if len(compressed) > _MAX_SHUFFLED_SIZE_RATIO * len(stored):  # Headers between the values misalign them.
-        compressed = min(compressed, _compress(values, b"zstd", 1, blosc.NOSHUFFLE), key=len)
     deltas = np.diff(np.frombuffer(trailers, POSITION_DTYPE), prepend=np.int32(0))
-    transcoded = TranscodedRun(key_sizes, sizes, data_sizes, compressed, _compress(deltas, b"lz4", deltas.itemsize))
+    compressed_deltas = _compress(deltas, b"lz4", deltas.itemsize)
+    item_size = 1 if stream.is_split else np.dtype(stream.dtype).itemsize
+    compressed = _compress_values(data[: sum(data_sizes)], item_size, len(stored) - len(compressed_deltas))
+    transcoded = TranscodedRun(key_sizes, sizes, data_sizes, compressed, compressed_deltas)
     if is_transcoded(run, entry := msgspec.msgpack.encode(transcoded)):
         return entry
     return msgspec.msgpack.encode(msgspec.structs.replace(transcoded, padding=b"\0"))

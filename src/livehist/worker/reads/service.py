@@ -124,7 +124,7 @@ class ReadService:
                 raise error
         if request.runs is not None:
             return await self._serve_runs(replica, request.runs)
-        return [await self._load_index(replica, self._predict_columns(job, chunk))]
+        return [(await self._load_index(replica, self._predict_columns(job, chunk)))[0]]
 
     def _get_replica(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
@@ -159,7 +159,8 @@ class ReadService:
     ) -> LivehistError | None:
         """Return any error, for a read that has waited for it. Nothing is transcoded, as it may never be used."""
         try:
-            runs = plan_prefetch(decode_record(await self._load_index(replica, prediction), FileIndex), prediction)
+            index, has_runs = await self._load_index(replica, prediction)
+            runs = [] if has_runs else plan_prefetch(decode_record(index, FileIndex), prediction)
             await self._fetch_runs(replica, [run for run in runs if compute_key(replica.file, run) not in self._cache])
         except LivehistError as error:
             return error
@@ -168,12 +169,15 @@ class ReadService:
         self._prefetched_names[key] = prediction.names
         return None
 
-    async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> Buffer:
-        """Each job opens a path or URL itself, which checks that the file is still accessible and unchanged."""
+    async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> tuple[Buffer, bool]:
+        """Return the encoded index, and whether the predicted runs arrived with it.
+
+        Each job opens a path or URL itself, which checks that the file is still accessible and unchanged.
+        """
         key = compute_key(replica.file, None) + (replica.opening.job_id if isinstance(replica, LocatedReplica) else "")
         async with self._index_locks.setdefault(key, asyncio.Lock()):
             if (index := (await self._load_entries([key]))[0]) is not None:
-                return index
+                return index, False
             index, *entries = await replica.read_index(prediction)
             if entries:
                 self._save_runs(replica, plan_prefetch(decode_record(index, FileIndex), prediction), entries)
@@ -181,7 +185,7 @@ class ReadService:
                 self._cache.keep_in_memory(key, index)
             elif index:
                 self._cache.save_entries({key: index})
-            return index
+            return index, bool(entries)
 
     async def _serve_runs(self, replica: Replica, request: RunRequest) -> list[Buffer]:
         """A corrupt run is served as it was read, so that the executor reports it with the name of its branch."""
