@@ -1,43 +1,54 @@
-# Caching decoded columns
+# The column cache
 
 ## Problem
 
-An analyst reruns an edited analysis over the same files, and on LZMA files nearly all read time is decompression.
+An analyst reruns an edited analysis over the same files. On LZMA files nearly all read time is decompression, and each rerun
+also repeats every non-local read. A cache that is on by default must not be writable by user code, and must not slow a miss.
 
 ## Options
 
-7 columns of 100,000 events; median CPU ms of 7 runs, with the range of that median over three sets of runs on a shared
-AMD EPYC VM. The page cache was warm, for the cache directory too.
+Times are from a shared AMD EPYC VM with a warm page cache. They vary by 30% with its load.
 
-| Codec | No cache | Decoded columns in the executor's memory: hit (one set) | Decompressed frames in a directory: hit (two sets) | The same: miss (single runs) |
-| --- | --- | --- | --- | --- |
-| LZMA | 114-138 | 0.6 | 1.6-1.7 | 117-119 |
-| zlib | 15-19 | 0.8 | 1.8-3.5 | 22-31 |
-| zstd | 5-8 | 1.0 | not cached | |
-| LZ4 | 3-4 | 0.5 | not cached | |
+| Design | Result |
+| --- | --- |
+| Decoded columns in the executor's memory (commit f472470) | A hit takes 0.6 ms against 114 to 138, but edited code runs in new executors, so it never hits. |
+| One file per decompressed frame, written by executors (commit 2d79583) | 70x on large baskets and 7x on small ones. A miss listed a directory and was up to 17x slower than no cache. Any analysis could forge entries. |
+| Executors decode, and an idle process decodes again to fill the cache | Not built: a miss costs twice the CPU time, and a busy worker never fills its cache. |
+| Executors receive descriptors of cache files | Not built: without Landlock, a descriptor can be reopened for writing through `/proc`. |
+| `sendfile` from the cache to the executor | 1.4 ms per 10 MB against 4.0 for reading, hashing and sending. Not kept: the executor would have to verify entries and request them again. |
+| **A reader process transcodes on a miss, and the daemon serves and stores the result** | Below. LZMA is decoded once. |
 
-The cache in memory (commit f472470) is the fastest, but useless for this purpose: edited code runs in new executors, so
-it never hits. It was removed.
+The unit is a run: the consecutive blocks of one stream that a chunk needs. A transcoded run keeps the baskets' own bytes, so one
+format serves numbers, vectors, objects and RNTuple pages, and the reader needs no numba. Basket trailers are stored apart as
+deltas, and a hit on a counted list never decodes them. A run carries its byte ranges, checksums and type, and all are hashed
+into its key. A request can therefore come from an untrusted executor.
 
-The frame cache is shared through the file system. Its key is a hash of the compressed frame, so it needs no
-invalidation, serves TTree and RNTuple alike, and keeps the sharing of offsets. It does not save the read of the compressed
-bytes, so it does not reduce WAN traffic.
+zlib is not transcoded. It decodes 7 times faster than LZMA, so the same cost of a miss would be about half of the read.
 
-## Choice
+## Codec
 
-The frame cache stays behind `livehist.set_decompression_cache`. It gains about 70x on LZMA reads. It is off by default
-because it takes disk space, slows a first pass over zlib files, and its directory is not private to one user.
+| 1.2 MB of float32 with 10 mantissa bits | Bytes | Write, MB/s | Read, MB/s |
+| --- | --- | --- | --- |
+| **numcodecs' Blosc, bit shuffle, LZ4** | 553,000 | 1,500 | 2,300 to 2,700 |
+| The same with byte shuffle | 762,000 | 800 | 3,100 |
+| Bit shuffle, zstd 1: used where LZ4 is larger than the baskets | 552,000 | 330 | 1,000 |
+| blosc2, bit shuffle, LZ4 | 559,000 | 2,200 | 3,300 |
+
+blosc2 is faster, but its first import took 53 MB and 1.2 s, against 6 MB and 0.1 s. Three processes of each worker need the codec.
+
+## Gain of each change
+
+| Change | Before | After |
+| --- | --- | --- |
+| Readers keep their heap: each basket's LZMA dictionary was mapped anew | a miss 24% slower than no cache | 8% faster to 8% slower, in two sets of five runs |
+| Padding to 8 items, without which Blosc silently skips its bit shuffle; and zstd where LZ4 is too large | 17 uneven files: 128% of the baskets | 98% |
+
+On 18 NanoAOD columns, a hit was 52x and 36x faster than no cache in those two sets, and 32x and 19x on an executor's first
+chunk, which requests each column separately. Of a hit's 16 ms, Blosc takes 8 and the transfer 4. On the uneven files, whose
+columns often need zstd, a whole analysis takes 4.0 s without the cache, 4.45 s on a miss and 0.5 s on a hit.
 
 ## Affinity
 
-Files on a worker's own disk return to that worker anyway. With shared storage, the hit rate fell with the number of workers.
-Chunk indexes ascend with a hash of the file name, so the k-th of n readers now prefers the k-th n-th of the indexes, and takes
-any chunk once those are gone. This needs no state and no report of cache contents. Its weakness is that the ranges move when a
-worker joins or leaves, or when the set of data sets changes.
-
-Four workers of two slots with separate caches, 64 LZMA files, five runs each:
-
-| | No cache | Filled cache |
-| --- | --- | --- |
-| Without affinity | 1.24 s (1.22 to 1.32) | 0.81 s (0.67 to 1.05) |
-| With affinity | 1.24 s (1.22 to 1.33) | 0.41 s (0.38 to 0.42) |
+Files on a worker's own disk return to that worker anyway. With shared storage, the hit rate falls with the number of workers unless
+the scheduler repeats its choices. With the frame cache, four workers reran 64 LZMA files in 0.81 s without a preference, and in
+0.41 s with one.
