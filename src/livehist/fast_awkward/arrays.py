@@ -45,7 +45,8 @@ def _set_state(array: Any, layout: Any, behavior: Any, attrs: Attrs | None) -> N
     array.__dict__.update(_layout=layout, _behavior=behavior, _attrs=attrs)
     if isinstance(docstring := layout.purelist_parameters("__doc__"), str):
         array.__dict__["__doc__"] = docstring
-    if (array_class := get_array_class(layout, behavior)) is not ak.Array:
+    if layout.purelist_parameters("__record__", "__list__") is not None:
+        array_class = get_array_class(layout, behavior)
         object.__setattr__(array, "__class__", array_class)
         if hasattr(array_class, "__awkward_validation__"):
             array.__awkward_validation__()
@@ -76,6 +77,10 @@ def get_layout(array: Any) -> Any:
     check_supported(is_array(array) and array._layout._backend is BACKEND)
     check_supported(array._attrs is None or NAMED_AXIS_KEY not in array._attrs._data)
     return array._layout
+
+
+def check_default_options(array: Any, highlevel: bool, behavior: Any, attrs: Any) -> None:
+    check_supported(is_array(array) and highlevel is True and behavior is None and attrs is None)
 
 
 def iter_numbers(self: Any) -> Iterator[Any]:

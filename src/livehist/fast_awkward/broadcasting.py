@@ -7,11 +7,12 @@ from typing import Any
 import numpy as np
 from awkward import _broadcasting
 from awkward._namedaxis import NAMED_AXIS_KEY, NamedAxesWithDims
-from awkward.contents import ByteMaskedArray, Content, IndexedArray, IndexedOptionArray, NumpyArray
+from awkward.contents import Content, IndexedArray, IndexedOptionArray, NumpyArray
 
 from livehist.environment.library_patches import check_supported
-from livehist.fast_awkward import indexes, layouts
+from livehist.fast_awkward import indexes, layouts, missing_values
 from livehist.fast_awkward.indexes import BACKEND
+from livehist.fast_awkward.missing_values import OPTION_TYPES
 
 Action = Callable[..., tuple[Any, ...] | None]
 Options = dict[str, Any]
@@ -31,7 +32,7 @@ _SUPPORTED_CALLERS = {
     "awkward._connect.numpy",
     *(f"awkward.operations.ak_{name}" for name in ("broadcast_arrays", "mask", "where", "zip")),
 }
-_NODE_TYPES = {*layouts.LIST_TYPES, *layouts.INDEXED_TYPES, ByteMaskedArray}
+_NODE_TYPES = {*layouts.LIST_TYPES, *OPTION_TYPES, IndexedArray}
 
 
 def broadcast_and_apply(
@@ -77,7 +78,7 @@ def apply_step(
     if IndexedArray in node_types:
         inputs = [item._push_inside_record_or_project() if type(item) is IndexedArray else item for item in inputs]
         return _apply_step(inputs, action, depth, options)
-    if IndexedOptionArray in node_types or ByteMaskedArray in node_types:
+    if not node_types.isdisjoint(OPTION_TYPES):
         check_supported(options["function_name"] != "ak.where")
         return _broadcast_missing_values(inputs, action, depth, options)
     check_supported(not node_types.isdisjoint(layouts.LIST_TYPES))
@@ -116,27 +117,9 @@ def _broadcast_lists(inputs: Sequence[Any], action: Action, depth: int, options:
 
 
 def _broadcast_missing_values(inputs: Sequence[Any], action: Action, depth: int, options: Options) -> Any:
-    distinct_indexes = list(dict.fromkeys(item._index for item in inputs if type(item) is IndexedOptionArray))
-    index: Any
-    if any(type(item) is ByteMaskedArray for item in inputs):
-        masks = [item.mask_as_bool(True) for item in inputs if type(item) in (ByteMaskedArray, IndexedOptionArray)]
-        index = indexes.enumerate_valid(np.logical_and.reduce(masks))
-    elif len(distinct_indexes) == 1 and hasattr(distinct_indexes[0], "valid_positions"):
-        index = distinct_indexes[0]
-    else:
-        index = indexes.intersect_optional_indexes(*distinct_indexes)
-    results = _apply_step([_select_valid_items(item, index) for item in inputs], action, depth, options)
+    index = missing_values.index_valid_items([item for item in inputs if type(item) in OPTION_TYPES])
+    items = [missing_values.select_valid_items(item, index) if isinstance(item, Content) else item for item in inputs]
+    results = _apply_step(items, action, depth, options)
     parameters = _combine_parameters(list(map(_broadcasting.parameters_of, inputs)), len(results), options)
     pairs = zip(results, parameters, strict=True)
     return tuple(layouts.create_indexed(IndexedOptionArray, index, *pair) for pair in pairs)
-
-
-def _select_valid_items(item: Any, index: Any) -> Any:
-    positions = index.valid_positions
-    if type(item) is IndexedOptionArray:
-        if item._index is index and type(item._content) is NumpyArray and item._content.length == positions.length:
-            return item._content
-        return layouts.select_items(item._content, indexes.compose_indexes(positions, item._index))
-    if type(item) is ByteMaskedArray:
-        return layouts.select_items(item._content, positions)
-    return layouts.select_items(item, positions) if isinstance(item, Content) else item

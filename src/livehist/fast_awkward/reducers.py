@@ -11,7 +11,8 @@ from livehist.fast_awkward import arrays, indexes, layouts
 
 
 def _get_outer_lists(array: Any, axis: Any, highlevel: bool, behavior: Any, attrs: Any) -> Any:
-    check_supported(type(axis) is int and axis == 1 and highlevel is True and behavior is None and attrs is None)
+    check_supported(type(axis) is int and axis == 1)
+    arrays.check_default_options(array, highlevel, behavior, attrs)
     return arrays.get_layout(array)
 
 

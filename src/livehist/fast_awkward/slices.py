@@ -3,13 +3,14 @@
 from typing import Any
 
 import numpy as np
-from awkward.contents import ByteMaskedArray, IndexedOptionArray, NumpyArray, RegularArray
+from awkward.contents import IndexedOptionArray, NumpyArray, RegularArray
 from awkward.index import Index
 
 from livehist.environment.library_patches import check_supported
 from livehist.fast_awkward import arrays, fields, indexes, kernels, layouts
 from livehist.fast_awkward.indexes import create_index, get_buffer, get_indexes
 from livehist.fast_awkward.kernels import Indexes
+from livehist.fast_awkward.missing_values import OPTION_TYPES, index_valid_items, select_valid_items
 
 
 def slice_array(self: Any, where: Any) -> Any:
@@ -20,11 +21,8 @@ def slice_array(self: Any, where: Any) -> Any:
         check_supported(layout.length)
         if type(where) is tuple:
             result = _slice_axis(layout, _find_sliced_axis(layout, where), where[-1])
-        elif (selection := layouts.remove_index(arrays.get_layout(where))).is_list:
-            result = _select_within_lists(layout, selection)
         else:
-            check_supported(type(selection) is NumpyArray and selection.length == layout.length)
-            result = layouts.select_items(layout, create_index(get_buffer(selection, np.bool_).nonzero()[0]))
+            result = _apply_selection(layout, arrays.get_layout(where))
     check_supported(not result.is_numpy or layouts.is_plain(result))  # awkward converts characters to `str`.
     return arrays.wrap_result(result, (self,))
 
@@ -42,6 +40,10 @@ def _find_sliced_axis(layout: Any, where: tuple[Any, ...]) -> int:
 
 def _slice_axis(layout: Any, axis: int, item: Any) -> Any:
     layout = layouts.remove_index(layout)
+    if type(layout) is IndexedOptionArray:
+        index = index_valid_items([layout])
+        content = _slice_axis(select_valid_items(layout, index), axis, item)
+        return layouts.create_indexed(IndexedOptionArray, index, content, layout._parameters)
     if axis > 1:
         offsets, content = layouts.pack_lists(layout)
         return layouts.create_lists(offsets, _slice_axis(content, axis - 1, item), layout._parameters)
@@ -66,34 +68,71 @@ def _locate_item(starts: Indexes, stops: Indexes, local_index: int) -> Indexes:
     return (starts if local_index >= 0 else stops) + local_index
 
 
+def _apply_selection(layout: Any, selection: Any) -> Any:
+    check_supported(layout.length == selection.length)
+    selection = layouts.remove_index(selection)
+    if selection.is_list:
+        return _select_within_lists(layout, selection)
+    if type(selection) in OPTION_TYPES and type(selection._content) in layouts.LIST_TYPES:
+        index = index_valid_items([selection])
+        valid_lists = layouts.select_items(layout, index.valid_positions)
+        content = _select_within_lists(valid_lists, select_valid_items(selection, index))
+        return layouts.create_indexed(IndexedOptionArray, index, content)
+    return _apply_mask(layout, selection, None)[0]
+
+
+def _apply_mask(layout: Any, mask: Any, option_parameters: Any) -> tuple[Any, Any]:
+    """Return the selected items, with a missing value for each of the flat `mask`, and the flags of those kept."""
+    if type(mask) is NumpyArray:
+        flags = get_buffer(mask, np.bool_)
+        return layouts.select_items(layout, create_index(flags.nonzero()[0])), flags
+    check_supported(type(mask) in OPTION_TYPES and type(mask._content) is NumpyArray)
+    index = index_valid_items([mask])
+    is_valid, flags = index.data >= 0, np.ones(mask.length, np.bool_)
+    flags[index.valid_positions.data] = get_buffer(select_valid_items(mask, index), np.bool_)
+    content = layouts.select_items(layout, create_index((flags & is_valid).nonzero()[0]))
+    index = indexes.enumerate_valid(is_valid.compress(flags))
+    return layouts.create_indexed(IndexedOptionArray, index, content, option_parameters), flags
+
+
 def _select_within_lists(layout: Any, selection: Any) -> Any:
     layout = layouts.remove_index(layout)
-    check_supported(layout.length == selection.length)
+    if type(layout) is IndexedOptionArray and type(selection) in layouts.LIST_TYPES:
+        index = index_valid_items([layout])
+        valid_selection = layouts.select_items(selection, index.valid_positions)
+        content = _select_within_lists(select_valid_items(layout, index), valid_selection)
+        return layouts.create_indexed(IndexedOptionArray, index, content, layout._parameters)
     if type(selection) is RegularArray and selection.content.is_option:  # as from `ak.argmax` with `keepdims`
         selection = selection.to_ListOffsetArray64(True)
     offsets, items = layouts.pack_lists(selection)
+    # For deeper selections, awkward's result depends on the items that are outside their lists.
+    check_supported(items is selection._content or not (items.is_list or items.is_option))
     items = layouts.remove_index(items)
-    if type(items) in (ByteMaskedArray, IndexedOptionArray):
-        index = indexes.enumerate_valid(items.mask_as_bool(True))
+    if _is_integer(items):
+        return layouts.create_lists(offsets, _select_local_indexes(layout, indexes.compute_parents(offsets), items))
+    if type(items) in OPTION_TYPES and _is_integer(items._content):
+        index = index_valid_items([items])
         parents = indexes.compose_indexes(index.valid_positions, indexes.compute_parents(offsets))
-        content = _select_local_indexes(layout, parents, items.project())
+        content = _select_local_indexes(layout, parents, select_valid_items(items, index))
         content = layouts.create_indexed(IndexedOptionArray, index, content, layout._parameters)
         return layouts.create_lists(offsets, content, layout._parameters)
-    if type(items) is NumpyArray and items.dtype != np.bool_:
-        return layouts.create_lists(offsets, _select_local_indexes(layout, indexes.compute_parents(offsets), items))
     layout_offsets, content = layouts.pack_lists(layout)
     layouts.check_equal_offsets(offsets, layout_offsets)
     if items.is_list:
         return layouts.create_lists(offsets, _select_within_lists(content, items), layout._parameters)
-    check_supported(type(items) is NumpyArray)
-    flags = get_buffer(items)
-    selected_offsets = create_index(indexes.count_true_before(flags, get_indexes(offsets)))
-    return layouts.create_lists(selected_offsets, layouts.select_items(content, create_index(flags.nonzero()[0])))
+    parameters = layout._parameters if items.is_option else None
+    content, flags = _apply_mask(content, items, parameters)
+    return layouts.create_lists(
+        create_index(indexes.count_true_before(flags, get_indexes(offsets))), content, parameters
+    )
+
+
+def _is_integer(layout: Any) -> bool:
+    return type(layout) is NumpyArray and layout.dtype.kind == "i"
 
 
 def _select_local_indexes(layout: Any, parents: Index, items: Any) -> Any:
     """Return, for each i, the item `items[i]` of the list `parents[i]`."""
-    check_supported(type(items) is NumpyArray and items.dtype.kind == "i")
     local_indexes = get_buffer(items).astype(np.int64, copy=False)
     starts, stops = layouts.get_bounds(layout)
     positions = np.empty(len(local_indexes), np.int64)
