@@ -55,6 +55,7 @@ def start_coffea(stack, core_count, **runner_options):
     cluster = distributed.LocalCluster(
         n_workers=core_count,
         threads_per_worker=1,
+        memory_limit=0,
         host="127.0.0.1",
         dashboard_address="127.0.0.1:0",
         silence_logs=logging.CRITICAL,

@@ -24,6 +24,8 @@ MODULES_BY_LIBRARY = {
     "correctionlib": ("correctionlib.highlevel",),
     "fastjet": ("fastjet",),
     "lightgbm": ("lightgbm",),
+    "matplotlib": ("matplotlib.pyplot",),
+    "mplhep": ("mplhep",),
     "onnxruntime": ("onnxruntime",),
     "pandas": ("pandas",),
     "scipy": ("scipy.special", "scipy.stats"),
