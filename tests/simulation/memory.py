@@ -31,7 +31,7 @@ class SimulatedMemory:
         self._world = world
         self._host = host
         self._executors = []
-        self._budget = MemoryBudget(self, EXECUTOR_LIMITS[int(host.name[-1]) % 2])
+        self._budget = MemoryBudget(self, EXECUTOR_LIMITS[int(host.name[-1]) % 2], host.slot_count)
 
     def measure_headroom(self):
         return BUDGET_BYTES - sum(executor.byte_count for executor in self._executors)
@@ -50,8 +50,7 @@ class SimulatedMemory:
             with self._budget.hold_reservation(reservation):
                 self._executors.append(executor := _Executor())
                 try:
-                    reservation.executor = executor
-                    self._budget.enforce_limits()
+                    self._budget.monitor_executor(reservation, executor)
                     await self._grow_executor(run, executor, byte_count)
                     if executor.termination is None:
                         await compute()

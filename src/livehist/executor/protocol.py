@@ -77,10 +77,6 @@ class ChildState(Struct, frozen=True):
     exit_code: int | None = None
 
 
-class SpareReady(Struct, frozen=True):
-    """From a spare executor, when it has warmed up."""
-
-
 class AssignCode(Struct, frozen=True):
     """The first message to an executor. It confines itself to `code_directory` before it reads another.
 

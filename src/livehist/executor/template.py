@@ -151,8 +151,7 @@ class Template:
             status = protocol.SharedStatus.from_buffer(memory)
             packet_channel, read_channel = map(BlockingChannel, channel_descriptors)
             if is_spare:
-                warm_up.prefault_memory()
-                packet_channel.send(protocol.SpareReady())
+                warm_up.prefault_memory(packet_channel.wait_until_readable)
             assignment = packet_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment)
             self._send_shared_memory_directory(packet_channel)

@@ -1,7 +1,7 @@
 """Work that is done before the first packet: imports, first calls, kernel loading and page faults."""
 
 import importlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 import awkward as ak
@@ -28,6 +28,7 @@ _PRELOADED_MODULES = (
     "vector.backends.awkward",
 )
 _SPARE_HEAP_BYTES = 32 << 20
+_SPARE_HEAP_DELAY_SECONDS = 2.0
 
 
 def preload_libraries(libraries: Iterable[str]) -> None:
@@ -44,22 +45,23 @@ def warm_up_libraries() -> None:
     install_fast_fills()
     reader.warm_up()
     partial.warm_up()
-    _run_sample_packet()
+    _run_sample_packet(chunk_count=2)
     for message_type in (AssignCode, REQUEST_TYPES, QueryEnvironment, AnalysisArtifact):
         get_decoder(message_type)
 
 
-def prefault_memory() -> None:
-    """In a new executor, copy the template's pages that every analysis writes to, and fault in a heap for arrays."""
-    _run_sample_packet()
-    np.ones(_SPARE_HEAP_BYTES, np.uint8)
+def prefault_memory(wait_for_assignment: Callable[[float], bool]) -> None:
+    """In a spare, copy the template's pages that every analysis writes to. On a quiet node, also fault in a heap."""
+    _run_sample_packet(chunk_count=1)
+    if not wait_for_assignment(_SPARE_HEAP_DELAY_SECONDS):
+        np.ones(_SPARE_HEAP_BYTES, np.uint8)
 
 
-def _run_sample_packet() -> None:
+def _run_sample_packet(chunk_count: int) -> None:
     outputs = Outputs()
-    for rank in range(2):
+    for rank in range(chunk_count):
         outputs.add_user(_run_sample_analysis(), rank)
-    partial.Partial(BitMap([0, 1]), outputs).encode(dense=True)
+    partial.Partial(BitMap(range(chunk_count)), outputs).encode(dense=True)
 
 
 def _run_sample_analysis() -> dict[str, object]:

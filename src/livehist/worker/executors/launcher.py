@@ -18,8 +18,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-MAX_SPARE_COUNT = 4  # Each holds about 50 MB.
-SPARE_DELAY_SECONDS = 1.0  # A spare is replaced only after this long without packets, so that it delays none.
+MAX_SPARE_COUNT = 16  # Each holds about 50 MB.
+SPARE_DELAY_SECONDS = 0.02  # After a packet has ended, its report and the next packet go first.
+RETRY_DELAY_SECONDS = 0.5
 
 
 class ExecutorLauncher:
@@ -37,12 +38,13 @@ class ExecutorLauncher:
         self._spare_count = min(slot_count, MAX_SPARE_COUNT)
         self._spares: list[ExecutorProcess] = []
         self._assigned: list[ExecutorProcess] = []
+        self._spare_removed = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    async def start(self, is_idle: Callable[[], bool]) -> None:
+    async def start(self, can_start_spare: Callable[[], bool]) -> None:
         self._code_store.clear()
         await run_all(self._add_spare() for _ in range(self._spare_count))
-        self.start_task(self._replace_spares(is_idle))
+        self.start_task(self._replace_spares(can_start_spare))
 
     async def close(self) -> None:
         for executor in (*self._spares, *self._assigned):
@@ -73,6 +75,13 @@ class ExecutorLauncher:
         executor.close()
         self.start_task(_remove_executor(executor))
 
+    def evict_process(self) -> bool:
+        """End a spare or an unused template, or return False if there is none."""
+        if spare := self._take_spare():
+            self._assigned = [*self._assigned, spare]
+            self.discard_executor(spare)
+        return spare is not None or self.templates.evict_template()
+
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """`close` cancels the task before it stops the templates."""
         task = asyncio.create_task(coroutine)
@@ -81,6 +90,7 @@ class ExecutorLauncher:
         return task
 
     def _take_spare(self) -> ExecutorProcess | None:
+        self._spare_removed.set()
         while self._spares:
             if (executor := self._spares.pop()).is_alive:
                 return executor
@@ -90,14 +100,19 @@ class ExecutorLauncher:
     async def _add_spare(self) -> None:
         self._spares.append(await self._fork_executor(frozenset(), is_spare=True))
 
-    async def _replace_spares(self, is_idle: Callable[[], bool]) -> None:
+    async def _replace_spares(self, can_start_spare: Callable[[], bool]) -> None:
         while True:
-            await asyncio.sleep(SPARE_DELAY_SECONDS)
-            try:
-                while len(self._spares) < self._spare_count and is_idle():
+            if len(self._spares) >= self._spare_count:
+                self._spare_removed.clear()
+                await self._spare_removed.wait()
+            elif not can_start_spare():
+                await asyncio.sleep(SPARE_DELAY_SECONDS)
+            else:
+                try:
                     await self._add_spare()
-            except (LivehistError, OSError) as error:
-                logger.warning("cannot start a spare executor: %s", error)
+                except (LivehistError, OSError) as error:
+                    logger.warning("cannot start a spare executor: %s", error)
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _fork_executor(self, libraries: frozenset[str], *, is_spare: bool) -> ExecutorProcess:
         executor = ExecutorProcess(await self.templates.get_template(libraries))

@@ -55,9 +55,11 @@ class Reservation:
 
 
 class MemoryBudget:
-    def __init__(self, node: NodeMemory, executor_limit_bytes: int) -> None:
+    def __init__(self, node: NodeMemory, executor_limit_bytes: int, slot_count: int) -> None:
         self.executor_limit_bytes = executor_limit_bytes
         self._node = node
+        self._slot_count = slot_count
+        self._checked_headroom = 0  # At the last check, if `_timer` is set.
         self._reservations: list[Reservation] = []
         self._timer: asyncio.TimerHandle | None = None
 
@@ -65,7 +67,9 @@ class MemoryBudget:
         """Return whether all packets can reach their expected sizes, after evicting idle executors if necessary."""
         needed_bytes = sum(max(0, item.expected_bytes - item.used_bytes) for item in (reservation, *self._reservations))
         # A small packet does not wait for the growth of large ones, which the next check can still evict.
-        return self._free_memory(min(needed_bytes, 2 * reservation.expected_bytes))
+        needed_bytes = min(needed_bytes, 2 * reservation.expected_bytes)
+        has_ample_memory = self._timer is not None and self._checked_headroom > self._slot_count * needed_bytes
+        return has_ample_memory or self._free_memory(needed_bytes)
 
     async def wait_for_admission(self, reservation: Reservation) -> None:
         """Wait until `can_admit` holds or the timeout passes. Raises `UnavailableError` if no memory is left then."""
@@ -77,13 +81,18 @@ class MemoryBudget:
 
     @contextmanager
     def hold_reservation(self, reservation: Reservation) -> Iterator[None]:
-        """Count `reservation` toward the budget. The caller sets its `executor`, and then calls `enforce_limits`."""
         self._reservations.append(reservation)
         try:
             yield
         finally:
             self._reservations.remove(reservation)
             reservation.executor, reservation.used_bytes = None, 0
+
+    def monitor_executor(self, reservation: Reservation, executor: ActiveExecutor) -> None:
+        """Apply the limits to `executor` for as long as `reservation` is held."""
+        reservation.executor = executor
+        if self._timer is None:
+            self.enforce_limits()
 
     def enforce_limits(self) -> None:
         """End executors until the node is within its budget, and schedule the next call while packets run."""
@@ -98,9 +107,11 @@ class MemoryBudget:
                 break
         if self._timer is not None:
             self._timer.cancel()
+        self._timer, self._checked_headroom = None, headroom
         if self._reservations:
-            largest_bytes = max(item.used_bytes for item in self._reservations)
-            margin_bytes = min(headroom / len(self._reservations), self.executor_limit_bytes - largest_bytes)
+            # An idle executor that starts a packet before the next check may already use half of its limit.
+            largest_bytes = max(self.executor_limit_bytes // 2, *(item.used_bytes for item in self._reservations))
+            margin_bytes = min(headroom / self._slot_count, self.executor_limit_bytes - largest_bytes)
             delay = min(max(margin_bytes / MAX_GROWTH_BYTES_PER_SECOND, MIN_CHECK_SECONDS), MAX_CHECK_SECONDS)
             self._timer = asyncio.get_running_loop().call_later(delay, self.enforce_limits)
 

@@ -31,7 +31,7 @@ from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
 from livehist.worker.executors.idle import IdleExecutors
 from livehist.worker.executors.interface import FetchArtifacts, PacketResult
-from livehist.worker.executors.launcher import SPARE_DELAY_SECONDS, ExecutorLauncher
+from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, SPARE_DELAY_SECONDS, ExecutorLauncher
 from livehist.worker.executors.memory_budget import MemoryBudget, Termination
 from livehist.worker.executors.node_memory import WorkerMemory
 from livehist.worker.executors.processes import ExecutorProcess
@@ -44,8 +44,7 @@ logger = logging.getLogger(__name__)
 
 MAX_IDLE_SECONDS = 600.0
 SCAN_INTERVAL_SECONDS = 0.5
-MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 64 << 20, 8 << 30
-_RETRY_DELAY_SECONDS = 0.5
+MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 512 << 20, 8 << 30
 
 
 @dataclass
@@ -90,7 +89,7 @@ class ExecutorPool:
         code_root = Path(scratch_directory).resolve() / "code"
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
         self._memory = WorkerMemory(node_memory_limit_bytes, slot_count, self._list_executors, self._evict_idle_process)
-        self._budget = MemoryBudget(self._memory, min(memory_limit_bytes, self._memory.max_executor_bytes))
+        self._budget = MemoryBudget(self._memory, min(memory_limit_bytes, self._memory.max_executor_bytes), slot_count)
         self._settings = TemplateSettings(
             node_name,
             hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root)],
@@ -128,7 +127,7 @@ class ExecutorPool:
         if self._settings.execution_log is not None:
             os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
         self._reads.start()
-        await self._launcher.start(self._is_idle)
+        await self._launcher.start(self._can_start_spare)
         if self.isolation is None and self._has_secrets:
             logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
         self._launcher.start_task(self._inspect_executors())
@@ -188,6 +187,7 @@ class ExecutorPool:
         """Like `run_packet`, for files whose locations the caller has resolved."""
         self._reads.prefetch_packet(packet, servers)
         history = self._history_by_job_id[packet.job.id]
+        self._last_used_at = time.monotonic()
         self._runs.append(run := Run(run_id, packet, history.expected_bytes))
         try:
             run_ranges = functools.partial(self._run_ranges, run, servers)
@@ -247,8 +247,7 @@ class ExecutorPool:
         is_reusable = False
         try:
             with run.attach_executor(executor):
-                run.reservation.executor = supervisor
-                self._budget.enforce_limits()
+                self._budget.monitor_executor(run.reservation, supervisor)
                 self._update_executors()
                 result = await supervisor.run_packet()
             has_failed = any(failure.kind is not FailureKind.READ for failure in result.failures)
@@ -290,13 +289,17 @@ class ExecutorPool:
         return self._launcher.list_executors()
 
     def _evict_idle_process(self) -> bool:
-        return self._idle.evict_executor() or self._launcher.templates.evict_template()
+        return self._idle.evict_executor() or self._launcher.evict_process()
 
     def _trim_idle_executors(self) -> None:
         self._idle.trim_heaps(self._slot_count - sum(not run.is_suspended for run in self._runs))
 
-    def _is_idle(self) -> bool:
-        return not self._runs and time.monotonic() - self._last_used_at >= SPARE_DELAY_SECONDS
+    def _can_start_spare(self) -> bool:
+        return (
+            2 * len(self._runs) < self._slot_count
+            and time.monotonic() - self._last_used_at >= SPARE_DELAY_SECONDS
+            and self._memory.measure_headroom() > self._memory.max_executor_bytes // 2
+        )
 
     def _is_expired(self, executor: ExecutorProcess, _job_id: str) -> bool:
         """Threads and child processes can make an idle executor grow."""
@@ -320,10 +323,11 @@ def _scan_executors(executors: Iterable[ExecutorProcess]) -> None:
 
 
 def _compute_scratch_limit(directory: Path, slot_count: int) -> int:
-    """Let the running executors together use a quarter of the free space."""
+    """Let one executor use 1/16 of the free space, and the running ones together half."""
     directory.mkdir(parents=True, exist_ok=True)
     return min(
-        MAX_DEFAULT_SCRATCH_BYTES, max(MIN_DEFAULT_SCRATCH_BYTES, shutil.disk_usage(directory).free // (4 * slot_count))
+        MAX_DEFAULT_SCRATCH_BYTES,
+        max(MIN_DEFAULT_SCRATCH_BYTES, shutil.disk_usage(directory).free // max(16, 2 * slot_count)),
     )
 
 
@@ -338,5 +342,5 @@ async def _report_startup_error(chunk: Chunk, error: Exception) -> PacketResult:
         return PacketResult(failures=[ChunkFailure(chunk.index, FailureKind.USER, str(error))])
     # The node is at fault, with a full disk or a lost link. The chunks are issued again and lose no attempt.
     logger.warning("cannot start an executor: %s", error)
-    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+    await asyncio.sleep(RETRY_DELAY_SECONDS)
     return PacketResult(printed_text=f"cannot start an executor: {error}\n")

@@ -100,8 +100,6 @@ class ExecutorProcess:
             for descriptor in descriptors:
                 os.close(descriptor)
         self.template_bytes, self.memory_bytes = self.measure_memory(), 0
-        if is_spare:
-            await self.channel.receive(protocol.SpareReady)
 
     async def assign_code(self, code_directory: Path, user: str) -> None:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
