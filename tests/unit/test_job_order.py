@@ -17,7 +17,7 @@ class FakeJob:
 
 
 def add_job(order, user, cluster_seconds=100.0):
-    job = FakeJob(Job("job", "query", user, Code(""), QueryOptions(), {}), compute_priority(cluster_seconds, 1))
+    job = FakeJob(Job("job", "query", user, Code(""), QueryOptions(), {}), compute_priority(cluster_seconds))
     order.add_job(job)
     order.sort_jobs()
     return job

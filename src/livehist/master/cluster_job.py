@@ -50,9 +50,8 @@ class ClusterJob(PlannedJob):
         self.table.set_event_counts(plan.compute_event_counts())
         self._total_weight = self.table.sum_weights(self.ledger.owned)
 
-    def update_priority(self, slot_count: int, user_count: int) -> None:
+    def update_priority(self, slot_count: int) -> None:
         """An edit may have made the analysis cheaper, so a remembered estimate does not lower the priority."""
         estimate = self.estimator.estimate
         rate = estimate.seconds_per_weight if estimate.is_measured else constants.DEFAULT_SECONDS_PER_WEIGHT
-        slot_seconds = max(self.active_seconds, self._total_weight * rate)
-        self.priority = compute_priority(slot_seconds / max(1, slot_count), user_count)
+        self.priority = compute_priority(max(self.active_seconds, self._total_weight * rate) / max(1, slot_count))

@@ -1,7 +1,6 @@
 """The leader's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
 import math
-from collections import Counter
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -56,12 +55,10 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(constants.SITE_MOVE_SECONDS, max_copy_count=3)
         self._history = CostHistory()
-        self._job_counts: Counter[str] = Counter()  # By user.
         self._commands: list[Command] = []
 
     def start_job(self, job: ClusterJob, now: float) -> None:
         self.jobs[job.spec.id] = job
-        self._job_counts[job.spec.user] += 1
         job.costs = self._history.get_costs(job.spec.user, job.query_name)
         job.estimator.set_prior(job.costs.select_estimate())
         self.credits.add_job(job.spec.id, job.spec.options)
@@ -81,7 +78,6 @@ class MasterMachine(Parent[ClusterJob]):
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.get(job_id):
             self._planner.remove_job(job)
-            self._job_counts -= Counter([job.spec.user])
         super().end_job(job_id)
 
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
@@ -172,7 +168,7 @@ class MasterMachine(Parent[ClusterJob]):
         return True
 
     def _plan_job(self, job: ClusterJob, now: float) -> None:
-        job.update_priority(self.slot_count, len(self._job_counts))
+        job.update_priority(self.slot_count)
         sites = [
             build_candidate(self.children[name], local, now, job.deliveries.estimate_delay(name))
             for name, local in job.availability.local_by_site.items()

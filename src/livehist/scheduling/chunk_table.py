@@ -38,29 +38,27 @@ class ChunkTable:
     def sum_weights(self, chunks: BitMap) -> float:
         if not chunks:
             return 0.0
-        sample = chunks[:MAX_EXAMINED_CHUNKS] if len(chunks) > MAX_EXAMINED_CHUNKS else chunks
-        return float(self.weights[_to_array(sample)].sum()) * len(chunks) / len(sample)
+        sample = _take_sample(chunks)
+        return float(self.weights[sample].sum()) * len(chunks) / len(sample)
 
-    def find_max_weight(self, chunks: BitMap) -> float:
-        return float(self.weights[_to_array(chunks)].max(initial=0))
+    def find_max_weight(self, chunks: BitMap, min_weight: float) -> float:
+        return float(self.weights[_take_sample(chunks)].max(initial=min_weight))
 
-    def sort_by_cost(self, chunks: BitMap) -> NDArray[np.uint32]:
-        """Return the indexes of `chunks`, the costliest first."""
-        indexes = _to_array(chunks)
-        return indexes[np.argsort(-self.weights[indexes], kind="stable")]
+    def sort_by_weight(self, chunks: BitMap, min_weight: float = 0.0) -> NDArray[np.uint32]:
+        """Return the first `chunks` by descending weight. Those below `min_weight` follow in index order."""
+        indexes = _take_sample(chunks)
+        return indexes[np.argsort(-np.maximum(self.weights[indexes], min_weight), kind="stable")]
 
-    def select_costliest(self, chunks: BitMap, weight: float, min_count: int = 1) -> list[int]:
-        """Return at least `min_count` of the costliest `chunks`, in descending order, that add up to `weight`."""
-        indexes = self.sort_by_cost(chunks)
-        count = max(min_count, _count_items_for_total(self.weights[indexes], weight))
-        return list(indexes[:count].tolist())
+    def take_prefix(self, indexes: NDArray[np.uint32], weight: float, min_count: int = 0) -> list[int]:
+        """Return the shortest prefix of `indexes` that reaches `weight` and `min_count`."""
+        count = int(np.searchsorted(self.weights[indexes].cumsum(dtype=np.float64), weight)) + (weight > 0)
+        return list(indexes[: max(count, min_count)].tolist())
 
     def select_affine(self, chunks: BitMap, child: str, weight: float) -> BitMap:
         """Return `chunks` of about `weight` by rendezvous hashing, so that a rerun finds its files cached."""
-        indexes = _to_array(chunks)
+        indexes = np.asarray(chunks.to_array())
         scores = (self._affinity_keys[indexes] * _HASH_MULTIPLIER ^ zlib.crc32(child.encode())) * _HASH_MULTIPLIER
-        indexes = indexes[np.argsort(scores, kind="stable")]
-        return BitMap(indexes[: _count_items_for_total(self.weights[indexes], weight)].tolist())
+        return BitMap(self.take_prefix(indexes[np.argsort(scores, kind="stable")], weight))
 
     def _set_rows(self, indexes: NDArray[Any], event_counts: ArrayLike, factors: ArrayLike, keys: ArrayLike) -> None:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self.weights)) > 0:
@@ -70,10 +68,5 @@ class ChunkTable:
         self._affinity_keys[indexes] = keys
 
 
-def _to_array(chunks: BitMap) -> NDArray[np.uint32]:
-    return np.asarray(chunks.to_array())
-
-
-def _count_items_for_total(values: NDArray[np.float32], total: float) -> int:
-    """Return the length of the shortest prefix of `values` whose sum reaches `total`."""
-    return int(np.searchsorted(values.cumsum(dtype=np.float64), total)) + 1 if total > 0 else 0
+def _take_sample(chunks: BitMap) -> NDArray[np.uint32]:
+    return np.asarray((chunks[:MAX_EXAMINED_CHUNKS] if len(chunks) > MAX_EXAMINED_CHUNKS else chunks).to_array())

@@ -5,7 +5,9 @@ CHUNK_OVERHEAD_EVENTS = 5_000
 DEFAULT_SECONDS_PER_WEIGHT = 2.5e-7  # A scan of a few columns. An underestimate is corrected after one run.
 DEFAULT_STARTUP_SECONDS = 0.05
 TRANSFER_SECONDS_PER_BYTE = 1.5e-8  # The CPU time at each end of a transfer, and one job's part of a link.
+TRANSFER_SECONDS_PER_CHUNK = 0.003
 SAMPLE_COUNT = 32
+WORST_COST_FACTOR = 32  # The multiple of its estimate that a chunk may take.
 SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
 GRACE_SECONDS = 0.5  # plus this.
 STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured.
@@ -14,7 +16,7 @@ SLOW_ROOT_RETRY_SECONDS = 60.0
 # Order. Virtual time and priority are in seconds of all slots of a node.
 MAX_PRIORITY_SECONDS = 4.0
 HALF_PRIORITY_SECONDS = 0.3  # A job that needs the whole cluster for this long has half of the maximum priority.
-UNCROWDED_USER_COUNT = 6  # With more active users, a job must be proportionally shorter for the same priority.
+UNCROWDED_USER_COUNT = 12  # With more users at a node, the unit is this many users' shares instead.
 MAX_LAG_SECONDS = 1.0
 PREEMPTION_LEAD_SECONDS = 0.25
 
@@ -22,7 +24,6 @@ PREEMPTION_LEAD_SECONDS = 0.25
 RUN_SECONDS = 0.25
 PACKET_SECONDS = 0.5
 MAX_RUN_SECONDS = 2.0
-SORTED_CHUNKS_PER_SLOT = 128  # A packet takes the costliest of a worker's next chunks.
 PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the time to transfer its partial.
 
 # Placement.

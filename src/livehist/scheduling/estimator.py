@@ -33,7 +33,7 @@ class Estimator:
         self.partial_bytes = 0
         self._samples: deque[float] = deque(maxlen=constants.SAMPLE_COUNT)
         self._samples_by_child: dict[str, tuple[float, float]] = {}  # The last two.
-        self._weight = self._byte_count = 0
+        self._weight, self._transfer_seconds = 0, 0.0
 
     @property
     def reference(self) -> Estimate:
@@ -70,13 +70,14 @@ class Estimator:
         self._samples.append(seconds / events.weight)
         self._samples_by_child[child] = (previous, self._samples[-1])
         self._weight += events.weight
-        self._byte_count += usage.node_bytes + usage.site_bytes + usage.remote_bytes
-        transfer_seconds = constants.TRANSFER_SECONDS_PER_BYTE * self._byte_count / self._weight
+        byte_count = usage.node_bytes + usage.site_bytes + usage.remote_bytes
+        self._transfer_seconds += byte_count * constants.TRANSFER_SECONDS_PER_BYTE
+        self._transfer_seconds += usage.chunk_count * constants.TRANSFER_SECONDS_PER_CHUNK
         median = statistics.median_low(self._samples)
         # Every change is sent to all children, so small ones are ignored.
         is_close = math.isclose(median, self.estimate.seconds_per_weight, rel_tol=constants.BALANCE_TOLERANCE)
         if not (is_close and self.estimate.is_measured):
-            self.estimate = Estimate(median, transfer_seconds, is_measured=True)
+            self.estimate = Estimate(median, self._transfer_seconds / self._weight, is_measured=True)
 
     def estimate_slowdown(self, child: str) -> float:
         """Return 1 unless the last two samples of `child` exceed the estimate by `SLOWDOWN_FACTOR`."""

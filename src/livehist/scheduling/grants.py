@@ -5,7 +5,6 @@ import math
 from pyroaring import BitMap
 
 from livehist.scheduling import constants
-from livehist.scheduling.chunk_table import MAX_EXAMINED_CHUNKS
 from livehist.scheduling.job import PlannedJob
 
 MAX_UNFINISHED_CHUNKS = 20_000  # Per job and site. This bounds a sub-master's memory.
@@ -21,5 +20,5 @@ def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, ma
         link_seconds = constants.REMOTE_WINDOW_SECONDS + weight * estimate.seconds_per_weight
         window = math.ceil(link_seconds / max(weight * estimate.transfer_seconds_per_weight, 1e-6))
         count = max(0, min(max_count, window - len(unfinished - local)))
-        remote = BitMap(job.table.sort_by_cost(remote[:MAX_EXAMINED_CHUNKS])[:count].tolist())
+        remote = BitMap(job.table.sort_by_weight(remote)[:count].tolist())
     return remote | (assignable & local)[: max_count - len(remote)]

@@ -83,11 +83,12 @@ class PacketScheduler(Generic[J]):
         unfinished, margin = self._unfinished[worker.name], constants.PREEMPTION_LEAD_SECONDS
         rivals = {other if other.spec.user == job.spec.user else other.spec.user for other in unfinished} - {job}
         min_lead = margin * max(1.0, len(rivals) / worker.slot_count)
-        min_priority = job.priority - constants.MAX_LAG_SECONDS if self.order.get_lag(job) > margin else 0.0
+        priority = self.order.get_priority(job) if self.order.get_lag(job) > margin else 0.0
+        min_priority = priority - min_lead
         ahead = [
             item
             for other, item in unfinished.items()
-            if other.priority >= min_priority and self.order.compute_lead(job, other) <= min_lead
+            if self.order.get_priority(other) >= min_priority and self.order.compute_lead(job, other) <= min_lead
         ]
         has_free_slot = sum(item.chunk_count for item in ahead) < worker.slot_count
         max_seconds = (constants.RUN_SECONDS + constants.PACKET_SECONDS) / 2 * worker.slot_count
@@ -95,14 +96,15 @@ class PacketScheduler(Generic[J]):
 
 
 def select_packet(job: PlannedJob, worker: Child, cross_site: BitMap) -> list[int]:
-    """Return the costliest of the next chunks of `worker`. Cheap ones remain for the tail of the job.
+    """Return the next chunks of `worker` in index order, or else those that could prolong the job if they began later.
 
-    The chunks of a packet are all local, all from other workers or all among `cross_site`.
+    The chunks of a packet are all among `cross_site`, all from other workers or all local.
     """
-    chunks = job.compute_assignable(worker.name)
-    chunks = chunks[: constants.SORTED_CHUNKS_PER_SLOT * worker.slot_count] | (chunks & cross_site)
+    chunks, rate = job.compute_assignable(worker.name), job.estimator.estimate_rate(worker.name)
+    tail_weight = job.table.sum_weights(chunks) / worker.slot_count / constants.WORST_COST_FACTOR
+    min_weight = max(tail_weight, constants.RUN_SECONDS / 2 / rate)
     for group in (cross_site, job.non_local):
         if chunks.intersect(group):  # In a tie the group goes first, so that its transfers spread over the job.
-            chunks = max(chunks & group, chunks - group, key=job.table.find_max_weight)
-    weight = job.estimator.packet_seconds * worker.slot_count / job.estimator.estimate_rate(worker.name)
-    return job.table.select_costliest(chunks, weight)
+            chunks = max(chunks & group, chunks - group, key=lambda part: job.table.find_max_weight(part, min_weight))
+    weight = job.estimator.packet_seconds * worker.slot_count / rate
+    return job.table.take_prefix(job.table.sort_by_weight(chunks, min_weight), weight)

@@ -97,7 +97,8 @@ class Placement:
             busy_count = len(job.compute_unfinished(target.name)) + len(job.compute_assignable(target.name))
             if chunks and (idle_count := target.slot_count - busy_count) > 0:
                 weight = idle_count * constants.RUN_SECONDS / self._seconds_per_weight
-                chunks = BitMap(job.table.select_costliest(chunks & target.local or chunks, weight, idle_count))
+                indexes = job.table.sort_by_weight(chunks & target.local or chunks)
+                chunks = BitMap(job.table.take_prefix(indexes, weight, idle_count))
                 overdue = overdue - chunks
                 yield target.name, chunks
 
@@ -190,7 +191,7 @@ class Placement:
             penalty += min(1.0, target.contention)
             max_count = self._count_allowed_reads(source, target)
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
-        indexes = job.table.sort_by_cost(chunks[max(0, len(chunks) - MAX_EXAMINED_CHUNKS) :])
+        indexes = job.table.sort_by_weight(chunks[max(0, len(chunks) - MAX_EXAMINED_CHUNKS) :])
         weights = job.table.weights[indexes].astype(np.float64)
 
         def compute_gains(weights: Floats, moved_weights: Floats) -> Floats:

@@ -94,8 +94,7 @@ class Packetizer(OutputCollector):
             for root, is_slow in events.is_slow_by_root.items():
                 self._classify_root(job, root, is_slow, now)
             if events.failures:  # The master decides what happens to a failed chunk.
-                failed = BitMap(failure.chunk_index for failure in events.failures)
-                self.remove_chunks(events.job_id, failed & job.ledger.pending)
+                self._return_chunks(job, BitMap(failure.chunk_index for failure in events.failures))
         while self._requeued_jobs:
             self._return_chunks(job := self._requeued_jobs.pop(), BitMap())
             self._offer_job(job, now)
