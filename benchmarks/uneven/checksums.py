@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from benchmarks.uneven.edits import EQUIVALENT_ANALYSES
+from benchmarks.uneven.edits import END_TIMES_KEY, EQUIVALENT_ANALYSES
 from benchmarks.uneven.layout import BLOCK_SIZE, HEAVY_BLOCKS, parse_file_index
 
 TOLERANCE = 0.01  # One event more, less or in another bin changes a checksum by about 1.
@@ -58,7 +58,8 @@ class Checksums:
 
     def check_view(self, name, view):
         """Raise `AssertionError` unless the outputs of `view` are those of exactly the ranges that it lists."""
-        self.check_outputs(name, view.outputs, view.coverage)
+        outputs = {key: value for key, value in view.outputs.items() if key != END_TIMES_KEY}
+        self.check_outputs(name, outputs, view.coverage)
         event_count = sum(item.stop - item.start for item in view.coverage)
         if event_count != view.event_count or (view.status == "complete" and event_count != view.total_event_count):
             raise AssertionError(f"{view} of {name} lists {event_count} events")

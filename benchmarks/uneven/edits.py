@@ -5,17 +5,21 @@ from pathlib import Path
 
 _DIRECTORY = Path(__file__).parent
 PROGRESS_KEY = "event_count"
+END_TIMES_KEY = "chunk_end_times"
 # Analyses that differ from another only in the resources that they use.
 EQUIVALENT_ANALYSES = {"memory_hungry": "scan", "long": "variations"}
 
 
-def build_edited_analysis(name):
+def build_edited_analysis(name, records_end_times=False):
     """Return `process_<name>` in a function whose code no cluster has seen."""
     path = _DIRECTORY.parent / "workloads.py" if name == "typical" else _DIRECTORY / "analyses.py"
+    end_times = f'"{END_TIMES_KEY}": [time.time()]' if records_end_times else ""
     edit = f"""
+import time
+
 def process(events):
     assert len(events) < {2**40 + secrets.randbits(40)}
-    return process_{name}(events) | {{"{PROGRESS_KEY}": len(events)}}
+    return process_{name}(events) | {{"{PROGRESS_KEY}": len(events), {end_times}}}
 """
     namespace = {"__name__": "__main__"}
     exec(path.read_text() + edit, namespace)

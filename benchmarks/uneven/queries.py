@@ -8,20 +8,24 @@ from pathlib import Path
 import numpy as np
 
 import livehist
-from benchmarks.uneven.edits import build_edited_analysis
+from benchmarks.uneven.edits import END_TIMES_KEY, build_edited_analysis
 from benchmarks.uneven.layout import SITE_COUNT, add_layout_arguments, format_file_name, get_worker_root
 from livehist.errors import LivehistError, NotFoundError
 
 
 @dataclass
 class QueryRun:
-    """Times are in seconds since Unix time `submitted_at`. `progress` has (time, fraction of events) of each view."""
+    """Times are in seconds since Unix time `submitted_at`. `progress` has (time, fraction of events) of each view.
+
+    `lags` has the time from the end of each chunk to the first view that covers it. It needs synchronized clocks.
+    """
 
     submitted_at: float
     status: str = "refused"
     seconds: float = 0.0
     progress: list[tuple[float, float]] = field(default_factory=list)
     timeline: list[tuple[float, str]] = field(default_factory=list)
+    lags: list[float] = field(default_factory=list)
     usage: object = None
 
     @property
@@ -60,12 +64,12 @@ def register_files(client, name, file_indexes):
         return client.register_dataset(name, list(map(format_file_name, file_indexes)))
 
 
-def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None, **options):
+def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None, measures_lag=False, **options):
     """Return the run and the final view, or None for a query without a result.
 
     `outputs` limits the live views to some keys. The query is cancelled after `cancel_after` seconds.
     """
-    analysis = build_edited_analysis(name)
+    analysis, shown_end_times = build_edited_analysis(name, measures_lag), set()
     run, view, sequence, event_count = QueryRun(time.time()), None, -1, 0
     try:
         query = client.submit(analysis, dataset, **options)
@@ -84,6 +88,9 @@ def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None,
         run.seconds, sequence, event_count = time.time() - run.submitted_at, view.sequence, view.event_count
         if has_progress:
             run.progress.append((run.seconds, view.event_count / view.total_event_count))
+            end_times = set(view.outputs.get(END_TIMES_KEY, ()))
+            run.lags += [run.submitted_at + run.seconds - end_time for end_time in sorted(end_times - shown_end_times)]
+            shown_end_times = end_times
             if on_view is not None:
                 on_view(view)
     run.status, run.usage, run.timeline = str(view.status), view.info.usage, query.get_timeline()

@@ -4,10 +4,12 @@ import argparse
 import json
 import time
 
+import numpy as np
+
 import livehist
 from benchmarks.scale.monitoring import report_node_load
 from benchmarks.uneven.checksums import Checksums
-from benchmarks.uneven.edits import PROGRESS_KEY
+from benchmarks.uneven.edits import END_TIMES_KEY, PROGRESS_KEY
 from benchmarks.uneven.layout import Layout
 from benchmarks.uneven.queries import add_cluster_arguments, describe_usage, open_cluster, register_files, watch_query
 
@@ -26,15 +28,24 @@ def parse_arguments(argv):
 
 def time_query(client, name, options, checksums, arguments):
     first_views = {}
-    outputs = [PROGRESS_KEY] if arguments.progress_only else None
+    outputs = [PROGRESS_KEY, END_TIMES_KEY] if arguments.progress_only else None
     with report_node_load(arguments.metrics):
         run, view = watch_query(
-            client, name, "all", arguments.timeout, outputs, lambda view: first_views.setdefault(name, view), **options
+            client,
+            name,
+            "all",
+            arguments.timeout,
+            outputs,
+            lambda view: first_views.setdefault(name, view),
+            measures_lag=True,
+            **options,
         )
         half_seconds = next((seconds for seconds, fraction in run.progress if fraction >= 0.5), run.seconds)
         print(
             f"{name} {options or ''}: {run.status} in {run.seconds:.2f} s; half shown at {half_seconds:.2f}, "
-            f"longest gap {run.max_gap:.2f}; {describe_usage([run.usage], arguments.workers)}",
+            f"longest gap {run.max_gap:.2f}, p95 lag {np.percentile(run.lags or [np.nan], 95):.2f}, "
+            f"last chunk to client {run.lags[-1] if run.lags else np.nan:.2f}; "
+            f"{describe_usage([run.usage], arguments.workers)}",
             flush=True,
         )
     if arguments.timeline:

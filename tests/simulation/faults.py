@@ -49,6 +49,13 @@ class FaultInjector:
     def isolate_site(self):
         self._affect_links("partition", self._choose_site(), self._nodes)
 
+    def isolate_worker_from_peers(self):
+        self._affect_links("partition", [self._choose_host(["worker"])], self._world.list_hosts("worker"))
+
+    def isolate_all_workers_from_peers(self):
+        for host in (workers := self._world.list_hosts("worker")):
+            self._affect_links("partition", [host], workers)
+
     def depose_leader(self):
         self._affect_hosts("metadata outage", [self._choose_host(["master"])])
 

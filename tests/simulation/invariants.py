@@ -78,9 +78,10 @@ def _list_resources(host):
         resources["packets"] = sum(map(len, parent._packets._unfinished.values()))
         resources["busy slots"] = parent.count_busy_slots()
         resources["ordered jobs"] = list(parent._packets.order)
+        resources["rounds and sweeps"] = [*parent._rounds, *parent._sweeps, *parent._withheld_job_ids]
         resources["collections"] = list(parent._merge_tree._deadlines)
     elif host.role == "worker":
-        resources["jobs"] = list(server._machine._queues)
+        resources["jobs"] = [*server._machine._queues, *server._machine.outputs._jobs]
         resources["work"] = len(server._run_tasks) + len(server._machine.slots.active_runs)
         resources["queued packets"] = list(server._machine.slots._order)
     return resources

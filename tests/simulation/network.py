@@ -6,7 +6,7 @@ from livehist.errors import LivehistError, UnavailableError
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, TakePartial
+from livehist.model.node_messages import DeliverPartial, GetShard, SumShard, TakePartial
 from livehist.transport.connection import TRAILER_INTERVAL_SECONDS
 from livehist.transport.interface import Request, Response
 from tests.simulation.analysis import measure_payload
@@ -120,13 +120,18 @@ class Call:
             byte_count -= rate * TRANSFER_STEP_SECONDS
         world.loop.call_later(TRANSFER_STEP_SECONDS, self._transfer_bytes, source, target, byte_count, callback)
 
+    def _draw_fault(self, name):
+        if is_drawn := self._world.draw_fault(name):
+            self._world.counts[f"fault: {name} of {type(decode(self._message_data, Message)).__name__}"] += 1
+        return is_drawn
+
     def _accept_request(self):
         world = self._world
-        if not self._target.process.is_alive or world.draw_fault("request loss"):
+        if not self._target.process.is_alive or self._draw_fault("request loss"):
             self._break_connection()
             return
         self._start_handler()
-        if world.draw_fault("request duplication"):
+        if self._draw_fault("request duplication"):
             world.loop.call_later(world.draw_delay(0.001, 5.0), self._start_handler)
 
     def _break_connection(self):
@@ -158,7 +163,7 @@ class Call:
             self._announce_step(message, response)
         if world.is_tracing:
             world.trace(f"{self._source} < {self._target} {type(message).__name__}: {format_value(outcome)}")
-        if not asyncio.get_running_loop().is_alive or world.draw_fault("response loss"):
+        if not asyncio.get_running_loop().is_alive or self._draw_fault("response loss"):
             self._break_connection()
         else:
             self._send_outcome(outcome, byte_count)
@@ -178,6 +183,8 @@ class Call:
             step = "batch received" if target.role == "master" else "partial received"
         elif isinstance(request, TakePartial):
             step = "partial handed over"
+        elif isinstance(request, GetShard | SumShard):
+            step = "shard sent" if isinstance(request, GetShard) else "shard summed"
         elif isinstance(response, ViewHeader):
             step = "view sent"
         else:

@@ -1,5 +1,6 @@
 """Counters on rare paths of the production code, which show that the seeds reach them."""
 
+import asyncio
 import functools
 from unittest.mock import patch
 
@@ -15,7 +16,10 @@ from livehist.storage.blobs import replica_reads
 from livehist.storage.blobs.maintenance import BlobMaintenance
 from livehist.storage.metadata.election import Election
 from livehist.submaster.machine import SubmasterMachine
+from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.packetizer import Packetizer
+from livehist.submaster.rounds import PeerGroups
+from livehist.submaster.sweeps import SweepSchedule
 from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_machine import OutputMachine
 
@@ -40,6 +44,15 @@ PROBES = {
     "merged partial discarded": (MergeBuffer, "discard_overlapping", bool),
     "claims yielded": (Ledger, "yield_claims", bool),
     "partial handed over in the merge tree": (OutputMachine, "hand_over_partial", bool),
+    "round started": (OutputCollector, "take_rounds", bool),
+    "partial frozen": (MergeBuffer, "start_last_merge", bool),
+    "round accepted": (SubmasterMachine, "finish_round", bool),
+    "round aborted": (OutputCollector, "abort_round", bool),
+    "sum of an aborted round rejected": (OutputCollector, "accept_round", _is_false),
+    "contribution lost or revoked": (OutputCollector, "_has_claims", _is_false),
+    "frozen partial returned to the buffer": (MergeBuffer, "add_buffer", _accept_any),
+    "unreachable worker excluded from a round": (PeerGroups, "is_excluded", bool),
+    "sweep started": (SweepSchedule, "is_due", bool),
     "worker returned from another site": (WorkerMachine, "receive_probe_reply", _accept_any),
     "overdue chunks duplicated": (Planner, "plan_job", lambda stragglers: bool(stragglers.duplicates)),
     "stalled outputs recomputed": (DeliveryTimes, "find_stalled_outputs", bool),
@@ -53,12 +66,16 @@ PROBES = {
 }
 
 
-def build_probe_patches(counts):
+def build_probe_patches(world):
+    """Each probe is also a step, at which a scenario can interrupt the host."""
+
     def wrap_function(label, function, predicate):
         @functools.wraps(function)
         def count_call(*arguments, **options):
             result = function(*arguments, **options)
-            counts[label] += predicate(result)
+            if predicate(result):
+                world.counts[label] += 1
+                world.reach_step(label, world.hosts[asyncio.get_running_loop().name])
             return result
 
         return count_call

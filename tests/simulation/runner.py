@@ -135,7 +135,7 @@ def _patch_environment(world):
         patch.object(Partial, "byte_count", property(get_nominal_size)),
         patch.multiple(logger, handlers=[TraceHandler(world)], propagate=False),
         *(patch(name, value) for name, value in world.scenario.limits.items()),
-        *build_probe_patches(world.counts),
+        *build_probe_patches(world),
     ]
     with contextlib.ExitStack() as stack:
         for item in patches:

@@ -43,6 +43,15 @@ DURABILITY_STEPS = (
     *("partial received", "partial handed over", "batch written", "batch synced", "batch received", "batch deleted"),
     *("blob written", "blob synced", "blob deleted", "commit sent", "commit applied", "view sent"),
 )
+# These seeds have large results and sites with enough workers for reduce-scatter rounds, and their faults aim at those.
+ROUND_SEEDS = range(1_000_000, 2_000_000)
+ROUND_STEPS = ("round started", "partial frozen", "shard sent", "shard summed", "round accepted", "round aborted")
+ROUND_EPISODES = ("isolate_worker_from_peers", "isolate_all_workers_from_peers")
+ROUND_LIMITS = {
+    "livehist.submaster.output_collector.MAX_DIRECT_BYTES": 30_000_000,
+    "livehist.submaster.rounds.MAX_GROUP_SIZE": 5,
+    "livehist.submaster.rounds.MIN_MEMBER_COUNT": 2,
+}
 # A cluster of ten nodes reaches these limits only if they are lower than in production.
 REDUCED_LIMITS = {
     "livehist.submaster.output_collector.FLUSH_BUDGET_BYTES": 10_000_000,
@@ -118,6 +127,10 @@ class Scenario:
         }
         if self.focus == "failover":
             self.step_rates["blob written"] = 0.15
+        if seed in ROUND_SEEDS:
+            self.limits |= ROUND_LIMITS
+            self.step_rates |= {step: random.choice([0.1, 0.4]) for step in random.sample(ROUND_STEPS, 2)}
+            self.episodes.append((random.uniform(0, self.fault_seconds), random.choice(ROUND_EPISODES)))
         if seed % MEMORY_SEED_PERIOD == 1:
             self._assign_memory()
 
@@ -133,7 +146,9 @@ class Scenario:
         master_count = 3 if self.focus == "failover" else random.choice([1, 3])
         hosts = [Host(f"m{index}", "master", f"s{index}", self._build_clock()) for index in range(master_count)]
         worker_counts = [random.choice([0, 1, 1, 2, 2, 3]) for _ in self.sites]
-        worker_counts[random.randrange(len(self.sites))] = random.choice([1, 2, 3, 4, 5])
+        worker_counts[random.randrange(len(self.sites))] = random.choice([1, 2, 3, 4, 5]) + 2 * (
+            self.seed in ROUND_SEEDS
+        )
         for site, worker_count in zip(self.sites, worker_counts, strict=True):
             layout = random.choice(["shared", "local", "both"]) if worker_count else "shared"
             shared_roots = [] if layout == "local" else [f"{site}-root"]
@@ -189,6 +204,8 @@ class Scenario:
         mean_seconds = min(1.5, load * slot_seconds / max(1, len(plan.chunks)))
         factors = random.choice([[1], [0.5, 1, 1.5], [0.3] * 9 + [7]])
         fixed_bytes, bytes_per_chunk = random.choice([(0, 0), (0, 0), (20e6, 0), (60e6, 0), (0, 500e3)])
+        if self.seed in ROUND_SEEDS:
+            fixed_bytes = fixed_bytes or 15e6
         defect = random.choice([None] * 20 + ["crash", "exception", "schema"]) if len(plan.chunks) > 1 else None
         actions = random.choice([[]] * 9 + [["stop"], ["cancel"], ["cancel", "resume"], ["stop", "resume"] * 2])
         unstartable_rate = random.choice([0] * 40 + [0.4, 0.8, 1])

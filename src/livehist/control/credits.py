@@ -1,6 +1,6 @@
 """Flow control: which children may deliver their partials now."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 
 from livehist.model.queries import QueryOptions
@@ -15,15 +15,19 @@ Key = tuple[str, str]  # (job ID, child name)
 
 
 @dataclass(slots=True)
-class _ReadyPartial:
+class ReadyPartial:
+    """`final_since` is None while the partial can grow. One that `is_due` goes like a final one."""
+
     since: float
     byte_count: int
+    final_since: float | None = None
+    is_due: bool = False
 
 
 @dataclass(slots=True)
 class _JobQueue:
     options: QueryOptions
-    ready: dict[str, _ReadyPartial] = field(default_factory=dict)  # Oldest first.
+    ready: dict[str, ReadyPartial] = field(default_factory=dict)  # Oldest first.
     next_flush_at: float | None = None
     paced_until: float = 0.0  # When the next flush is within the byte rate.
 
@@ -52,11 +56,28 @@ class Credits:
 
     def request(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
         """Record that a child has a partial to deliver, and none in flight."""
-        ready = self._queues[key[0]].ready.setdefault(key[1], _ReadyPartial(now, byte_count))
+        ready = self._queues[key[0]].ready.setdefault(key[1], ReadyPartial(now, byte_count))
         ready.byte_count = byte_count
+        if not is_final or ready.final_since is None:
+            ready.final_since = now if is_final else None
         self._clear_flags(key)
-        if is_final:
-            (self._small_final if byte_count < SMALL_PARTIAL_BYTES else self._large_final)[key] = None
+        if is_final or ready.is_due:
+            self._enqueue(key, ready)
+
+    def expedite(self, key: Key) -> None:
+        """Let a ready partial go as soon as the budget allows, even if it grows."""
+        ready = self._queues[key[0]].ready[key[1]]
+        ready.is_due = True
+        self._enqueue(key, ready)
+
+    def withhold(self, key: Key) -> None:
+        """Give a ready partial only a periodic credit, until `expedite` is called."""
+        if not self._queues[key[0]].ready[key[1]].is_due:
+            self._dequeue(key)
+
+    def get_ready_partials(self, job_id: str) -> Mapping[str, ReadyPartial]:
+        """Return the partials that wait for a credit, by child name, oldest first."""
+        return self._queues[job_id].ready
 
     def release(self, key: Key) -> None:
         """Record that a child has nothing to deliver, and nothing in flight."""
@@ -65,8 +86,9 @@ class Credits:
 
     def revoke_final(self, key: Key) -> None:
         """Record that a child was given more chunks, so its partial will grow."""
-        self._small_final.pop(key, None)
-        self._large_final.pop(key, None)
+        if ready := self._queues[key[0]].ready.get(key[1]):
+            ready.final_since = None
+            self.withhold(key)
 
     def list_waiting_final(self) -> list[Key]:
         return list(self._large_final)
@@ -112,7 +134,14 @@ class Credits:
 
     def _clear_flags(self, key: Key) -> None:
         self._in_flight.pop(key, None)
-        self.revoke_final(key)
+        self._dequeue(key)
+
+    def _enqueue(self, key: Key, ready: ReadyPartial) -> None:
+        (self._small_final if ready.byte_count < SMALL_PARTIAL_BYTES else self._large_final)[key] = None
+
+    def _dequeue(self, key: Key) -> None:
+        self._small_final.pop(key, None)
+        self._large_final.pop(key, None)
 
     def _grant(self, key: Key) -> Key:
         byte_count = self._queues[key[0]].ready[key[1]].byte_count
@@ -122,7 +151,7 @@ class Credits:
         return key
 
 
-def _is_flush_due(queue: _JobQueue, ready: _ReadyPartial, now: float) -> bool:
+def _is_flush_due(queue: _JobQueue, ready: ReadyPartial, now: float) -> bool:
     age = now - ready.since
     if queue.next_flush_at is None:
         return age >= min(1.0, queue.options.view_interval) / 8

@@ -26,14 +26,24 @@ class MergeBuffer:
         self.coverage |= partial.coverage
         self.ready_bytes = max(self.ready_bytes, partial.byte_count, 1)
 
+    def add_buffer(self, other: "MergeBuffer") -> None:
+        """Take over the partials and running merges of `other`, which must not be used afterwards."""
+        self._partials += other._partials
+        self._merges += other._merges
+        self.coverage |= other.coverage
+        self.ready_bytes = max(self.ready_bytes, other.ready_bytes)
+
     def grant_credit(self) -> None:
         self.has_credit = bool(self.coverage)
 
     def start_merge(self) -> Merge | None:
         if self.has_credit or len(self._partials) < 2:
             return None
-        self._merges.append(self._take_partials())
-        return self._merges[-1]
+        return self._start_merge()
+
+    def start_last_merge(self) -> Merge | None:
+        """Start a merge whose result covers the whole buffer, unless another is running."""
+        return None if self._merges else self._start_merge()
 
     def finish_merge(self, merge: Merge, partial: Partial) -> None:
         if merge in self._merges:  # Otherwise it was discarded while it ran.
@@ -58,6 +68,10 @@ class MergeBuffer:
         self._merges = [item for item in self._merges if not item.coverage.intersect(chunks)]
         self._remove_coverage(discarded)
         return discarded
+
+    def _start_merge(self) -> Merge:
+        self._merges.append(self._take_partials())
+        return self._merges[-1]
 
     def _take_partials(self) -> Merge:
         # The others are added to the last. The largest already has its low terms, so that takes the least work.

@@ -269,6 +269,8 @@ class Parent(ABC, Generic[J]):
 
     def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
         self.credits.request(key, byte_count, is_final, now)
+        if self.jobs[key[0]].ledger.holders[key[1]].reported.is_due:
+            self.credits.expedite(key)
 
     def _detach_job(self, child: Child, job_id: str) -> None:
         child.job_ids.pop(job_id, None)

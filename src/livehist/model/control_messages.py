@@ -43,6 +43,7 @@ class JobReport(Struct, array_like=True):
     """The chunks of one job that a child holds: `working` have no outputs yet, and `finished` do.
 
     `ready_bytes` is the size of the partial that waits for a credit; `is_final` says that it will not grow.
+    `is_due` says that it has the outputs of a sweep, which the next view needs.
     """
 
     working: BitMap = field(default_factory=BitMap)
@@ -51,6 +52,7 @@ class JobReport(Struct, array_like=True):
     is_final: bool = False
     is_sending: bool = False
     backlog: Backlog | None = None
+    is_due: bool = False
 
 
 class JobEvents(Struct, array_like=True):
@@ -133,17 +135,27 @@ class Collection(Struct, array_like=True):
     chunks: BitMap
 
 
+class Contribution(Struct, array_like=True):
+    """A worker's part in a reduce-scatter round: the outputs of its claimed `chunks`, in `shard_count` shards."""
+
+    round_id: str
+    chunks: BitMap
+    shard_count: int
+
+
 class JobDirective(Struct, omit_defaults=True):
     """A parent's instructions for one job.
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
     that it has not started. It may merge what `claimed` contains. With `has_credit` it delivers its partial.
     The parent has the outputs of `accepted`. `priority` is valid only with `estimate`.
+    A worker keeps its `contribution` frozen until a job directive omits it.
     """
 
     job: Job | None = None
     assignments: list[Assignment] = []
     collection: Collection | None = None
+    contribution: Contribution | None = None
     claimed: BitMap | None = None
     accepted: BitMap | None = None
     revoked: BitMap | None = None

@@ -39,6 +39,34 @@ class PreloadArtifacts(Message):
     artifacts: dict[str, bytes]
 
 
+class SumShard(Message):
+    """From a sub-master to a member of a round: sum shard `index` of every member. The response is a `ShardSum`."""
+
+    job_id: str
+    round_id: str
+    index: int
+    address_by_member: dict[str, str]
+    fetch_timeout: float
+
+
+class ShardSum(Message):
+    """The payload is the sum as an encoded `Partial`, unless the shards of `missing_members` could not be fetched."""
+
+    missing_members: list[str] = []
+
+
+class GetShard(Message):
+    """From one member of a round to another, which waits up to `timeout` seconds for its own shards.
+
+    The response's payload is shard `index` as an encoded `Partial`.
+    """
+
+    job_id: str
+    round_id: str
+    index: int
+    timeout: float
+
+
 class GetArtifacts(Message):
     """From a child to its parent. The response's payload is an encoded `dict[str, bytes]` of artifacts by digest."""
 

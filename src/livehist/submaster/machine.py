@@ -19,6 +19,7 @@ from livehist.outputs.partial import Partial
 from livehist.submaster.locality import Locality
 from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
 from livehist.submaster.packetizer import Packetizer
+from livehist.submaster.rounds import Round
 
 HEARTBEAT_SECONDS = 0.2
 JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
@@ -51,7 +52,7 @@ class DeleteBatches:
     names: list[str]
 
 
-Command = Send | Merge | LogBatch | DeliverBatch | DeleteBatches
+Command = Send | Merge | LogBatch | DeliverBatch | DeleteBatches | Round
 
 
 class SubmasterMachine:
@@ -118,10 +119,13 @@ class SubmasterMachine:
     def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
         if not self.packetizer.accept_delivery(job_id, sender, partial.coverage):
             return False
-        buffer, is_final = self._get_outbox(job_id).buffer, self._is_final(job_id)
-        if is_final or not buffer.coverage:  # The report requests a credit.
-            self._report_job(job_id, is_urgent=is_final)
-        buffer.add_partial(partial)
+        self._add_partial(job_id, partial)
+        return True
+
+    def finish_round(self, round_: Round, partial: Partial, now: float) -> bool:
+        if not self.packetizer.accept_round(round_, partial.coverage, now):
+            return False
+        self._add_partial(round_.job_id, partial)
         return True
 
     def finish_merge(self, merge: Merge, partial: Partial) -> None:
@@ -178,6 +182,7 @@ class SubmasterMachine:
         commands += self.packetizer.take_commands(self._merging_bytes.total(), now)
         for job_id in self.packetizer.take_job_ids_to_report():
             self._report_job(job_id)
+        commands += self.packetizer.take_rounds()
         if self._is_report_due:
             report = self._build_report(now)
             is_attached = now - self.uplink.last_received_at < LEADER_SEARCH_SECONDS
@@ -196,6 +201,13 @@ class SubmasterMachine:
         """Cover the job in the next report. Unless `is_urgent`, that can be the next heartbeat."""
         self._unreported_job_ids[job_id] = None
         self._is_report_due |= is_urgent
+
+    def _add_partial(self, job_id: str, partial: Partial) -> None:
+        buffer = self._get_outbox(job_id).buffer
+        is_urgent = self._is_final(job_id) or self.packetizer.has_swept(job_id, partial.coverage)
+        if is_urgent or not buffer.coverage:  # The report requests a credit.
+            self._report_job(job_id, is_urgent)
+        buffer.add_partial(partial)
 
     def _apply_job_directive(self, job_id: str, job_directive: JobDirective) -> None:
         if job_id not in self._outboxes:
@@ -275,6 +287,7 @@ class SubmasterMachine:
             finished=outbox.compute_coverage(),
             ready_bytes=outbox.buffer.ready_bytes,
             is_final=self._is_final(job_id),
+            is_due=self.packetizer.has_swept(job_id, outbox.buffer.coverage),
             is_sending=outbox.buffer.has_credit or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
         )
         if job := self.packetizer.jobs.get(job_id):

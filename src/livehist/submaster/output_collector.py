@@ -1,16 +1,22 @@
 """The part of a sub-master that confirms its workers' claims and decides when and how their partials move."""
 
 from abc import abstractmethod
+from collections.abc import Collection, Iterable
 
 from pyroaring import BitMap
 
 from livehist.control.credits import Key
 from livehist.control.parent import Child, Parent
-from livehist.model.control_messages import Collection, JobDirective, Report
-from livehist.submaster.merge_tree import MergeTree
+from livehist.model import control_messages
+from livehist.model.control_messages import Contribution, JobDirective, JobEvents, JobReport, Report
+from livehist.submaster import rounds
+from livehist.submaster.merge_tree import MergeTree, retire_workers
+from livehist.submaster.rounds import WORKER_BYTES_PER_SECOND, PeerGroups, Round
 from livehist.submaster.site_job import SiteJob
+from livehist.submaster.sweeps import SweepSchedule
 
 FLUSH_BUDGET_BYTES = 300_000_000
+MAX_DIRECT_BYTES = 300_000_000  # If a job's partials total less, a round is slower than direct deliveries.
 PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 MAX_IDLE_PARTIAL_BYTES = 100_000_000  # Per worker.
 
@@ -21,6 +27,65 @@ class OutputCollector(Parent[SiteJob]):
     def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
         super().__init__(address, incarnation, profile, FLUSH_BUDGET_BYTES)
         self._merge_tree = MergeTree(self.jobs)
+        self._sweeps: dict[str, SweepSchedule] = {}
+        self._peer_groups = PeerGroups()
+        self._rounds: dict[Key, Round] = {}  # By job and member.
+        self._new_rounds: list[Round] = []
+        self._round_count = 0
+        self._withheld_job_ids: dict[str, None] = {}  # Those with final partials that wait for their peers.
+        self._has_new_final_partial = False
+
+    def receive_report(self, report: Report, now: float) -> list[JobEvents]:
+        job_events = super().receive_report(report, now)
+        for events in job_events:
+            if events.job_id not in self._sweeps:
+                self._sweeps[events.job_id] = SweepSchedule(self.jobs[events.job_id].spec.options, now)
+            self._sweeps[events.job_id].add_usage(events.usage)
+        return job_events
+
+    def end_job(self, job_id: str) -> None:
+        super().end_job(job_id)
+        self._sweeps.pop(job_id, None)
+        self._withheld_job_ids.pop(job_id, None)
+        self._rounds = {key: round_ for key, round_ in self._rounds.items() if round_.job_id != job_id}
+
+    def has_swept(self, job_id: str, chunks: BitMap) -> bool:
+        """Return whether the last sweep has arrived in full, and some of `chunks` came with it."""
+        sweep = self._sweeps.get(job_id)
+        if sweep is None or not sweep.chunks.intersect(chunks):
+            return False
+        return not sweep.chunks.intersect(self.jobs[job_id].ledger.claimed)
+
+    def take_rounds(self) -> list[Round]:
+        new_rounds, self._new_rounds = self._new_rounds, []
+        return new_rounds
+
+    def accept_round(self, round_: Round, coverage: BitMap, now: float) -> bool:
+        """Decide whether the sum of a round may be merged. It counts as a delivery by all members, or by none."""
+        if coverage != BitMap().union(*round_.chunks_by_member.values()):
+            self.abort_round(round_, round_.chunks_by_member, now)
+        elif not all(self._has_claims(round_, name) for name in round_.chunks_by_member):
+            self.abort_round(round_, (), now)
+        if not self._close_round(round_):
+            return False
+        for name, chunks in round_.chunks_by_member.items():
+            self.accept_delivery(round_.job_id, name, chunks)
+        for name in round_.chunks_by_member:
+            self._peer_groups.record_success(name)
+        return True
+
+    def abort_round(self, round_: Round, failed_members: Collection[str], now: float) -> bool:
+        """Flush the members' partials again, those of `failed_members` directly. Return False if it had ended."""
+        if not self._close_round(round_):
+            return False
+        job = self.jobs[round_.job_id]
+        names = [name for name in round_.chunks_by_member if name in job.ledger.holders]
+        for name in names:
+            if name in failed_members:
+                self._peer_groups.record_failure(name, now)
+            self.credits.request((round_.job_id, name), round_.partial_bytes, False, now)
+        self._flush_partials(job, names, now)
+        return True
 
     def confirm_claims(self, job: SiteJob, chunks: BitMap) -> None:
         job.contested -= chunks
@@ -42,28 +107,143 @@ class OutputCollector(Parent[SiteJob]):
         """Return whether `worker`, which has no packet of `job` now, will probably get another."""
 
     def _start_periodic_flushes(self, backlog_bytes: int, now: float) -> None:
+        for key in list(self._rounds):
+            self._check_contribution(key, now)
         self._merge_tree.expire_collections(now)
         bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
         supplied_job_ids = {job_id for job_id, job in self.jobs.items() if job.ledger.received}
         self._send_credits(self.credits.grant_periodic(backlog_bytes, bytes_per_second, now, supplied_job_ids))
+        for job_id, sweep in self._sweeps.items():
+            job, partials = self.jobs[job_id], self.credits.get_ready_partials(job_id)
+            retire_workers(job, self.children)
+            if backlog_bytes < FLUSH_BUDGET_BYTES and sweep.is_due(partials, job.ledger, now):
+                sweep.chunks = job.ledger.claimed - job.contested
+                self._flush_partials(job, partials, now)
+        self._flush_withheld_partials(now)
         self._order_collections(now)
 
     def _start_final_flushes(self, backlog_bytes: int, now: float) -> None:
+        if self._has_new_final_partial:
+            self._flush_withheld_partials(now)
         self._send_credits(self.credits.grant_final(backlog_bytes))
+        self._order_collections(now)
+
+    def _flush_withheld_partials(self, now: float) -> None:
+        """Final partials wait for the rest of their group, but no longer than one of them takes to send."""
+        job_ids, self._withheld_job_ids, self._has_new_final_partial = self._withheld_job_ids, {}, False
+        for job_id in job_ids:
+            job, partials = self.jobs[job_id], self.credits.get_ready_partials(job_id)
+            deadlines = {
+                name: partial.final_since + partial.byte_count / WORKER_BYTES_PER_SECOND
+                for name, partial in partials.items()
+                if partial.final_since is not None and not partial.is_due
+            }
+            busy_names = (
+                name for name, item in job.ledger.holders.items() if item.unconfirmed or item.reported.working
+            )
+            for group in self._peer_groups.split_by_group(dict.fromkeys([*deadlines, *busy_names])):
+                if not (names := [name for name in group if name in deadlines]):
+                    continue
+                if len(group) >= max(rounds.MIN_MEMBER_COUNT, len(names) + 1) and all(
+                    now < deadlines[name] for name in names
+                ):
+                    self._withheld_job_ids[job_id] = None
+                else:
+                    self._flush_partials(job, names, now)
+
+    def _flush_partials(self, job: SiteJob, names: Iterable[str], now: float) -> None:
+        """Put the ready partials of the workers `names` into rounds, and let the rest be delivered directly."""
+        for group in self._peer_groups.split_by_group(names):
+            members = [name for name in group if self._can_join_round(job, name, now)]
+            if len(members) >= rounds.MIN_MEMBER_COUNT:
+                self._start_round(job, members)
+            for name in group:
+                if (job.spec.id, name) not in self._rounds:
+                    self.credits.expedite((job.spec.id, name))
+
+    def _can_join_round(self, job: SiteJob, name: str, now: float) -> bool:
+        claimed = job.ledger.holders[name].claimed
+        return (
+            job.spec.options.merge_tree
+            and job.spec.options.merge_method == "rounds"
+            and len(job.ledger.holders) * job.partial_bytes > MAX_DIRECT_BYTES
+            and bool(claimed)
+            and not claimed.intersect(job.contested)
+            and not self._peer_groups.is_excluded(name, now)
+        )
+
+    def _start_round(self, job: SiteJob, members: list[str]) -> None:
+        job_id, partials = job.spec.id, self.credits.get_ready_partials(job.spec.id)
+        self._round_count += 1
+        round_ = Round(
+            id=f"{self.incarnation}/{self._round_count}",
+            job_id=job_id,
+            chunks_by_member={name: job.compute_confirmed_claims(name) for name in members},
+            address_by_member={name: self.children[name].report.address for name in members},
+            partial_bytes=max(partials[name].byte_count for name in members),
+        )
+        self._new_rounds.append(round_)
+        for name in members:
+            self._rounds[job_id, name] = round_
+            self.credits.release((job_id, name))
+            self._notify_child(name, job_id)
+
+    def _close_round(self, round_: Round) -> bool:
+        """Return whether `round_` was still running."""
+        keys = [(round_.job_id, name) for name in round_.chunks_by_member]
+        if self._rounds.get(keys[0]) is not round_:
+            return False
+        for key in keys:
+            del self._rounds[key]
+        return True
+
+    def _has_claims(self, round_: Round, name: str) -> bool:
+        job = self.jobs.get(round_.job_id)
+        holder = job.ledger.holders.get(name) if job else None
+        return holder is not None and round_.chunks_by_member[name].issubset(holder.claimed)
+
+    def _attach_child(self, report: Report, now: float) -> Child | None:
+        if child := super()._attach_child(report, now):
+            self._peer_groups.add_worker(child.name)
+        return child
+
+    def _remove_child(self, child: Child) -> None:
+        super()._remove_child(child)
+        self._peer_groups.remove_worker(child.name)
+
+    def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
+        super()._reconcile(child, job, job_report, now)
+        self._check_contribution((job.spec.id, child.name), now)
+
+    def _check_contribution(self, key: Key, now: float) -> None:
+        if (round_ := self._rounds.get(key)) and not self._has_claims(round_, key[1]):
+            self.abort_round(round_, (), now)
 
     def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
         super()._complete_job_directive(child, job, job_directive)
         job_directive.claimed = job.compute_confirmed_claims(child.name) or None
         holder = job.ledger.holders[child.name]
         job_directive.accepted = holder.delivered & holder.held or None
+        if round_ := self._rounds.get((job.spec.id, child.name)):
+            chunks = round_.chunks_by_member[child.name]
+            job_directive.contribution = Contribution(round_.id, chunks, len(round_.chunks_by_member))
+        if self._merge_tree.is_being_collected((job.spec.id, child.name)):
+            job_directive.claimed = (
+                holder.yielded.copy() or None
+            )  # Later packets stay apart from the collected partial.
 
     def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
         job = self.jobs[key[0]]
         job.partial_bytes = byte_count
-        if not self._merge_tree.is_being_collected(key):
+        if key not in self._rounds and not self._merge_tree.is_being_collected(key):
             is_confirmed = not job.contested.intersect(job.ledger.holders[key[1]].claimed)
             is_final = is_final and is_confirmed and not self._should_keep_partial(job, self.children[key[1]])
             super()._request_credit(key, byte_count, is_final, now)
+            if is_final and self._can_join_round(job, key[1], now):
+                self.credits.withhold(key)
+                self._withheld_job_ids[key[0]], self._has_new_final_partial = None, True
+            if self._merge_tree.finish_due_collection(key):
+                self.credits.expedite(key)
 
     def _should_keep_partial(self, job: SiteJob, worker: Child) -> bool:
         """A worker keeps a large partial while it runs other jobs, since the job will return to it."""
@@ -74,9 +254,11 @@ class OutputCollector(Parent[SiteJob]):
         for job, collector, source in self._merge_tree.pair_workers(self.credits.list_waiting_final(), now):
             job_id, chunks = job.spec.id, job.ledger.yield_claims(source)
             job.ledger.assign_chunks(collector, chunks, self._sequence)
-            self._get_job_directive(collector, job_id).collection = Collection(
+            self._get_job_directive(collector, job_id).collection = control_messages.Collection(
                 self.children[source].report.address, chunks
             )
             self._schedule_directive(collector)
+            if any(self.credits.get_ready_partials(job_id)[name].is_due for name in (source, collector)):
+                self._merge_tree.due_collections[job_id, collector] = chunks
             self.credits.release((job_id, source))
-            self.credits.revoke_final((job_id, collector))
+            self.credits.release((job_id, collector))

@@ -149,6 +149,7 @@ class Packetizer(OutputCollector):
             build_candidate(worker, common | self.locality.compute_stored_chunks(job, worker), now)
             for name, worker in self.children.items()
             if worker.slot_count and not job.startup_failures.is_in_backoff(name, now)
+            if name not in job.retired_workers
         ]
         readable = job.ledger.owned - job.returning
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)

@@ -20,6 +20,8 @@ from livehist.outputs.partial import Partial, warm_up
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch
+from livehist.submaster.rounds import Round
+from livehist.submaster.shard_gather import perform_round
 from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 from livehist.transport.interface import Network, OutgoingMessage, Reply, Request
 
@@ -122,6 +124,8 @@ class SubmasterServer:
                     self._network.send(address, message)
                 case Merge():
                     self._tasks.spawn(self._merge_partials(command))
+                case Round():
+                    self._tasks.spawn(self._perform_round(command))
                 case LogBatch(batch, merge):
                     self._tasks.spawn(self._log_batch(batch, merge))
                 case DeliverBatch(batch, address):
@@ -132,6 +136,10 @@ class SubmasterServer:
     async def _merge_partials(self, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
             self._machine.finish_merge(merge, partial)
+        self._execute_commands()
+
+    async def _perform_round(self, round_: Round) -> None:
+        await perform_round(self._machine, self._network, round_)
         self._execute_commands()
 
     async def _log_batch(self, batch: Batch, merge: Merge) -> None:

@@ -9,7 +9,8 @@ from livehist.control.commands import Merge
 from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
-from livehist.model.control_messages import Collection, JobDirective, JobEvents, JobReport
+from livehist.model.codec import Buffer
+from livehist.model.control_messages import Collection, Contribution, JobDirective, JobEvents, JobReport
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
 
@@ -32,29 +33,81 @@ class Collect:
     collection: Collection
 
 
-OutputCommand = Merge | Deliver | Collect
+@dataclass(slots=True, eq=False)
+class FrozenPartial:
+    """The outputs that a worker contributes to a round. `shards` are encoded."""
+
+    contribution: Contribution
+    buffer: MergeBuffer
+    is_split_started: bool = False
+    shards: list[list[Buffer]] | None = None
+
+
+@dataclass(slots=True)
+class Split:
+    """Perform `merge`, set `frozen.shards` to the shards of the result, and call `finish_merge`."""
+
+    merge: Merge
+    frozen: FrozenPartial
+
+
+OutputCommand = Merge | Split | Deliver | Collect
 
 
 class _JobOutputs:
-    """Outputs move from `unclaimed`, where each packet is kept apart, to `buffer`, to `deliveries`."""
+    """Outputs move from `unclaimed`, where each packet is kept apart, to `buffer`, to `deliveries` or `frozen`."""
 
     def __init__(self, job_id: str) -> None:
         self.collections: list[Collect] = []
         self.unclaimed: list[Partial] = []
         self.buffer = MergeBuffer(job_id)
         self.deliveries: list[Merge] = []
+        self.frozen: FrozenPartial | None = None
+        self._job_id = job_id
         self._attached: Partial | None = None
 
+    def list_buffers(self) -> list[MergeBuffer]:
+        return [self.buffer, self.frozen.buffer] if self.frozen else [self.buffer]
+
     def compute_coverage(self) -> BitMap:
-        unclaimed = (partial.coverage for partial in self.unclaimed)
-        return BitMap().union(self.buffer.coverage, *unclaimed, *(merge.coverage for merge in self.deliveries))
+        items: list[MergeBuffer | Partial | Merge] = [*self.list_buffers(), *self.unclaimed, *self.deliveries]
+        return BitMap().union(*(item.coverage for item in items))
+
+    def confirm_claims(self, chunks: BitMap) -> bool:
+        """Move the packets within `chunks` to the buffer, and return whether there were any."""
+        claimed = [partial for partial in self.unclaimed if partial.coverage.issubset(chunks)]
+        for partial in claimed:
+            self.unclaimed.remove(partial)
+            self.buffer.add_partial(partial)
+        return bool(claimed)
+
+    def set_contribution(self, contribution: Contribution | None) -> None:
+        """Return the partial of an aborted round to the buffer, and freeze that of a new round.
+
+        If outputs of `contribution` are missing, nothing is frozen. The next report then aborts the round.
+        """
+        if self.frozen is not None and self.frozen.contribution != contribution:
+            self.buffer.add_buffer(self.frozen.buffer)
+            self.frozen = None
+        if contribution is not None and self.frozen is None:
+            self.confirm_claims(contribution.chunks)
+            if self.buffer.coverage == contribution.chunks:
+                self.frozen, self.buffer = FrozenPartial(contribution, self.buffer), MergeBuffer(self._job_id)
+
+    def start_split(self) -> Split | None:
+        frozen = self.frozen
+        if frozen is None or frozen.is_split_started or not (merge := frozen.buffer.start_last_merge()):
+            return None
+        frozen.is_split_started = True
+        return Split(merge, frozen)
 
     def build_job_report(self, working: BitMap) -> JobReport:
         working = BitMap().union(working, *(item.collection.chunks for item in self.collections))
+        sizes = [buffer.ready_bytes for buffer in self.list_buffers()] + [item.byte_count for item in self.unclaimed]
         return JobReport(
             working=working,
             finished=self.compute_coverage(),
-            ready_bytes=max([self.buffer.ready_bytes, *(partial.byte_count for partial in self.unclaimed)]),
+            ready_bytes=max(sizes),
             is_final=not working,
             is_sending=bool(self.deliveries) or self.buffer.has_credit,
         )
@@ -103,12 +156,11 @@ class OutputMachine:
             self._discard_chunks(job, job_directive.revoked)
         if accepted := job_directive.accepted:
             job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(accepted)]
-        if claimed := job_directive.claimed:
-            for partial in job.unclaimed:
-                if partial.coverage.issubset(claimed):
-                    job.buffer.add_partial(partial)
-                    self.is_report_due |= not (has_work or job.collections or job_directive.has_credit)
-            job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(claimed)]
+            if job.frozen is not None and job.frozen.contribution.chunks.intersect(accepted):
+                job.frozen, self.is_report_due = None, True
+        job.set_contribution(job_directive.contribution)
+        if job_directive.claimed and job.confirm_claims(job_directive.claimed):
+            self.is_report_due |= not (has_work or job.collections or job_directive.has_credit)
         if job_directive.has_credit:
             job.buffer.grant_credit()
         if job_directive.collection is not None:
@@ -140,7 +192,8 @@ class OutputMachine:
 
     def finish_merge(self, merge: Merge, partial: Partial) -> None:
         if job := self._jobs.get(merge.job_id):
-            job.buffer.finish_merge(merge, partial)
+            for buffer in job.list_buffers():
+                buffer.finish_merge(merge, partial)
 
     def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
         if job := self._jobs.get(merge.job_id):
@@ -152,6 +205,10 @@ class OutputMachine:
         job.deliveries.remove(merge)
         # The sub-master needs to know at once only if it can then give another credit.
         self.is_report_due |= merge.byte_count >= SMALL_PARTIAL_BYTES or bool(job.buffer.coverage or job.unclaimed)
+
+    def get_shards(self, job_id: str, round_id: str) -> list[list[Buffer]] | None:
+        frozen = self._jobs[job_id].frozen if job_id in self._jobs else None
+        return frozen.shards if frozen is not None and frozen.contribution.round_id == round_id else None
 
     def has_partial(self, job_id: str, chunks: BitMap) -> bool:
         job = self._jobs.get(job_id)
@@ -165,6 +222,8 @@ class OutputMachine:
     def take_commands(self, submaster_address: str) -> list[OutputCommand]:
         commands, self._commands = self._commands, []
         for job in self._jobs.values():
+            if split := job.start_split():
+                commands.append(split)
             if job.buffer.has_credit and (merge := job.buffer.take_all()):
                 job.deliveries.append(merge)
                 commands.append(Deliver(merge, submaster_address))
@@ -179,6 +238,8 @@ class OutputMachine:
 
     def _discard_chunks(self, job: _JobOutputs, chunks: BitMap) -> None:
         """Drop every partial that overlaps `chunks`, apart from one that is being delivered."""
+        if job.frozen is not None and job.frozen.contribution.chunks.intersect(chunks):
+            job.set_contribution(None)
         collections = [item for item in job.collections if not item.collection.chunks.intersect(chunks)]
         unclaimed = [partial for partial in job.unclaimed if not partial.coverage.intersect(chunks)]
         if job.buffer.discard_overlapping(chunks) or (collections, unclaimed) != (job.collections, job.unclaimed):

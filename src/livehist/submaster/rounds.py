@@ -1,0 +1,78 @@
+"""Reduce-scatter rounds: each member sums one shard of all members' partials, and the sub-master joins the sums.
+
+A member sends and receives one partial's worth of bytes, and so does the sub-master. See journal/merge-path.md.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+MAX_GROUP_SIZE = 20  # Bounds the peers of a worker.
+MIN_MEMBER_COUNT = 4  # Fewer workers do not saturate the sub-master's link.
+WORKER_BYTES_PER_SECOND = 70e6  # What a one-core worker sends.
+MIN_FETCH_TIMEOUT_SECONDS = 3.0
+FETCH_TIMEOUT_FACTOR = 8  # Times the duration of one partial's transfer.
+FIRST_BACKOFF_SECONDS = 10.0
+
+
+@dataclass(slots=True, eq=False)
+class Round:
+    """Have the members sum their shards, join the sums, and call `finish_round` or `abort_round`.
+
+    Each member keeps its partial frozen until then, so an aborted round loses nothing.
+    """
+
+    id: str
+    job_id: str
+    chunks_by_member: dict[str, BitMap]
+    address_by_member: dict[str, str]
+    partial_bytes: int
+
+    @property
+    def fetch_timeout(self) -> float:
+        return MIN_FETCH_TIMEOUT_SECONDS + FETCH_TIMEOUT_FACTOR * self.partial_bytes / WORKER_BYTES_PER_SECOND
+
+
+@dataclass(slots=True)
+class _Peer:
+    backoff_seconds: float = 0.0
+    excluded_until: float = -math.inf
+
+
+class PeerGroups:
+    """Divides a site's workers into groups of equal size. A round stays within one, so it reuses connections."""
+
+    def __init__(self) -> None:
+        self._peers: dict[str, _Peer] = {}
+        self._rank_by_name: dict[str, int] = {}  # Computed on demand.
+
+    def add_worker(self, name: str) -> None:
+        self._peers[name] = _Peer()
+        self._rank_by_name = {}
+
+    def remove_worker(self, name: str) -> None:
+        del self._peers[name]
+        self._rank_by_name = {}
+
+    def split_by_group(self, names: Iterable[str]) -> list[list[str]]:
+        self._rank_by_name = self._rank_by_name or {name: rank for rank, name in enumerate(sorted(self._peers))}
+        group_count = math.ceil(len(self._peers) / MAX_GROUP_SIZE)
+        groups = defaultdict(list)
+        for name in names:
+            groups[self._rank_by_name[name] * group_count // len(self._peers)].append(name)
+        return list(groups.values())
+
+    def is_excluded(self, name: str, now: float) -> bool:
+        return now < self._peers[name].excluded_until
+
+    def record_failure(self, name: str, now: float) -> None:
+        """Exclude `name` from rounds, for four times longer after each consecutive failure."""
+        peer = self._peers[name]
+        peer.backoff_seconds = 4 * peer.backoff_seconds or FIRST_BACKOFF_SECONDS
+        peer.excluded_until = now + peer.backoff_seconds
+
+    def record_success(self, name: str) -> None:
+        self._peers[name] = _Peer()
