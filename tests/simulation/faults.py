@@ -117,7 +117,7 @@ class FaultInjector:
         if self._random.random() < rate:
             is_deposed = world.scenario.focus == "failover" and host in self._cluster.list_leaders()
             action = "deposition" if is_deposed else self._random.choice(["crash", "crash", "pause", "isolation"])
-            world.counts[f"fault: {action} after {step if action == 'crash' else 'a durability step'}"] += 1
+            world.counts[f"fault: {action} after {step}"] += 1
             world.trace(f"FAULT {action} after {step}")
             if action == "crash":
                 self._crash_hosts([host])

@@ -65,7 +65,7 @@ def _list_resources(host):
         credits = parent.credits
         resources["plans"] = [*parent._planner._due_times, *parent._planner._loads_by_job]
         resources["jobs"] = [*parent.jobs, *(job_id for child in parent.children.values() for job_id in child.job_ids)]
-        resources["credits"] = [*credits._queues, *credits._in_flight, *credits._small_final, *credits._large_final]
+        resources["credits"] = [*credits._queues, *credits._urgent, *credits.backlog_bytes]
     if host.role == "master" and parent:
         leader = get_leader(host)
         resources["queries"] = [*leader._runner.committers, *leader._runner._queued]
@@ -74,12 +74,10 @@ def _list_resources(host):
     elif host.role == "submaster":
         resources["outboxes"] = list(server._machine._outboxes)
         resources["deliveries"] = len(server._deliveries)
-        resources["merging bytes"] = server._machine._merging_bytes
         resources["packets"] = sum(map(len, parent._packets._unfinished.values()))
         resources["busy slots"] = parent.count_busy_slots()
         resources["ordered jobs"] = list(parent._packets.order)
-        resources["rounds and sweeps"] = [*parent._rounds, *parent._sweeps, *parent._withheld_job_ids]
-        resources["collections"] = list(parent._merge_tree._deadlines)
+        resources["rounds"] = [*parent._rounds, *parent._withheld_job_ids]
     elif host.role == "worker":
         resources["jobs"] = [*server._machine._queues, *server._machine.outputs._jobs]
         resources["work"] = len(server._run_tasks) + len(server._machine.slots.active_runs)

@@ -6,7 +6,7 @@ from livehist.errors import LivehistError, UnavailableError
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetShard, SumShard, TakePartial
+from livehist.model.node_messages import DeliverPartial, GetShard, SumShard
 from livehist.transport.connection import TRAILER_INTERVAL_SECONDS
 from livehist.transport.interface import Request, Response
 from tests.simulation.analysis import measure_payload
@@ -181,8 +181,6 @@ class Call:
         world, target = self._world, self._target
         if isinstance(request, DeliverPartial):
             step = "batch received" if target.role == "master" else "partial received"
-        elif isinstance(request, TakePartial):
-            step = "partial handed over"
         elif isinstance(request, GetShard | SumShard):
             step = "shard sent" if isinstance(request, GetShard) else "shard summed"
         elif isinstance(response, ViewHeader):

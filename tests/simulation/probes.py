@@ -15,11 +15,11 @@ from livehist.scheduling.slots import SlotScheduler
 from livehist.storage.blobs import replica_reads
 from livehist.storage.blobs.maintenance import BlobMaintenance
 from livehist.storage.metadata.election import Election
+from livehist.submaster import sweeps
 from livehist.submaster.machine import SubmasterMachine
 from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.packetizer import Packetizer
 from livehist.submaster.rounds import PeerGroups
-from livehist.submaster.sweeps import SweepSchedule
 from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_machine import OutputMachine
 
@@ -43,16 +43,6 @@ PROBES = {
     "schema mismatch at a worker": (OutputMachine, "fail_merge", _accept_any),
     "merged partial discarded": (MergeBuffer, "discard_overlapping", bool),
     "claims yielded": (Ledger, "yield_claims", bool),
-    "partial handed over in the merge tree": (OutputMachine, "hand_over_partial", bool),
-    "round started": (OutputCollector, "take_rounds", bool),
-    "partial frozen": (MergeBuffer, "start_last_merge", bool),
-    "round accepted": (SubmasterMachine, "finish_round", bool),
-    "round aborted": (OutputCollector, "abort_round", bool),
-    "sum of an aborted round rejected": (OutputCollector, "accept_round", _is_false),
-    "contribution lost or revoked": (OutputCollector, "_has_claims", _is_false),
-    "frozen partial returned to the buffer": (MergeBuffer, "add_buffer", _accept_any),
-    "unreachable worker excluded from a round": (PeerGroups, "is_excluded", bool),
-    "sweep started": (SweepSchedule, "is_due", bool),
     "worker returned from another site": (WorkerMachine, "receive_probe_reply", _accept_any),
     "overdue chunks duplicated": (Planner, "plan_job", lambda stragglers: bool(stragglers.duplicates)),
     "stalled outputs recomputed": (DeliveryTimes, "find_stalled_outputs", bool),
@@ -63,6 +53,17 @@ PROBES = {
     "new leader term": (Election, "_begin_term", lambda store: store.term > 1),
     "blob read from another master": (replica_reads, "_fetch_blob", _accept_any),
     "blob copied again": (BlobMaintenance, "_copy_blob", _accept_any),
+}
+ROUND_PROBES = {
+    "round started": (OutputCollector, "take_rounds", bool),
+    "partial frozen": (MergeBuffer, "start_last_merge", bool),
+    "round accepted": (SubmasterMachine, "finish_round", bool),
+    "round aborted": (OutputCollector, "abort_round", bool),
+    "sum of an aborted round rejected": (OutputCollector, "accept_round", _is_false),
+    "contribution lost or revoked": (OutputCollector, "_has_claims", _is_false),
+    "frozen partial returned to the buffer": (MergeBuffer, "add_buffer", _accept_any),
+    "unreachable worker excluded from a round": (PeerGroups, "is_excluded", bool),
+    "sweep started": (sweeps, "is_sweep_due", bool),
 }
 
 
@@ -82,5 +83,5 @@ def build_probe_patches(world):
 
     return [
         patch.object(owner, name, wrap_function(label, getattr(owner, name), predicate))
-        for label, (owner, name, predicate) in PROBES.items()
+        for label, (owner, name, predicate) in (PROBES | ROUND_PROBES).items()
     ]

@@ -40,7 +40,7 @@ EPISODES_BY_FOCUS = {
     "long outage": ("pause_site", "pause_host", "isolate_site", "isolate_host"),
 }
 DURABILITY_STEPS = (
-    *("partial received", "partial handed over", "batch written", "batch synced", "batch received", "batch deleted"),
+    *("partial received", "shard sent", "batch written", "batch synced", "batch received", "batch deleted"),
     *("blob written", "blob synced", "blob deleted", "commit sent", "commit applied", "view sent"),
 )
 # These seeds have large results and sites with enough workers for reduce-scatter rounds, and their faults aim at those.
@@ -48,7 +48,7 @@ ROUND_SEEDS = range(1_000_000, 2_000_000)
 ROUND_STEPS = ("round started", "partial frozen", "shard sent", "shard summed", "round accepted", "round aborted")
 ROUND_EPISODES = ("isolate_worker_from_peers", "isolate_all_workers_from_peers")
 ROUND_LIMITS = {
-    "livehist.submaster.output_collector.MAX_DIRECT_BYTES": 30_000_000,
+    "livehist.submaster.rounds.MAX_DIRECT_BYTES": 30_000_000,
     "livehist.submaster.rounds.MAX_GROUP_SIZE": 5,
     "livehist.submaster.rounds.MIN_MEMBER_COUNT": 2,
 }
@@ -127,8 +127,9 @@ class Scenario:
         }
         if self.focus == "failover":
             self.step_rates["blob written"] = 0.15
-        if seed in ROUND_SEEDS:
+        if seed in ROUND_SEEDS or "livehist.submaster.output_collector.FLUSH_BUDGET_BYTES" in self.limits:
             self.limits |= ROUND_LIMITS
+        if seed in ROUND_SEEDS:
             self.step_rates |= {step: random.choice([0.1, 0.4]) for step in random.sample(ROUND_STEPS, 2)}
             self.episodes.append((random.uniform(0, self.fault_seconds), random.choice(ROUND_EPISODES)))
         if seed % MEMORY_SEED_PERIOD == 1:

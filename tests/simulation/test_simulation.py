@@ -11,9 +11,9 @@ import pytest
 
 from livehist.master.queries.commit_queue import CommitQueue
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.probes import PROBES
+from tests.simulation.probes import PROBES, ROUND_PROBES
 from tests.simulation.runner import run_seed
-from tests.simulation.scenario import MAX_FAULT_RATES, Scenario
+from tests.simulation.scenario import MAX_FAULT_RATES, ROUND_SEEDS, ROUND_STEPS, Scenario
 
 QUICK_SEED_COUNT = 150
 MAX_SEED_COUNT = 1500
@@ -41,6 +41,20 @@ def test_seeds_pass_and_reach_rare_paths():
         if seed >= QUICK_SEED_COUNT and expected_labels.issubset(counts):
             break
     assert not expected_labels.difference(counts)
+
+
+def test_rounds_survive_a_crash_a_duplicate_and_a_lost_peer_at_every_step():
+    call_faults = itertools.product(["request loss", "request duplication", "response loss"], ["GetShard", "SumShard"])
+    missing_labels = {
+        *ROUND_PROBES,
+        *(f"fault: {action} after {step}" for action in ("crash", "isolation") for step in ROUND_STEPS),
+        *(f"fault: {fault} of {message}" for fault, message in call_faults),
+    }
+    for seed in itertools.takewhile(lambda _: missing_labels, ROUND_SEEDS[:MAX_SEED_COUNT]):
+        outcome = run_seed(seed)
+        assert outcome.error is None, f"python -m tests.simulation --replay {seed}\n{outcome.error}"
+        missing_labels.difference_update(outcome.counts)
+    assert not missing_labels
 
 
 def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):

@@ -55,7 +55,7 @@ def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, e
         report_queue(site, 10.0, chunk_seconds)
     assert bool(take_recalled_chunks(machine, job, slow, now=10.0)) == expects_recall
     slow.send_report(JobReport(slow.assigned, buffered, ready_bytes=20_000_000), now=10.0)
-    assert bool(machine.credits.grant_periodic(0, 1e9, now=11.0)) == expects_credit
+    assert bool(machine.credits.grant_periodic(1e9, now=11.0)) == expects_credit
 
 
 def test_edit_starts_with_the_costs_of_the_previous_query():

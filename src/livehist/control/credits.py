@@ -1,5 +1,6 @@
 """Flow control: which children may deliver their partials now."""
 
+from collections import Counter
 from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 
@@ -8,7 +9,7 @@ from livehist.model.queries import QueryOptions
 SMALL_PARTIAL_BYTES = 256 * 1024  # Smaller partials do not count against the byte budget.
 MAX_FLUSHES_PER_SECOND = 50  # Of growing partials, shared by all jobs.
 MAX_FLUSH_SPACING_SECONDS = 2.5  # Keeps the gap between views under 5 s, whatever the rate budget.
-MAX_JOB_BYTES_PER_SECOND = 40e6
+MAX_JOB_BYTES_PER_SECOND = 60e6
 BURST_SECONDS = 0.1
 
 Key = tuple[str, str]  # (job ID, child name)
@@ -16,7 +17,7 @@ Key = tuple[str, str]  # (job ID, child name)
 
 @dataclass(slots=True)
 class ReadyPartial:
-    """`final_since` is None while the partial can grow. One that `is_due` goes like a final one."""
+    """`final_since` is None while the partial can grow. One that `is_due` is needed for the next view."""
 
     since: float
     byte_count: int
@@ -28,30 +29,33 @@ class ReadyPartial:
 class _JobQueue:
     options: QueryOptions
     ready: dict[str, ReadyPartial] = field(default_factory=dict)  # Oldest first.
+    in_flight: dict[str, int] = field(default_factory=dict)  # Bytes by child name.
     next_flush_at: float | None = None
     paced_until: float = 0.0  # When the next flush is within the byte rate.
 
 
 class Credits:
-    """A final partial goes as soon as `budget_bytes` allows. Growing ones go oldest first, at a limited rate."""
+    """A final or due partial goes as soon as the budget allows. Growing ones go oldest first, at a limited rate.
+
+    Each job has `budget_bytes` of its own, so that a very large result delays no other. They cover its partials in
+    flight, and its `backlog_bytes`, which were delivered and still wait to be merged or committed.
+    """
 
     def __init__(self, budget_bytes: int) -> None:
+        self.backlog_bytes: Counter[str] = Counter()  # By job ID.
         self._budget_bytes = budget_bytes
         self._queues: dict[str, _JobQueue] = {}
-        self._small_final: dict[Key, None] = {}
-        self._large_final: dict[Key, None] = {}
-        self._in_flight: dict[Key, int] = {}
+        self._urgent: dict[str, dict[str, None]] = {}  # The children with final or due partials, by job ID.
 
     @property
     def in_flight_bytes(self) -> int:
-        return sum(self._in_flight.values())
+        return sum(sum(queue.in_flight.values()) for queue in self._queues.values())
 
     def add_job(self, job_id: str, options: QueryOptions) -> None:
         self._queues[job_id] = _JobQueue(options)
 
     def remove_job(self, job_id: str) -> None:
-        for name in [*self._queues[job_id].ready, *(key[1] for key in self._in_flight)]:
-            self.release((job_id, name))
+        self._urgent.pop(job_id, None)
         del self._queues[job_id]
 
     def request(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
@@ -62,13 +66,12 @@ class Credits:
             ready.final_since = now if is_final else None
         self._clear_flags(key)
         if is_final or ready.is_due:
-            self._enqueue(key, ready)
+            self._enqueue(key)
 
     def expedite(self, key: Key) -> None:
         """Let a ready partial go as soon as the budget allows, even if it grows."""
-        ready = self._queues[key[0]].ready[key[1]]
-        ready.is_due = True
-        self._enqueue(key, ready)
+        self._queues[key[0]].ready[key[1]].is_due = True
+        self._enqueue(key)
 
     def withhold(self, key: Key) -> None:
         """Give a ready partial only a periodic credit, until `expedite` is called."""
@@ -90,19 +93,14 @@ class Credits:
             ready.final_since = None
             self.withhold(key)
 
-    def list_waiting_final(self) -> list[Key]:
-        return list(self._large_final)
-
-    def grant_final(self, backlog_bytes: int) -> list[Key]:
-        """`backlog_bytes` were delivered and still wait to be merged or committed."""
-        granted = [self._grant(key) for key in list(self._small_final)]
-        while self._large_final and self._has_budget(backlog_bytes):
-            granted.append(self._grant(next(iter(self._large_final))))
+    def grant_urgent(self) -> list[Key]:
+        granted = []
+        for job_id, names in list(self._urgent.items()):
+            while names and self._is_within_budget(key := (job_id, next(iter(names)))):
+                granted.append(self._grant(key))
         return granted
 
-    def grant_periodic(
-        self, backlog_bytes: int, bytes_per_second: float, now: float, supplied_job_ids: Container[str] = ()
-    ) -> list[Key]:
+    def grant_periodic(self, bytes_per_second: float, now: float, supplied_job_ids: Container[str] = ()) -> list[Key]:
         """The jobs with large partials share `bytes_per_second` equally.
 
         A job may exceed its part to keep its views coming, unless the parent already has outputs for the next one,
@@ -115,8 +113,7 @@ class Credits:
             is_paced = job_id in supplied_job_ids and queue.options.flush_interval is None
             while queue.ready and not (is_paced and now < queue.paced_until):
                 name, ready = next(iter(queue.ready.items()))
-                is_within_budget = ready.byte_count < SMALL_PARTIAL_BYTES or self._has_budget(backlog_bytes)
-                if not (is_within_budget and _is_flush_due(queue, ready, now)):
+                if not (self._is_within_budget((job_id, name)) and _is_flush_due(queue, ready, now)):
                     break
                 flushed_at = max(queue.next_flush_at or 0.0, now - BURST_SECONDS)
                 paced_seconds = ready.byte_count / bytes_per_second * max(1, large_count)
@@ -129,25 +126,29 @@ class Credits:
                 granted.append(self._grant((job_id, name)))
         return granted
 
-    def _has_budget(self, backlog_bytes: int) -> bool:
-        return self.in_flight_bytes + backlog_bytes < self._budget_bytes
+    def _is_within_budget(self, key: Key) -> bool:
+        queue = self._queues[key[0]]
+        used_bytes = sum(queue.in_flight.values()) + self.backlog_bytes[key[0]]
+        return queue.ready[key[1]].byte_count < SMALL_PARTIAL_BYTES or used_bytes < self._budget_bytes
 
     def _clear_flags(self, key: Key) -> None:
-        self._in_flight.pop(key, None)
+        self._queues[key[0]].in_flight.pop(key[1], None)
         self._dequeue(key)
 
-    def _enqueue(self, key: Key, ready: ReadyPartial) -> None:
-        (self._small_final if ready.byte_count < SMALL_PARTIAL_BYTES else self._large_final)[key] = None
+    def _enqueue(self, key: Key) -> None:
+        self._urgent.setdefault(key[0], {})[key[1]] = None
 
     def _dequeue(self, key: Key) -> None:
-        self._small_final.pop(key, None)
-        self._large_final.pop(key, None)
+        if key[1] in (names := self._urgent.get(key[0], {})):
+            del names[key[1]]
+            if not names:
+                del self._urgent[key[0]]
 
     def _grant(self, key: Key) -> Key:
         byte_count = self._queues[key[0]].ready[key[1]].byte_count
         self.release(key)
         if byte_count >= SMALL_PARTIAL_BYTES:
-            self._in_flight[key] = byte_count
+            self._queues[key[0]].in_flight[key[1]] = byte_count
         return key
 
 

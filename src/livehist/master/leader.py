@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import Counter
 
 from livehist import metrics
 from livehist.catalog import catalog
@@ -132,7 +133,8 @@ class Leader:
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()
-        machine.backlog_bytes = sum(committer.backlog_bytes for committer in self._runner.committers.values())
+        committers = ((job_id, self._runner.committers.get(job.spec.query_id)) for job_id, job in machine.jobs.items())
+        machine.credits.backlog_bytes = Counter({job_id: item.backlog_bytes for job_id, item in committers if item})
         machine.tick(now)
         self._execute_commands()
         sites = machine.children.values()

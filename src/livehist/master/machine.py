@@ -17,7 +17,7 @@ from livehist.scheduling.grants import select_grant
 from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
 
-BATCH_BUDGET_BYTES = 600_000_000
+BATCH_BUDGET_BYTES = 2_000_000_000  # Per job.
 PERIODIC_BYTES_PER_SECOND = 20e6
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
 MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
@@ -50,7 +50,6 @@ class MasterMachine(Parent[ClusterJob]):
     def __init__(self, address: str, term: int, profile: dict[str, str], site_names: list[str]) -> None:
         super().__init__(address, f"{address}/{term}", profile, BATCH_BUDGET_BYTES)
         self.topology_version = 0
-        self.backlog_bytes = 0  # Of batches that wait for their commit.
         self._unheard_sites = set(site_names)
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(constants.SITE_MOVE_SECONDS, max_copy_count=3)
@@ -93,10 +92,10 @@ class MasterMachine(Parent[ClusterJob]):
             self._unheard_sites.clear()
         for job in self._planner.iter_due_jobs(len(self.children), now) if not self._unheard_sites else ():
             self.review_job(job, now)
-        self._send_credits(self.credits.grant_periodic(self.backlog_bytes, PERIODIC_BYTES_PER_SECOND, now))
+        self._send_credits(self.credits.grant_periodic(PERIODIC_BYTES_PER_SECOND, now))
 
     def take_commands(self, now: float) -> list[Command]:
-        self._send_credits(self.credits.grant_final(self.backlog_bytes))
+        self._send_credits(self.credits.grant_urgent())
         commands, self._commands = self._commands, []
         return [*commands, *self.take_directives(math.inf, now)]
 

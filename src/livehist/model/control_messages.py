@@ -128,19 +128,13 @@ class Estimate(Struct, frozen=True, array_like=True):
     is_measured: bool = False
 
 
-class Collection(Struct, array_like=True):
-    """An edge of a merge tree: take the partial that covers `chunks` from the worker at `address`."""
-
-    address: str
-    chunks: BitMap
-
-
 class Contribution(Struct, array_like=True):
     """A worker's part in a reduce-scatter round: the outputs of its claimed `chunks`, in `shard_count` shards."""
 
     round_id: str
     chunks: BitMap
     shard_count: int
+    max_shard_bytes: float
 
 
 class JobDirective(Struct, omit_defaults=True):
@@ -154,7 +148,6 @@ class JobDirective(Struct, omit_defaults=True):
 
     job: Job | None = None
     assignments: list[Assignment] = []
-    collection: Collection | None = None
     contribution: Contribution | None = None
     claimed: BitMap | None = None
     accepted: BitMap | None = None

@@ -1,7 +1,5 @@
 """Messages between nodes that move partials, code and plans."""
 
-from pyroaring import BitMap
-
 from livehist.model.message import Message
 from livehist.model.plans import PlanKey
 
@@ -18,13 +16,6 @@ class Receipt(Message):
 
     incarnation: str
     is_accepted: bool
-
-
-class TakePartial(Message):
-    """From a worker to another in a merge tree. The response's payload is the `Partial` that covers `chunks`."""
-
-    job_id: str
-    chunks: BitMap
 
 
 class PreloadPlans(Message):
@@ -50,9 +41,13 @@ class SumShard(Message):
 
 
 class ShardSum(Message):
-    """The payload is the sum as an encoded `Partial`, unless the shards of `missing_members` could not be fetched."""
+    """The payload is the sum as an encoded `Partial`, unless the shards of `missing_members` could not be fetched.
+
+    `has_oversized_shard` says that the sender's own outputs, such as long columns, do not split evenly enough.
+    """
 
     missing_members: list[str] = []
+    has_oversized_shard: bool = False
 
 
 class GetShard(Message):

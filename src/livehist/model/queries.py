@@ -53,7 +53,6 @@ class QueryOptions(Struct, frozen=True):
     speculation: bool = True
     merge_tree: bool = True
     flush_interval: float | None = None
-    merge_method: str = "rounds"  # Or "tree" or "staged_tree". See journal/merge-path.md.
 
     def __post_init__(self) -> None:
         for name in ("chunk_size", "max_events", "fraction", "chunk_timeout", "view_interval", "flush_interval"):

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from collections import Counter
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -70,7 +69,6 @@ class SubmasterMachine:
         self._commands: list[Command] = []
         self._batch_count = 0
         self._capacity_version = 0
-        self._merging_bytes: Counter[str] = Counter()  # By job ID.
         self._is_report_due = False
         self._heartbeat_at = -math.inf
         self._unreported_job_ids: dict[str, None] = {}  # Those that the next report covers.
@@ -160,7 +158,7 @@ class SubmasterMachine:
                 self._discard_chunks(batch.job_id, batch.coverage)
 
     def tick(self, now: float) -> None:
-        self.packetizer.tick(self._merging_bytes.total(), now)
+        self.packetizer.tick(now)
         for job_id, outbox in self._outboxes.items():
             if outbox.batches or outbox.buffer.has_credit:  # It may be waiting for a lease or a retry.
                 self._changed_job_ids[job_id] = None
@@ -174,12 +172,12 @@ class SubmasterMachine:
             for job_id in self._changed_job_ids:
                 if outbox := self._outboxes.get(job_id):
                     self._advance_outbox(job_id, outbox, now)
-                    self._merging_bytes[job_id] = outbox.buffer.merging_bytes
+                    self.packetizer.credits.backlog_bytes[job_id] = outbox.buffer.merging_bytes
                 else:
-                    self._merging_bytes.pop(job_id, None)
+                    self.packetizer.credits.backlog_bytes.pop(job_id, None)
             self._changed_job_ids = {}
         commands, self._commands = self._commands, []
-        commands += self.packetizer.take_commands(self._merging_bytes.total(), now)
+        commands += self.packetizer.take_commands(now)
         for job_id in self.packetizer.take_job_ids_to_report():
             self._report_job(job_id)
         commands += self.packetizer.take_rounds()
@@ -291,6 +289,8 @@ class SubmasterMachine:
             is_sending=outbox.buffer.has_credit or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
         )
         if job := self.packetizer.jobs.get(job_id):
+            if not job_report.is_due and self.packetizer.is_finishing(job):
+                job_report.ready_bytes = 0  # A live batch would delay the final one.
             job_report.finished |= job.ledger.claimed
             job_report.working = job.ledger.owned - job_report.finished
             job_report.backlog = job.build_backlog()

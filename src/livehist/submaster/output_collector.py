@@ -5,18 +5,14 @@ from collections.abc import Collection, Iterable
 
 from pyroaring import BitMap
 
-from livehist.control.credits import Key
+from livehist.control.credits import SMALL_PARTIAL_BYTES, Key
 from livehist.control.parent import Child, Parent
-from livehist.model import control_messages
-from livehist.model.control_messages import Contribution, JobDirective, JobEvents, JobReport, Report
-from livehist.submaster import rounds
-from livehist.submaster.merge_tree import MergeTree, retire_workers
-from livehist.submaster.rounds import WORKER_BYTES_PER_SECOND, PeerGroups, Round
+from livehist.model.control_messages import JobDirective, JobReport, Report
+from livehist.submaster import rounds, sweeps
+from livehist.submaster.rounds import PeerGroups, Round
 from livehist.submaster.site_job import SiteJob
-from livehist.submaster.sweeps import SweepSchedule
 
-FLUSH_BUDGET_BYTES = 300_000_000
-MAX_DIRECT_BYTES = 300_000_000  # If a job's partials total less, a round is slower than direct deliveries.
+FLUSH_BUDGET_BYTES = 300_000_000  # Per job.
 PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 MAX_IDLE_PARTIAL_BYTES = 100_000_000  # Per worker.
 
@@ -26,8 +22,6 @@ class OutputCollector(Parent[SiteJob]):
 
     def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
         super().__init__(address, incarnation, profile, FLUSH_BUDGET_BYTES)
-        self._merge_tree = MergeTree(self.jobs)
-        self._sweeps: dict[str, SweepSchedule] = {}
         self._peer_groups = PeerGroups()
         self._rounds: dict[Key, Round] = {}  # By job and member.
         self._new_rounds: list[Round] = []
@@ -35,26 +29,22 @@ class OutputCollector(Parent[SiteJob]):
         self._withheld_job_ids: dict[str, None] = {}  # Those with final partials that wait for their peers.
         self._has_new_final_partial = False
 
-    def receive_report(self, report: Report, now: float) -> list[JobEvents]:
-        job_events = super().receive_report(report, now)
-        for events in job_events:
-            if events.job_id not in self._sweeps:
-                self._sweeps[events.job_id] = SweepSchedule(self.jobs[events.job_id].spec.options, now)
-            self._sweeps[events.job_id].add_usage(events.usage)
-        return job_events
-
     def end_job(self, job_id: str) -> None:
         super().end_job(job_id)
-        self._sweeps.pop(job_id, None)
         self._withheld_job_ids.pop(job_id, None)
         self._rounds = {key: round_ for key, round_ in self._rounds.items() if round_.job_id != job_id}
 
     def has_swept(self, job_id: str, chunks: BitMap) -> bool:
         """Return whether the last sweep has arrived in full, and some of `chunks` came with it."""
-        sweep = self._sweeps.get(job_id)
-        if sweep is None or not sweep.chunks.intersect(chunks):
-            return False
-        return not sweep.chunks.intersect(self.jobs[job_id].ledger.claimed)
+        job = self.jobs.get(job_id)
+        return job is not None and job.swept.intersect(chunks) and not job.swept.intersect(job.ledger.claimed)
+
+    def is_finishing(self, job: SiteJob) -> bool:
+        """Return whether all that the site still lacks of `job` are large partials that are being transferred."""
+        ledger = job.ledger
+        is_processed = 0 < len(ledger.claimed) == len(ledger.owned) - len(ledger.received)
+        is_waiting = bool(self.credits.get_ready_partials(job.spec.id))
+        return is_processed and job.partial_bytes >= SMALL_PARTIAL_BYTES and not is_waiting
 
     def take_rounds(self) -> list[Round]:
         new_rounds, self._new_rounds = self._new_rounds, []
@@ -70,7 +60,6 @@ class OutputCollector(Parent[SiteJob]):
             return False
         for name, chunks in round_.chunks_by_member.items():
             self.accept_delivery(round_.job_id, name, chunks)
-        for name in round_.chunks_by_member:
             self._peer_groups.record_success(name)
         return True
 
@@ -86,6 +75,10 @@ class OutputCollector(Parent[SiteJob]):
             self.credits.request((round_.job_id, name), round_.partial_bytes, False, now)
         self._flush_partials(job, names, now)
         return True
+
+    def disable_rounds(self, job_id: str) -> None:
+        if job := self.jobs.get(job_id):
+            job.allows_rounds = False
 
     def confirm_claims(self, job: SiteJob, chunks: BitMap) -> None:
         job.contested -= chunks
@@ -106,50 +99,43 @@ class OutputCollector(Parent[SiteJob]):
     def _expects_more_packets(self, job: SiteJob, worker: Child) -> bool:
         """Return whether `worker`, which has no packet of `job` now, will probably get another."""
 
-    def _start_periodic_flushes(self, backlog_bytes: int, now: float) -> None:
+    def _start_periodic_flushes(self, now: float) -> None:
         for key in list(self._rounds):
             self._check_contribution(key, now)
-        self._merge_tree.expire_collections(now)
         bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
         supplied_job_ids = {job_id for job_id, job in self.jobs.items() if job.ledger.received}
-        self._send_credits(self.credits.grant_periodic(backlog_bytes, bytes_per_second, now, supplied_job_ids))
-        for job_id, sweep in self._sweeps.items():
-            job, partials = self.jobs[job_id], self.credits.get_ready_partials(job_id)
-            retire_workers(job, self.children)
-            if backlog_bytes < FLUSH_BUDGET_BYTES and sweep.is_due(partials, job.ledger, now):
-                sweep.chunks = job.ledger.claimed - job.contested
+        self._send_credits(self.credits.grant_periodic(bytes_per_second, now, supplied_job_ids))
+        for job_id, job in self.jobs.items():
+            partials = self.credits.get_ready_partials(job_id)
+            if sweeps.is_sweep_due(job, partials, now) and self.credits.backlog_bytes[job_id] < FLUSH_BUDGET_BYTES:
+                job.swept = job.ledger.claimed - job.contested
                 self._flush_partials(job, partials, now)
         self._flush_withheld_partials(now)
-        self._order_collections(now)
 
-    def _start_final_flushes(self, backlog_bytes: int, now: float) -> None:
+    def _start_final_flushes(self, now: float) -> None:
         if self._has_new_final_partial:
             self._flush_withheld_partials(now)
-        self._send_credits(self.credits.grant_final(backlog_bytes))
-        self._order_collections(now)
+        self._send_credits(self.credits.grant_urgent())
 
     def _flush_withheld_partials(self, now: float) -> None:
-        """Final partials wait for the rest of their group, but no longer than one of them takes to send."""
         job_ids, self._withheld_job_ids, self._has_new_final_partial = self._withheld_job_ids, {}, False
         for job_id in job_ids:
             job, partials = self.jobs[job_id], self.credits.get_ready_partials(job_id)
-            deadlines = {
-                name: partial.final_since + partial.byte_count / WORKER_BYTES_PER_SECOND
+            final_times = {
+                name: partial.final_since
                 for name, partial in partials.items()
                 if partial.final_since is not None and not partial.is_due
             }
-            busy_names = (
-                name for name, item in job.ledger.holders.items() if item.unconfirmed or item.reported.working
-            )
-            for group in self._peer_groups.split_by_group(dict.fromkeys([*deadlines, *busy_names])):
-                if not (names := [name for name in group if name in deadlines]):
-                    continue
-                if len(group) >= max(rounds.MIN_MEMBER_COUNT, len(names) + 1) and all(
-                    now < deadlines[name] for name in names
+            holders = job.ledger.holders.items()
+            busy_names = [name for name, holder in holders if holder.unconfirmed or holder.reported.working]
+            for group in self._peer_groups.split_by_group(dict.fromkeys([*final_times, *busy_names])):
+                times = {name: final_times[name] for name in group if name in final_times}
+                if times and now < rounds.compute_start_time(
+                    times.values(), len(group) - len(times), job.partial_bytes
                 ):
                     self._withheld_job_ids[job_id] = None
                 else:
-                    self._flush_partials(job, names, now)
+                    self._flush_partials(job, times, now)
 
     def _flush_partials(self, job: SiteJob, names: Iterable[str], now: float) -> None:
         """Put the ready partials of the workers `names` into rounds, and let the rest be delivered directly."""
@@ -164,11 +150,11 @@ class OutputCollector(Parent[SiteJob]):
     def _can_join_round(self, job: SiteJob, name: str, now: float) -> bool:
         claimed = job.ledger.holders[name].claimed
         return (
-            job.spec.options.merge_tree
-            and job.spec.options.merge_method == "rounds"
-            and len(job.ledger.holders) * job.partial_bytes > MAX_DIRECT_BYTES
+            job.allows_rounds
+            and len(job.ledger.holders) * job.partial_bytes > rounds.MAX_DIRECT_BYTES
             and bool(claimed)
             and not claimed.intersect(job.contested)
+            and self.children[name].is_responsive(now)
             and not self._peer_groups.is_excluded(name, now)
         )
 
@@ -225,40 +211,20 @@ class OutputCollector(Parent[SiteJob]):
         holder = job.ledger.holders[child.name]
         job_directive.accepted = holder.delivered & holder.held or None
         if round_ := self._rounds.get((job.spec.id, child.name)):
-            chunks = round_.chunks_by_member[child.name]
-            job_directive.contribution = Contribution(round_.id, chunks, len(round_.chunks_by_member))
-        if self._merge_tree.is_being_collected((job.spec.id, child.name)):
-            job_directive.claimed = (
-                holder.yielded.copy() or None
-            )  # Later packets stay apart from the collected partial.
+            job_directive.contribution = round_.build_contribution(child.name)
 
     def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
         job = self.jobs[key[0]]
         job.partial_bytes = byte_count
-        if key not in self._rounds and not self._merge_tree.is_being_collected(key):
+        if key not in self._rounds:
             is_confirmed = not job.contested.intersect(job.ledger.holders[key[1]].claimed)
             is_final = is_final and is_confirmed and not self._should_keep_partial(job, self.children[key[1]])
             super()._request_credit(key, byte_count, is_final, now)
             if is_final and self._can_join_round(job, key[1], now):
                 self.credits.withhold(key)
                 self._withheld_job_ids[key[0]], self._has_new_final_partial = None, True
-            if self._merge_tree.finish_due_collection(key):
-                self.credits.expedite(key)
 
     def _should_keep_partial(self, job: SiteJob, worker: Child) -> bool:
         """A worker keeps a large partial while it runs other jobs, since the job will return to it."""
         held_bytes = (job_report.ready_bytes for job_report in worker.report.job_reports.values())
         return self._expects_more_packets(job, worker) and sum(held_bytes) <= MAX_IDLE_PARTIAL_BYTES
-
-    def _order_collections(self, now: float) -> None:
-        for job, collector, source in self._merge_tree.pair_workers(self.credits.list_waiting_final(), now):
-            job_id, chunks = job.spec.id, job.ledger.yield_claims(source)
-            job.ledger.assign_chunks(collector, chunks, self._sequence)
-            self._get_job_directive(collector, job_id).collection = control_messages.Collection(
-                self.children[source].report.address, chunks
-            )
-            self._schedule_directive(collector)
-            if any(self.credits.get_ready_partials(job_id)[name].is_due for name in (source, collector)):
-                self._merge_tree.due_collections[job_id, collector] = chunks
-            self.credits.release((job_id, source))
-            self.credits.release((job_id, collector))

@@ -69,15 +69,15 @@ class Packetizer(OutputCollector):
         job_ids, self._job_ids_to_report = list(self._job_ids_to_report), {}
         return job_ids
 
-    def tick(self, backlog_bytes: int, now: float) -> None:
+    def tick(self, now: float) -> None:
         self._remove_silent_children(now)
         self._packets.order.sort_jobs()
         for job in self._planner.iter_due_jobs(len(self.children), now):
             self._plan_job(job, now)
-        self._start_periodic_flushes(backlog_bytes, now)
+        self._start_periodic_flushes(now)
 
-    def take_commands(self, backlog_bytes: int, now: float) -> list[Send]:
-        self._start_final_flushes(backlog_bytes, now)
+    def take_commands(self, now: float) -> list[Send]:
+        self._start_final_flushes(now)
         return self.take_directives(self.lease_deadline - now, now)
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
@@ -149,7 +149,6 @@ class Packetizer(OutputCollector):
             build_candidate(worker, common | self.locality.compute_stored_chunks(job, worker), now)
             for name, worker in self.children.items()
             if worker.slot_count and not job.startup_failures.is_in_backoff(name, now)
-            if name not in job.retired_workers
         ]
         readable = job.ledger.owned - job.returning
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)

@@ -5,16 +5,20 @@ A member sends and receives one partial's worth of bytes, and so does the sub-ma
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 from pyroaring import BitMap
 
+from livehist.model.control_messages import Contribution
+
 MAX_GROUP_SIZE = 20  # Bounds the peers of a worker.
 MIN_MEMBER_COUNT = 4  # Fewer workers do not saturate the sub-master's link.
+MAX_DIRECT_BYTES = 50_000_000  # If a job's partials total less, direct deliveries are faster than a round.
 WORKER_BYTES_PER_SECOND = 70e6  # What a one-core worker sends.
 MIN_FETCH_TIMEOUT_SECONDS = 3.0
 FETCH_TIMEOUT_FACTOR = 8  # Times the duration of one partial's transfer.
+MAX_GROUP_WAIT_SECONDS = 3.0
 FIRST_BACKOFF_SECONDS = 10.0
 
 
@@ -34,6 +38,24 @@ class Round:
     @property
     def fetch_timeout(self) -> float:
         return MIN_FETCH_TIMEOUT_SECONDS + FETCH_TIMEOUT_FACTOR * self.partial_bytes / WORKER_BYTES_PER_SECOND
+
+    def build_contribution(self, name: str) -> Contribution:
+        """A member must be able to receive one shard from every member in half of `fetch_timeout`."""
+        shard_count = len(self.chunks_by_member)
+        max_shard_bytes = self.fetch_timeout * WORKER_BYTES_PER_SECOND / 2 / shard_count
+        return Contribution(self.id, self.chunks_by_member[name], shard_count, max_shard_bytes)
+
+
+def compute_start_time(final_times: Collection[float], busy_count: int, partial_bytes: int) -> float:
+    """Return when to flush a group's partials that became final at `final_times`, while `busy_count` peers work.
+
+    A larger round saves the sub-master transfers. But once the finished workers are a majority and no other has
+    joined them for the time of one transfer, their round starts, so that it overlaps the stragglers' chunks.
+    """
+    if not busy_count or len(final_times) + busy_count < MIN_MEMBER_COUNT:
+        return -math.inf
+    extra_seconds = MAX_GROUP_WAIT_SECONDS if len(final_times) <= busy_count else 0.0
+    return max(final_times) + partial_bytes / WORKER_BYTES_PER_SECOND + extra_seconds
 
 
 @dataclass(slots=True)

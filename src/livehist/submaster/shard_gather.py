@@ -19,15 +19,17 @@ async def perform_round(machine: SubmasterMachine, network: Network, round_: Rou
     """Wait for every member, so that one aborted round identifies all that are unreachable."""
     failed_members: set[str] = set()
     shards: dict[int, Partial] = {}
-    byte_count = 0
+    byte_count, is_shardable = 0, True
 
     async def request_sum(index: int, name: str) -> None:
-        nonlocal byte_count
+        nonlocal byte_count, is_shardable
         message = SumShard(round_.job_id, round_.id, index, round_.address_by_member, round_.fetch_timeout)
         try:
             response = await network.call(round_.address_by_member[name], message, timeout=2 * round_.fetch_timeout)
-            if missing_members := response.get_message(ShardSum).missing_members:
-                failed_members.update(missing_members)
+            if (shard_sum := response.get_message(ShardSum)).has_oversized_shard:
+                is_shardable = False
+            elif shard_sum.missing_members:
+                failed_members.update(shard_sum.missing_members)
             else:
                 byte_count += len(response.payload)
                 shards[index] = await run_in_thread_if_large(len(response.payload), Partial.decode, response.payload)
@@ -36,6 +38,10 @@ async def perform_round(machine: SubmasterMachine, network: Network, round_: Rou
             failed_members.add(name)
 
     await run_all(request_sum(index, name) for index, name in enumerate(round_.address_by_member))
+    if not is_shardable:
+        machine.packetizer.disable_rounds(round_.job_id)
+        machine.packetizer.abort_round(round_, (), get_time())
+        return
     if not failed_members:
         try:
             partial = await run_in_thread_if_large(byte_count, join_shards, [shards[index] for index in sorted(shards)])

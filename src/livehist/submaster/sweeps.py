@@ -1,47 +1,32 @@
-"""When all workers of a site flush a running job at once, so that its views show what has been processed."""
+"""A sweep flushes all workers of a site at once, so that views show what was processed. See journal/liveness.md."""
 
 from collections.abc import Mapping
 
-from pyroaring import BitMap
-
 from livehist.control.credits import ReadyPartial
-from livehist.control.ledger import Ledger
-from livehist.model.queries import QueryOptions, Usage
+from livehist.submaster.site_job import SiteJob
 
-MAX_AGE_SECONDS = 6.0  # Leaves 4 s for the way to a view.
+MAX_AGE_SECONDS = 6.0  # Leaves 4 s of a 10 s lag for the transfers and the commit.
 MAX_BYTES_PER_SLOT_SECOND = 6e6  # Under a tenth of what one core can send.
-FIRST_SWEEP_FRACTION = 0.25
+MAX_SITE_BYTES_PER_SECOND = 15e6  # Each sweep also sends one batch to the master.
+FIRST_SWEEP_COST_FACTOR = 4
+# The fractions of a site's unflushed work that are finished when a short job has its only sweep. Beyond the second,
+# a sweep would delay the final flush.
+MIN_EARLY_FRACTION, MAX_FRACTION = 0.55, 0.7
 
 
-class SweepSchedule:
-    """A sweep is due once a partial has reached `MAX_AGE_SECONDS`, if computing the partials cost far more than
-    sending them. The first sweeps need only a fraction of both, which doubles, so that short queries are live too.
-
-    `chunks` are those of the last sweep.
-    """
-
-    def __init__(self, options: QueryOptions, started_at: float) -> None:
-        self.chunks = BitMap()
-        self._options = options
-        self._started_at = started_at
-        self._slot_seconds = 0.0
-        self._chunk_count = 0
-
-    def add_usage(self, usage: Usage) -> None:
-        self._slot_seconds += usage.slot_seconds
-        self._chunk_count += usage.chunk_count
-
-    def is_due(self, partials: Mapping[str, ReadyPartial], ledger: Ledger, now: float) -> bool:
-        """`partials` are those that wait for a credit, oldest first."""
-        if not partials or self._options.flush_interval is not None:
-            return False
-        since = next(iter(partials.values())).since
-        fraction = min(1.0, max(FIRST_SWEEP_FRACTION, (since - self._started_at) / MAX_AGE_SECONDS))
-        if now - since < max(fraction * MAX_AGE_SECONDS, self._options.view_interval):
-            return False
-        finished_count = len(ledger.claimed)
-        if 3 * (len(ledger.owned) - len(ledger.received) - finished_count) < finished_count:
-            return False  # The final flush is near.
-        slot_seconds = finished_count * self._slot_seconds / max(1, self._chunk_count)
-        byte_count = sum(partial.byte_count for partial in partials.values())
-        return fraction * byte_count <= slot_seconds * MAX_BYTES_PER_SLOT_SECOND
+def is_sweep_due(job: SiteJob, partials: Mapping[str, ReadyPartial], now: float) -> bool:
+    """`partials` are those that wait for a credit, oldest first."""
+    options, ledger = job.spec.options, job.ledger
+    if not partials or options.flush_interval is not None:
+        return False
+    age = now - next(iter(partials.values())).since
+    if age < max(options.view_interval, job.partial_bytes / MAX_SITE_BYTES_PER_SECOND):
+        return False
+    finished_weight = job.table.sum_weights(ledger.claimed)
+    fraction = finished_weight / max(1.0, job.table.sum_weights(ledger.owned - ledger.received))
+    max_byte_count = finished_weight * job.estimator.estimate.seconds_per_weight * MAX_BYTES_PER_SLOT_SECOND
+    if not job.swept and MIN_EARLY_FRACTION <= fraction <= MAX_FRACTION:
+        max_byte_count *= FIRST_SWEEP_COST_FACTOR
+    elif age < MAX_AGE_SECONDS / (MAX_FRACTION if fraction > MAX_FRACTION else 1):
+        return False
+    return sum(partial.byte_count for partial in partials.values()) <= max_byte_count

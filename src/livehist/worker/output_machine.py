@@ -10,7 +10,7 @@ from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
 from livehist.model.codec import Buffer
-from livehist.model.control_messages import Collection, Contribution, JobDirective, JobEvents, JobReport
+from livehist.model.control_messages import Contribution, JobDirective, JobEvents, JobReport
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
 
@@ -26,16 +26,8 @@ class Deliver:
 
 
 @dataclass(slots=True, eq=False)
-class Collect:
-    """Fetch another worker's partial, and call `finish_collection`."""
-
-    job_id: str
-    collection: Collection
-
-
-@dataclass(slots=True, eq=False)
 class FrozenPartial:
-    """The outputs that a worker contributes to a round. `shards` are encoded."""
+    """The outputs that a worker contributes to a round. `shards` are encoded, or empty if one is too large."""
 
     contribution: Contribution
     buffer: MergeBuffer
@@ -51,14 +43,13 @@ class Split:
     frozen: FrozenPartial
 
 
-OutputCommand = Merge | Split | Deliver | Collect
+OutputCommand = Merge | Split | Deliver
 
 
 class _JobOutputs:
     """Outputs move from `unclaimed`, where each packet is kept apart, to `buffer`, to `deliveries` or `frozen`."""
 
     def __init__(self, job_id: str) -> None:
-        self.collections: list[Collect] = []
         self.unclaimed: list[Partial] = []
         self.buffer = MergeBuffer(job_id)
         self.deliveries: list[Merge] = []
@@ -102,7 +93,6 @@ class _JobOutputs:
         return Split(merge, frozen)
 
     def build_job_report(self, working: BitMap) -> JobReport:
-        working = BitMap().union(working, *(item.collection.chunks for item in self.collections))
         sizes = [buffer.ready_bytes for buffer in self.list_buffers()] + [item.byte_count for item in self.unclaimed]
         return JobReport(
             working=working,
@@ -130,7 +120,6 @@ class OutputMachine:
         self.is_report_due = False
         self._uplink = uplink
         self._jobs: dict[str, _JobOutputs] = {}
-        self._commands: list[OutputCommand] = []
 
     def add_partial(self, job_id: str, partial: Partial) -> bool:
         """Keep the outputs of a packet until their claim is decided. Return False if they were dropped."""
@@ -142,12 +131,11 @@ class OutputMachine:
         return True
 
     def has_chunks(self) -> bool:
-        return any(job.collections or job.compute_coverage() for job in self._jobs.values())
+        return any(job.compute_coverage() for job in self._jobs.values())
 
     def end_job(self, job_id: str) -> None:
         if job := self._jobs.get(job_id):
-            job_report = job.build_job_report(BitMap())
-            self._discard_chunks(job, job_report.working | job_report.finished)
+            self._discard_chunks(job, job.compute_coverage())
 
     def apply_job_directive(self, job_id: str, job_directive: JobDirective, has_work: bool) -> None:
         """`has_work` says that the worker has chunks of the job to run, those of `job_directive` included."""
@@ -160,12 +148,9 @@ class OutputMachine:
                 job.frozen, self.is_report_due = None, True
         job.set_contribution(job_directive.contribution)
         if job_directive.claimed and job.confirm_claims(job_directive.claimed):
-            self.is_report_due |= not (has_work or job.collections or job_directive.has_credit)
+            self.is_report_due |= not (has_work or job_directive.has_credit)
         if job_directive.has_credit:
             job.buffer.grant_credit()
-        if job_directive.collection is not None:
-            job.collections.append(Collect(job_id, job_directive.collection))
-            self._commands.append(job.collections[-1])
 
     def build_job_reports(self, working_by_job: Mapping[str, BitMap]) -> dict[str, JobReport]:
         """Return a report for every job that has outputs or chunks in `working_by_job`, and forget the others."""
@@ -181,14 +166,6 @@ class OutputMachine:
     def encode_attachments(self, job_reports: Mapping[str, JobReport]) -> dict[str, bytes]:
         final_job_ids = (job_id for job_id, job_report in job_reports.items() if job_report.is_final)
         return {job_id: content for job_id in final_job_ids if (content := self._jobs[job_id].encode_attachment())}
-
-    def finish_collection(self, collect: Collect, partial: Partial | None) -> None:
-        job = self._jobs.get(collect.job_id)
-        if job is not None and collect in job.collections:
-            job.collections.remove(collect)
-            if partial is not None and partial.coverage.issubset(collect.collection.chunks):
-                self.add_partial(collect.job_id, partial)
-        self.is_report_due = True
 
     def finish_merge(self, merge: Merge, partial: Partial) -> None:
         if job := self._jobs.get(merge.job_id):
@@ -210,17 +187,8 @@ class OutputMachine:
         frozen = self._jobs[job_id].frozen if job_id in self._jobs else None
         return frozen.shards if frozen is not None and frozen.contribution.round_id == round_id else None
 
-    def has_partial(self, job_id: str, chunks: BitMap) -> bool:
-        job = self._jobs.get(job_id)
-        return job is not None and job.buffer.coverage == chunks
-
-    def hand_over_partial(self, job_id: str) -> Merge | None:
-        """Give up the job's merged outputs for another worker to deliver. Return None while a merge is running."""
-        self.is_report_due = True
-        return self._jobs[job_id].buffer.take_all()
-
     def take_commands(self, submaster_address: str) -> list[OutputCommand]:
-        commands, self._commands = self._commands, []
+        commands: list[OutputCommand] = []
         for job in self._jobs.values():
             if split := job.start_split():
                 commands.append(split)
@@ -240,8 +208,7 @@ class OutputMachine:
         """Drop every partial that overlaps `chunks`, apart from one that is being delivered."""
         if job.frozen is not None and job.frozen.contribution.chunks.intersect(chunks):
             job.set_contribution(None)
-        collections = [item for item in job.collections if not item.collection.chunks.intersect(chunks)]
         unclaimed = [partial for partial in job.unclaimed if not partial.coverage.intersect(chunks)]
-        if job.buffer.discard_overlapping(chunks) or (collections, unclaimed) != (job.collections, job.unclaimed):
+        if job.buffer.discard_overlapping(chunks) or len(unclaimed) < len(job.unclaimed):
             self.is_report_due = True
-        job.collections, job.unclaimed = collections, unclaimed
+        job.unclaimed = unclaimed

@@ -4,30 +4,29 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterable
 
-from pyroaring import BitMap
-
 from livehist.control.commands import Merge
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, perform_merge
 from livehist.errors import LivehistError, NotFoundError
 from livehist.model.codec import Buffer, count_bytes
-from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, SumShard, TakePartial
+from livehist.model.control_messages import Contribution
+from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, SumShard
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.shards import split_partial
 from livehist.tasks import TaskSet, run_all, run_in_thread_if_large
 from livehist.transport.interface import Network, Reply
-from livehist.worker.output_machine import Collect, Deliver, FrozenPartial, OutputCommand, OutputMachine, Split
+from livehist.worker.output_machine import Deliver, FrozenPartial, OutputCommand, OutputMachine, Split
 
 DELIVERY_ATTEMPT_COUNT = 2
-MERGE_POLL_SECONDS = 0.005
-COLLECTION_RETRY_SECONDS = 0.1
 
-OutputRequest = SumShard | GetShard | TakePartial
+OutputRequest = SumShard | GetShard
 
 logger = logging.getLogger(__name__)
 
 
-def _encode_shards(partial: Partial, shard_count: int) -> list[list[Buffer]]:
-    return [shard.encode() for shard in split_partial(partial, shard_count)]
+def _encode_shards(partial: Partial, contribution: Contribution) -> list[list[Buffer]]:
+    """Return no shards if one of them exceeds `contribution.max_shard_bytes`."""
+    shards = [shard.encode() for shard in split_partial(partial, contribution.shard_count)]
+    return shards if max(map(count_bytes, shards)) <= contribution.max_shard_bytes else []
 
 
 def _sum_encoded_partials(contents: Iterable[Buffer]) -> list[Buffer]:
@@ -55,20 +54,16 @@ class OutputServer:
                 self._tasks.spawn(self._split_partial(merge, frozen))
             case Deliver(merge, address):
                 self._tasks.spawn(self._deliver_partial(merge, address))
-            case Collect():
-                self._tasks.spawn(self._collect_partial(command))
 
-    async def handle_request(self, message: OutputRequest, payload: Buffer) -> Reply:
-        if isinstance(message, TakePartial):
-            return await self._hand_over_partial(message.job_id, message.chunks)
+    async def handle_request(self, message: OutputRequest) -> Reply:
         if isinstance(message, SumShard):
             return await self._sum_shard(message)
         return Reply(payload=await self._wait_for_shard(message))
 
     async def _split_partial(self, merge: Merge, frozen: FrozenPartial) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
-            shard_count = frozen.contribution.shard_count
-            frozen.shards = await run_in_thread_if_large(partial.byte_count, _encode_shards, partial, shard_count)
+            contribution = frozen.contribution
+            frozen.shards = await run_in_thread_if_large(partial.byte_count, _encode_shards, partial, contribution)
             self._machine.finish_merge(merge, partial)
             async with self._split_finished:
                 self._split_finished.notify_all()
@@ -82,6 +77,8 @@ class OutputServer:
                     await self._split_finished.wait()
         except TimeoutError:
             raise NotFoundError(f"worker {self._name} has no shards of round {request.round_id}") from None
+        if not shards:
+            raise NotFoundError(f"worker {self._name} has an oversized shard in round {request.round_id}")
         return shards[request.index]
 
     async def _sum_shard(self, message: SumShard) -> Reply:
@@ -100,23 +97,12 @@ class OutputServer:
         # Each member begins with a different peer, so that all links are busy from the start.
         members = list(message.address_by_member.items())
         await run_all(fetch_shard(*member) for member in members[message.index :] + members[: message.index])
+        if self._machine.get_shards(request.job_id, request.round_id) == []:
+            return Reply(ShardSum(has_oversized_shard=True))
         if missing_members := [name for name, _ in members if name not in contents]:
             return Reply(ShardSum(missing_members))
         shards = list(contents.values())
         return Reply(ShardSum(), await run_in_thread_if_large(count_bytes(shards), _sum_encoded_partials, shards))
-
-    async def _collect_partial(self, collect: Collect) -> None:
-        message, partial = TakePartial(collect.job_id, collect.collection.chunks), None
-        try:
-            response = await self._network.call(collect.collection.address, message, timeout=CALL_TIMEOUT_SECONDS)
-            partial = await run_in_thread_if_large(len(response.payload), Partial.decode, response.payload)
-        except LivehistError as error:
-            logger.warning(
-                "collection for job %s from %s failed: %s", collect.job_id, collect.collection.address, error
-            )
-            await asyncio.sleep(COLLECTION_RETRY_SECONDS)
-        self._machine.finish_collection(collect, partial)
-        self._execute_commands()
 
     async def _merge_partials(self, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
@@ -137,11 +123,3 @@ class OutputServer:
                     logger.info("delivery for job %s to %s failed: %s", merge.job_id, address, error)
         self._machine.finish_delivery(merge)
         self._execute_commands()
-
-    async def _hand_over_partial(self, job_id: str, chunks: BitMap) -> Reply:
-        while self._machine.has_partial(job_id, chunks):
-            if (merge := self._machine.hand_over_partial(job_id)) is None:
-                await asyncio.sleep(MERGE_POLL_SECONDS)
-            elif (partial := await perform_merge(self._machine, merge)) is not None:
-                return Reply(payload=await run_in_thread_if_large(partial.byte_count, partial.encode))
-        raise NotFoundError(f"worker {self._name} has no partial of job {job_id} with the requested coverage")

@@ -91,7 +91,7 @@ class WorkerServer:
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, OutputRequest):
-            return await self._outputs.handle_request(request.message, request.payload)
+            return await self._outputs.handle_request(request.message)
         return await self._file_service.handle_request(request)
 
     async def authenticate_user(self, token: str) -> str:
