@@ -44,17 +44,24 @@ def test_seeds_pass_and_reach_rare_paths():
 
 
 def test_rounds_survive_a_crash_a_duplicate_and_a_lost_peer_at_every_step():
-    call_faults = itertools.product(["request loss", "request duplication", "response loss"], ["GetShard", "SumShard"])
-    missing_labels = {
-        *ROUND_PROBES,
-        *(f"fault: {action} after {step}" for action in ("crash", "isolation") for step in ROUND_STEPS),
-        *(f"fault: {fault} of {message}" for fault, message in call_faults),
+    """To save time, only seeds with a high rate of a cause run for its labels."""
+    labels_by_cause = {
+        **{step: [f"fault: {action} after {step}" for action in ("crash", "isolation")] for step in ROUND_STEPS},
+        **{
+            fault: [f"fault: {fault} of {message}" for message in ("GetShard", "SumShard")]
+            for fault in ("request loss", "request duplication", "response loss")
+        },
+        None: ROUND_PROBES,
     }
-    for seed in itertools.takewhile(lambda _: missing_labels, ROUND_SEEDS[:MAX_SEED_COUNT]):
-        outcome = run_seed(seed)
-        assert outcome.error is None, f"python -m tests.simulation --replay {seed}\n{outcome.error}"
-        missing_labels.difference_update(outcome.counts)
-    assert not missing_labels
+    counts, scenarios = Counter(), map(Scenario, ROUND_SEEDS[:MAX_SEED_COUNT])
+    for cause, labels in labels_by_cause.items():
+        while missing_labels := set(labels).difference(counts):
+            scenario = next(scenarios, None)
+            assert scenario, f"no seed reached {missing_labels}"
+            if cause is None or (scenario.step_rates | scenario.fault_rates).get(cause, 0) > 0.1:
+                outcome = run_seed(scenario.seed)
+                assert outcome.error is None, f"python -m tests.simulation --replay {scenario.seed}\n{outcome.error}"
+                counts += outcome.counts
 
 
 def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):

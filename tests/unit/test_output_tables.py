@@ -49,6 +49,12 @@ def merge_through_shards(values):
     return join_shards([merge_partials(map(transmit_partial, column)) for column in zip(*shards, strict=True)]).outputs
 
 
+@pytest.mark.parametrize("container", [set, Counter])
+def test_keys_spread_evenly_over_shards(container):
+    shards = split_partial(create_partial(container(range(0, 400_000, 20)), 0), 20)
+    assert [len(shard.outputs.to_user()) for shard in shards] == pytest.approx([1000] * 20, rel=0.25)
+
+
 def test_tables_match_entries(monkeypatch):
     for seed in range(150):
         generator = random.Random(seed)

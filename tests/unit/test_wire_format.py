@@ -9,8 +9,8 @@ from pyroaring import BitMap
 from livehist.errors import InvalidRequestError, ProtocolError
 from livehist.model import codec
 from livehist.model.client_messages import GetView, OutputSelection, RegisterDataset
+from livehist.model.control_messages import Directive, JobDirective
 from livehist.model.message import Message
-from livehist.model.node_messages import TakePartial
 from livehist.transport import frames
 from livehist.transport.addresses import is_loopback, join_address, split_address
 from livehist.transport.bulk import BulkSocket
@@ -27,7 +27,15 @@ FRAMES = [
 MESSAGES = [
     RegisterDataset("dy", {"weights": [1.5, {"year": 2018}]}),
     GetView("id", selections=(OutputSelection(("met", 1), ("keep", 2)),)),
-    TakePartial("job", BitMap([1, 5, 70_000]) | BitMap(range(200_000, 300_000))),
+    Directive(
+        "a",
+        "b",
+        1,
+        "c",
+        1,
+        0.0,
+        {"job": JobDirective(revoked=BitMap([1, 5, 70_000]) | BitMap(range(200_000, 300_000)))},
+    ),
 ]
 
 

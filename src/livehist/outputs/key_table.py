@@ -30,6 +30,7 @@ from livehist.outputs.nodes import NODE_HEADER_BYTES, Node, NumberNode, Segment,
 MIN_TABLE_LENGTH = 1024
 DUPLICATE_KEY_MESSAGE = "another key of the same dict converts to the same plain value"
 _NUMBER_BYTES = 17
+_HASH_MULTIPLIER = 0x9E3779B1
 
 
 def fits_table(node: Node) -> TypeGuard[NumberNode]:
@@ -211,6 +212,19 @@ class KeyTable(Node):
             parts.append(np.fromiter(column, dtype))
         indexes = np.argsort(np.concatenate(order_parts))
         return np.concatenate(key_parts)[indexes].tolist(), np.concatenate(value_parts)[indexes].tolist()
+
+    def split_keys(self, table_count: int) -> list["KeyTable"]:
+        """Return tables whose union is this one. The index of a key's table depends only on the key."""
+        tables = [KeyTable([]) for _ in range(table_count)]
+        for run in self.runs:
+            factors = np.full(run.width, _HASH_MULTIPLIER, np.uint32).cumprod(dtype=np.uint32)
+            hashes = np.einsum("ij,j->i", run.keys.view(np.uint8).reshape(-1, run.width), factors)
+            table_indexes = (hashes >> 16) % table_count
+            numbers = run.numbers and replace(run.numbers, total=run.numbers.total.to_dense())
+            for index, table in enumerate(tables):
+                if len(indexes := np.flatnonzero(table_indexes == index)):
+                    table.runs.append(_Run.select_items(run.keys, numbers, indexes))
+        return tables
 
     def shift_orders(self, offset: int) -> None:
         for run in self.runs:

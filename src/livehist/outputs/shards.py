@@ -21,6 +21,7 @@ from livehist.outputs.mapping import AnyNode, DictNode
 from livehist.outputs.nodes import ArrayNode, NoneNode
 from livehist.outputs.partial import Partial
 from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH, WINDOW_LENGTH, SegmentedArray
+from livehist.outputs.sets import SetNode
 from livehist.outputs.tree import Outputs
 
 
@@ -44,6 +45,10 @@ def join_shards(shards: Sequence[Partial]) -> Partial:
 def _split_node(node: AnyNode, shard_count: int, path_hash: int) -> Sequence[AnyNode]:
     if isinstance(node, DictNode) and node.has_selectable_items:
         return _split_dict(node, shard_count, path_hash)
+    if isinstance(node, SetNode) and node.table:
+        sets = [replace(node, items={}, size=0, table=table) for table in node.table.split_keys(shard_count)]
+        sets[0].items, sets[0].size = node.items.copy(), node.size
+        return sets
     if isinstance(node, HistogramNode | ArrayNode) and node.total.length >= MIN_SEGMENTED_LENGTH:
         if isinstance(node, HistogramNode) and () not in node.row_by_key:
             split_rows = _split_short_rows if node.row_length < SEGMENT_LENGTH else _split_long_rows
@@ -55,8 +60,8 @@ def _split_node(node: AnyNode, shard_count: int, path_hash: int) -> Sequence[Any
 
 
 def _split_dict(node: DictNode, shard_count: int, path_hash: int) -> list[DictNode]:
-    shards = [replace(node, entries={}, table=None, bundle=None) for _ in range(shard_count)]
-    shards[path_hash % shard_count].table = node.table and node.table.copy()
+    tables = node.table.split_keys(shard_count) if node.table else [None] * shard_count
+    shards = [replace(node, entries={}, table=table, bundle=None) for table in tables]
     if node.bundle:
         for index, bins in enumerate(_split_node(node.bundle.bins, shard_count, path_hash)):
             if isinstance(bins, ArrayNode) and (bins.total.estimate_encoded_size() or index == path_hash % shard_count):

@@ -1,0 +1,167 @@
+"""Reduce-scatter rounds and sweeps, in the state machines of the sub-master and the worker."""
+
+import math
+
+import pytest
+from pyroaring import BitMap
+
+from livehist.control.uplink import Uplink
+from livehist.model.control_messages import Assignment, Capacity, Contribution, JobDirective, JobReport
+from livehist.outputs.partial import Partial, merge_partials
+from livehist.submaster.machine import SubmasterMachine
+from livehist.submaster.rounds import MAX_GROUP_SIZE, PeerGroups, Round
+from livehist.worker.output_machine import Deliver, OutputMachine
+from livehist.worker.output_server import _encode_shards
+from tests.unit.output_samples import create_partial
+from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job
+
+NAMES = "abcdef"
+
+
+class Site:
+    """Each worker stores `chunks_per_worker` chunks."""
+
+    def __init__(self, chunks_per_worker=1, chunk_seconds=10.0, partial_bytes=20_000_000):
+        self.machine = SubmasterMachine("site", "first", ["master"], Capacity("site", {}, {}), {})
+        self.packetizer = self.machine.packetizer
+        self.packetizer.lease_deadline = math.inf
+        self.receive_report = self.machine.receive_report
+        self.rounds, self.credited_names, self.workers = [], set(), {}
+        self._partial_bytes = partial_bytes
+        self.workers = {name: FakeChild(self, name) for name in NAMES}
+        spec, plan = build_job(NAMES * chunks_per_worker)
+        job_directive = JobDirective(spec, [Assignment(plan.chunks)], estimate=build_estimate(chunk_seconds))
+        self.packetizer.apply_job_directive("job", job_directive, 0.0)
+        self.take_commands(0.0)
+        self.ledger = self.packetizer.jobs["job"].ledger
+        self._chunks = {
+            name: BitMap(item.index for item in plan.chunks if item.file.replicas == (name,)) for name in NAMES
+        }
+
+    def take_commands(self, now):
+        commands = self.machine.take_commands(now)
+        self.rounds += [command for command in commands if isinstance(command, Round)]
+        for name, worker in self.workers.items():
+            if worker.receive_job_directive(commands, now).has_credit:
+                self.credited_names.add(name)
+        return commands
+
+    def report_progress(self, names, now, finished_count=1):
+        for name in names:
+            finished = self._chunks[name][:finished_count] if finished_count else BitMap()
+            working = self._chunks[name] - finished
+            job_report = JobReport(working, finished, self._partial_bytes * bool(finished), is_final=not working)
+            job_report.is_sending = name in self.credited_names
+            self.workers[name].send_report(job_report, now)
+
+    def tick(self, now):
+        self.machine.tick(now)
+        self.take_commands(now)
+
+    def list_members(self):
+        return ["".join(sorted(round_.chunks_by_member)) for round_ in self.rounds]
+
+    def finish_round(self, index, now):
+        coverage = BitMap().union(*self.rounds[index].chunks_by_member.values())
+        return self.machine.finish_round(self.rounds[index], Partial(coverage), now)
+
+
+@pytest.fixture
+def finished_site():
+    site = Site()
+    site.report_progress(NAMES, now=0.1)
+    return site
+
+
+def test_round_is_accepted_once(finished_site):
+    assert (finished_site.list_members(), finished_site.credited_names) == ([NAMES], set())
+    assert [finished_site.finish_round(0, now=0.2) for _ in range(2)] == [True, False]
+    assert finished_site.ledger.received == finished_site.ledger.owned
+
+
+def test_lost_contribution_aborts_the_round_and_the_others_start_another(finished_site):
+    finished_site.report_progress("a", now=0.2, finished_count=0)
+    assert finished_site.list_members() == [NAMES, "bcdef"]
+    assert [finished_site.finish_round(index, now=0.3) for index in range(2)] == [False, True]
+
+
+def test_revoked_chunk_rejects_the_whole_round(finished_site):
+    finished_site.packetizer.remove_chunks("job", BitMap([0]))
+    assert not finished_site.finish_round(0, now=0.2)
+    assert not finished_site.ledger.received
+
+
+@pytest.mark.parametrize(("failed_names", "expected_members"), [("a", ["bcdef"]), (NAMES, [])])
+def test_unreachable_workers_deliver_directly(finished_site, failed_names, expected_members):
+    finished_site.packetizer.abort_round(finished_site.rounds[0], set(failed_names), now=0.2)
+    finished_site.take_commands(0.2)
+    assert (finished_site.list_members()[1:], finished_site.credited_names) == (expected_members, set(failed_names))
+
+
+def test_round_does_not_wait_for_a_straggler():
+    site = Site()
+    site.report_progress("abcde", now=0.1)
+    assert not site.rounds
+    site.tick(0.5)
+    assert (site.list_members(), site.credited_names) == (["bcde"], {"a"})  # The first view needs one partial.
+    site.report_progress("f", now=0.6)
+    assert site.credited_names == {"a", "f"}
+
+
+def test_few_megabytes_are_delivered_directly():
+    site = Site(partial_bytes=1_000_000)
+    site.report_progress(NAMES, now=0.1)
+    assert (site.rounds, site.credited_names) == ([], set(NAMES))
+
+
+@pytest.mark.parametrize(
+    ("finished_count", "chunk_seconds", "age", "expects_sweep"),
+    [(1, 10, 5, False), (1, 10, 7, True), (1, 1, 7, False), (6, 0.3, 2, True), (9, 0.3, 2, False)],
+    ids=["recent", "old", "little work", "midpoint of a short job", "near the end"],
+)
+def test_sweep_schedule(finished_count, chunk_seconds, age, expects_sweep):
+    site = Site(chunks_per_worker=10, chunk_seconds=chunk_seconds)
+    for now in (0.0, age):
+        site.report_progress(NAMES, now, finished_count)
+    site.tick(age)
+    assert bool(site.rounds) == expects_sweep
+
+
+def test_groups_bound_the_number_of_peers():
+    groups, names = PeerGroups(), [f"worker{index}" for index in range(101)]
+    for name in names:
+        groups.add_worker(name)
+    sizes = list(map(len, groups.split_by_group(names)))
+    assert sum(sizes) == len(names)
+    assert max(sizes) <= min(MAX_GROUP_SIZE, min(sizes) + 1)
+
+
+def test_exclusion_grows_with_consecutive_failures():
+    groups = PeerGroups()
+    groups.add_worker("a")
+    groups.record_failure("a", now=0)
+    assert (groups.is_excluded("a", now=5), groups.is_excluded("a", now=20)) == (True, False)
+    groups.record_failure("a", now=20)
+    assert groups.is_excluded("a", now=40)
+
+
+@pytest.mark.parametrize(("accepted", "expected_total"), [(None, 11), (BitMap([0]), 10)], ids=["aborted", "accepted"])
+def test_worker_keeps_its_contribution_apart_until_the_round_ends(accepted, expected_total):
+    machine = OutputMachine(Uplink("a", "a", "a", Capacity("site", {}, {})))
+    for rank, value in enumerate([1, 10]):
+        machine.add_partial("job", create_partial(value, rank))
+    contribution = Contribution("round", BitMap([0]), 4, math.inf)
+    machine.apply_job_directive("job", JobDirective(contribution=contribution, claimed=BitMap([0, 1])), False)
+    [split] = machine.take_commands("site")
+    assert split.merge.coverage == BitMap([0])
+    machine.apply_job_directive("job", JobDirective(accepted=accepted, has_credit=True), False)
+    machine.finish_merge(split.merge, merge_partials(split.merge.partials))
+    [delivery] = machine.take_commands("site")
+    assert isinstance(delivery, Deliver)
+    assert merge_partials(delivery.merge.partials).outputs.to_user() == expected_total
+
+
+def test_worker_offers_no_shards_of_a_list_that_one_peer_could_not_receive():
+    partial = create_partial(list(range(10_000)), 0)
+    shard_counts = [len(_encode_shards(partial, Contribution("", partial.coverage, 4, size))) for size in (1e4, 1e6)]
+    assert shard_counts == [0, 4]
