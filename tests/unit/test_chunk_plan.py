@@ -44,9 +44,35 @@ def test_chunks_partition_any_file():
 
 def test_chunk_order_is_that_of_stored_coverage():
     files = [build_file(f"{index}.root", [10] * (1 + index % 3)) for index in range(100)]
-    chunks = ChunkPlan({"a": files, "b": files[:50]}, chunk_size=10).chunks
+    chunks = ChunkPlan({"a": files, "b": files[:50]}, chunk_size=10, version=1).chunks
     keys = [(hashlib.blake2s(chunk.file.name.encode(), digest_size=8).digest(), chunk.rank) for chunk in chunks]
     assert keys == sorted(keys)
+
+
+def test_order_and_sample_of_version_2_are_stable():
+    files = [build_file(f"{index}.root", [100] * (1 + index % 3)) for index in range(5)]
+    chunks = ChunkPlan({"a": files, "b": files[:2]}, chunk_size=100).chunks
+    assert [chunk.rank for chunk in chunks] == [0, 9, 3, 2, 7, 11, 6, 5, 1, 10, 4, 8]
+    plan = ChunkPlan({"a": files}, sample=0.1)
+    assert plan.list_ranges(plan.all_chunks)[:3] == [
+        ("a", "0.root", 20, 22),
+        ("a", "0.root", 43, 46),
+        ("a", "0.root", 70, 73),
+    ]
+
+
+def test_sample_has_its_fraction_of_the_events_in_disjoint_ranges():
+    generator = random.Random(2)
+    for _ in range(200):
+        sizes = [generator.choice([0, 1, 7, 300, 20_000]) for _ in range(generator.randrange(40))]
+        files = [build_file(f"{index}.root", [size] * bool(size)) for index, size in enumerate(sizes)]
+        sample = generator.choice([1e-6, 0.1, 0.5, 0.99, 1])
+        plan = ChunkPlan({"a": files}, chunk_size=1000, sample=sample)
+        assert plan.total_event_count == min(sum(sizes), max(1, round(sample * sum(sizes))))
+        stop_by_name = {}
+        for chunk in sorted(plan.chunks, key=lambda chunk: chunk.rank):
+            assert stop_by_name.get(chunk.file.name, 0) <= chunk.start < chunk.stop <= chunk.file.entry_count
+            stop_by_name[chunk.file.name] = chunk.stop
 
 
 def test_plan_is_independent_of_input_order_and_replicas():
@@ -69,7 +95,7 @@ def test_limits_keep_the_first_events_of_each_dataset(limits):
 
 def test_coverage_is_listed_with_adjacent_chunks_joined():
     plan = ChunkPlan({"a": [build_file("1.root", [10, 10, 10, 5], ("x", "y"))]}, chunk_size=10)
-    coverage = BitMap([0, 1, 3])
+    coverage = BitMap(chunk.index for chunk in plan.chunks if chunk.rank != 2)
     assert plan.list_ranges(coverage) == [("a", "1.root", 0, 20), ("a", "1.root", 30, 35)]
     assert (plan.count_events(coverage), plan.count_events(BitMap())) == (25, 0)
     assert plan.chunks_by_replica == {"x": plan.all_chunks, "y": plan.all_chunks}

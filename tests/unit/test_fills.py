@@ -190,11 +190,14 @@ def test_large_histogram_is_summed_without_dense_storage(growth, axis_order):
 
 
 @pytest.mark.parametrize("dropped_index", [0, 1, 2**13, 2**14, 2**15])
-def test_entry_without_bin_before_scalar_axis_matches_stock_library(dropped_index):
+def test_entry_without_bin_before_scalar_axis_drops_no_other_entry(dropped_index):
     values = np.full(40_000, 0.5)
     values[dropped_index] = -1
     expected = hist.Hist.new.Reg(2, 0, 1, flow=False).StrCat(["a"], name="variation").Double()
-    assert fill_variations(expected.copy(), {"a": None}, values) == expected.fill(values, "a")
+    assert fill_variations(expected.copy(), {"a": None}, values).sum() == len(values) - 1
+    with install_fast_fills():
+        for storage in (hist.storage.Double(), hist.storage.Int64()):
+            assert hist.Hist(*expected.axes, storage=storage).fill(values, "a").sum() == len(values) - 1
 
 
 def test_switch_leaves_library_unpatched(monkeypatch):

@@ -85,6 +85,7 @@ def run_analysis(
     output_paths: options.OutputPaths = None,
     max_events: options.MaxEvents = None,
     fraction: options.Fraction = None,
+    sample: options.Sample = None,
     chunk_size: Annotated[int | None, Option(help="The largest number of events in one call.")] = None,
     unavailable_timeout: options.UnavailableTimeout = None,
     chunk_timeout: Annotated[float | None, Option(help="Seconds that one call may take.")] = None,
@@ -125,7 +126,7 @@ def run_analysis(
         files=files or (),
         modules=modules or (),
         environment=environment,
-        **omit_unset(max_events=max_events, fraction=fraction, chunk_size=chunk_size),
+        **omit_unset(max_events=max_events, fraction=fraction, sample=sample, chunk_size=chunk_size),
         **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
     )
     if detach:
@@ -148,6 +149,7 @@ def draw_expression(
     output_paths: options.OutputPaths = None,
     max_events: options.MaxEvents = None,
     fraction: options.Fraction = None,
+    sample: options.Sample = None,
     unavailable_timeout: options.UnavailableTimeout = None,
     log_scale: options.LogScale = False,
     serve_web: options.ServeWeb = False,
@@ -158,7 +160,9 @@ def draw_expression(
 
     check_output_paths(output_paths or [])
     drawing = Drawing(expression, cut or "1", weight or "1")
-    query_options = omit_unset(max_events=max_events, fraction=fraction, unavailable_timeout=unavailable_timeout)
+    query_options = omit_unset(
+        max_events=max_events, fraction=fraction, sample=sample, unavailable_timeout=unavailable_timeout
+    )
     if value_range is None:
         binning = find_binning(client, dataset, drawing, bin_count, **query_options)
     else:

@@ -25,6 +25,7 @@ OutputPaths = Annotated[
     ),
 ]
 MaxEvents = Annotated[int | None, Option(help="Process only the first N events of each data set.")]
+Sample = Annotated[float | None, Option(help="Process this fraction, spread over the whole of each data set.")]
 Fraction = Annotated[float | None, Option(help="Process only this leading fraction of each data set.")]
 UnavailableTimeout = Annotated[float | None, Option(help="Seconds to wait for data that has no reachable replica.")]
 PlotKey = Annotated[str | None, Option("--plot", help="The histogram to show, as key or key/key. Default: the first.")]

@@ -23,6 +23,7 @@ from livehist.client.sources import describe_source
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
+from livehist.model.chunks import PLAN_VERSION
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord
 from livehist.model.html import format_properties, format_table
@@ -60,14 +61,14 @@ def _build_metadata_by_dataset(datasets: DatasetNames) -> dict[str, dict[str, An
 
 
 def _build_options(options: Mapping[str, Any]) -> QueryOptions:
-    names = QueryOptions.__struct_fields__
+    names = [name for name in QueryOptions.__struct_fields__ if name != "plan_version"]
     for name in options:
         if name not in names:
             suggestions = difflib.get_close_matches(name, names) or names
             raise InvalidRequestError(f"unknown query option {name!r}; expected one of: {', '.join(suggestions)}")
     values = {name: value.item() if isinstance(value, np.generic) else value for name, value in options.items()}
     try:
-        return msgspec.convert(values, QueryOptions, strict=False)
+        return msgspec.convert(values | {"plan_version": PLAN_VERSION}, QueryOptions, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid query option: {error}") from None
 

@@ -247,5 +247,6 @@ class Query:
             header.missing_chunks_by_reason,
             partial.outputs.to_user,
             partial.splits,
+            partial.moments.to_user,
         )
         return DescribedView(view, header.description or [])

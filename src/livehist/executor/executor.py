@@ -1,5 +1,6 @@
 """The executor process: runs the packets of one job."""
 
+import contextlib
 import copy
 import gc
 import math
@@ -13,7 +14,7 @@ from typing import Any
 import msgspec
 from pyroaring import BitMap
 
-from livehist.errors import ReadError
+from livehist.errors import OutputError, ReadError
 from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReader
 from livehist.events.sources import is_local
 from livehist.executor import failures
@@ -39,6 +40,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer, decode
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.accumulator import OutputAccumulator
+from livehist.outputs.chunk_moments import MomentBuilder
 from livehist.outputs.partial import Partial
 from livehist.outputs.parts import assign_part_index
 from livehist.system.channel import BlockingChannel
@@ -51,13 +53,24 @@ _BATCH_SECONDS = 0.02
 
 class _PacketSum:
     def __init__(self) -> None:
-        self.coverage, self.accumulator = BitMap(), OutputAccumulator()
+        self.coverage, self._accumulator, self._moments = BitMap(), OutputAccumulator(), OutputAccumulator()
+
+    def add_chunk(self, chunk: Chunk, value: Any) -> None:
+        self._accumulator.add_user(value, chunk.rank)
+        self.coverage.add(chunk.index)
+        if chunk.has_moments and (moments := MomentBuilder(chunk.stop - chunk.start).build_moments(value)) is not None:
+            with contextlib.suppress(OutputError):  # As in `Partial.merge_moments`.
+                self._moments.add_user(moments, chunk.rank)
 
     def encode(self, part_index: int) -> list[Buffer]:
-        outputs = self.accumulator.finish_outputs()
+        outputs = self._accumulator.finish_outputs()
         if part_index:
             assign_part_index(outputs.root, part_index)
-        return Partial(self.coverage, outputs).encode(dense=True) if self.coverage else []
+        return (
+            Partial(self.coverage, outputs, moments=self._moments.finish_outputs()).encode(dense=True)
+            if self.coverage
+            else []
+        )
 
 
 def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
@@ -198,8 +211,7 @@ class Executor:
             return
         self._working_directory.check_files()
         merge_start = time.monotonic()
-        partial.accumulator.add_user(value, chunk.rank)
-        partial.coverage.add(chunk.index)
+        partial.add_chunk(chunk, value)
         usage.merge_seconds += time.monotonic() - merge_start
 
     def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:

@@ -31,7 +31,7 @@ _STRING_OR_NON_FINITE = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|Infinity')
 
 
 def is_complete(view: View) -> bool:
-    """Return whether `view` covers its whole data sets, which a query with `fraction` or `max_events` does not."""
+    """Return whether `view` covers its whole data sets, which a query with an event limit or `sample` does not."""
     return view.status == Status.COMPLETE and view.event_count == sum(view.dataset_sizes.values())
 
 
@@ -40,7 +40,9 @@ def format_status(view: View) -> str:
     causes = [] if view.status in (Status.COMPLETE, Status.INCOMPLETE) else [str(view.status)]
     if view.total_event_count < dataset_event_count:
         options = view.info.options
-        causes += [f"{name}={value}" for name in ("max_events", "fraction") if (value := getattr(options, name))]
+        causes += [
+            f"{name}={value}" for name in ("max_events", "fraction", "sample") if (value := getattr(options, name))
+        ]
     status = str(view.status) if is_complete(view) or view.status == Status.INCOMPLETE else "partial"
     if causes:
         status += f" ({', '.join(causes)})"

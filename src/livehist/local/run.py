@@ -24,7 +24,7 @@ from livehist.executor.environment import Variables, attach_environment
 from livehist.executor.protocol import FileLocation, RunPacket
 from livehist.local.files import Patterns, describe_datasets, locate_file, parse_paths
 from livehist.local.splits import assign_splits
-from livehist.model.chunks import DEFAULT_CHUNK_SIZE, Chunk, ChunkPlan
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, Chunk, ChunkPlan
 from livehist.model.files import is_url
 from livehist.model.queries import FailureKind, Job, QueryInfo, QueryOptions, Status, Usage
 from livehist.model.view import Split, View
@@ -155,6 +155,7 @@ def run_local(
     metadata: Mapping[str, Any] | None = None,
     max_events: int | None = None,
     fraction: float | None = None,
+    sample: float | None = None,
     files: Iterable[PathArgument] = (),
     modules: Iterable[str | ModuleType] = (),
     environment: Variables | None = None,
@@ -171,14 +172,21 @@ def run_local(
     """
     submitted_at = time.time()
     event_limit = None if max_events is None else int(max_events)
-    options = QueryOptions(int(chunk_size), event_limit, fraction and float(fraction), chunk_timeout=chunk_timeout)
+    options = QueryOptions(
+        int(chunk_size),
+        event_limit,
+        fraction and float(fraction),
+        chunk_timeout=chunk_timeout,
+        sample=sample and float(sample),
+        plan_version=PLAN_VERSION,
+    )
     code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
     location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))
     with _POOL_LOCK:
         pool = _get_local_pool(os.getpid())
     datasets = parse_paths(paths, tree)
     files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
-    plan = ChunkPlan(files_by_dataset, options.chunk_size, options.max_events, options.fraction)
+    plan = ChunkPlan(files_by_dataset, options.chunk_size, options.max_events, options.fraction, options.sample)
     job = Job(uuid.uuid4().hex, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
     run = _LocalRun(pool, job, plan, location)
     pool.set_splits(job.id, assign_splits(plan, splits))
@@ -203,7 +211,13 @@ def run_local(
         usage=run.usage,
     )
     view = View(
-        info, plan, run.partial.coverage, run.missing_chunks_by_reason, run.partial.outputs.to_user, run.partial.splits
+        info,
+        plan,
+        run.partial.coverage,
+        run.missing_chunks_by_reason,
+        run.partial.outputs.to_user,
+        run.partial.splits,
+        run.partial.moments.to_user,
     )
     if view.missing:
         raise IncompleteResultError(view)

@@ -17,16 +17,20 @@ from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
 from livehist.model.files import FileRecord
+from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, compute_positions, sample_chunks
 
 DEFAULT_CHUNK_SIZE = 100_000
 MAX_CHUNK_COUNT = 5_000_000
+PLAN_VERSION = 2  # Version 1 shuffles whole files, without regard to their data sets.
+MOMENT_CHUNKS_PER_DATASET = 64
 
 
 class Chunk(Struct, frozen=True, array_like=True, gc=False):
     """The entry range of one call of the user's function.
 
     `index` is the chunk's bit in a coverage bitmap; ascending indexes visit the files in shuffled order.
-    `rank` is its position in the sequential order (data set, logical name, entry).
+    `rank` is its position in the sequential order (data set, logical name, entry). A chunk that `has_moments`
+    also contributes to the errors of scaled views.
     """
 
     index: int
@@ -35,6 +39,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     file: FileRecord
     start: int
     stop: int
+    has_moments: bool = False
 
     def restrict_replicas(self, replicas: tuple[str, ...]) -> Self:
         return replace(self, file=replace(self.file, replicas=replicas))
@@ -73,6 +78,11 @@ def _select_files(
     return list(itertools.compress(files, event_counts)), list(filter(None, event_counts))
 
 
+def _check_chunk_count(chunk_count: int, chunk_size: int) -> None:
+    if chunk_count > MAX_CHUNK_COUNT:
+        raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
+
+
 def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int) -> NDArray[np.int64]:
     """Return a row (position in `files`, start, stop) for each chunk, in sequential order."""
 
@@ -89,8 +99,7 @@ def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk
     parts = itertools.chain.from_iterable(map(iter_rows, np.flatnonzero(is_split).tolist()))
     values = np.fromiter(itertools.chain.from_iterable(itertools.islice(parts, MAX_CHUNK_COUNT + 1)), np.int64)
     rows = np.concatenate([rows[~is_split], values.reshape(-1, 3)])
-    if len(rows) > MAX_CHUNK_COUNT:
-        raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
+    _check_chunk_count(len(rows), chunk_size)
     return rows[np.argsort(rows[:, 0], kind="stable")]
 
 
@@ -103,7 +112,8 @@ def _hash_names(files: Iterable[FileRecord]) -> NDArray[np.uint64]:
 
 
 class ChunkPlan:
-    """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set.
+    """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set,
+    and `sample` a fraction of those that is spread over all of them.
 
     A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand.
     """
@@ -114,24 +124,38 @@ class ChunkPlan:
         chunk_size: int = DEFAULT_CHUNK_SIZE,
         max_events: int | None = None,
         fraction: float | None = None,
+        sample: float | None = None,
+        version: int = PLAN_VERSION,
     ) -> None:
         self._dataset_names = sorted(files_by_dataset)
         self._files: list[FileRecord] = []
         self._datasets: list[str] = []  # One per file.
         self.dataset_sizes: dict[str, int] = {}  # Event counts without the limits.
-        event_counts = []
+        rows_by_dataset = [np.empty((0, 3), np.int64)]
         for name in self._dataset_names:
             files, counts = _select_files(files_by_dataset[name], max_events, fraction)
             self.dataset_sizes[name] = sum(map(attrgetter("entry_count"), files_by_dataset[name]))
+            if sample is None or not files:
+                rows = _split_files(files, counts, chunk_size)
+            else:
+                size = min(chunk_size, math.ceil(sum(counts) / MIN_SAMPLE_CHUNK_COUNT))
+                rows = sample_chunks(_split_files(files, counts, size), sample)
+            rows[:, 0] += len(self._files)
+            rows_by_dataset.append(rows)
+            _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)
             self._files += files
             self._datasets += [name] * len(files)
-            event_counts += counts
-        rows = _split_files(self._files, event_counts, chunk_size)
-        self._ranks = np.argsort(_hash_names(self._files)[rows[:, 0]], kind="stable")
-        self._rows = rows[self._ranks]
+        rows, file_hashes = np.concatenate(rows_by_dataset), _hash_names(self._files)
+        if version == 1:
+            self._ranks, has_moments = np.argsort(file_hashes[rows[:, 0]], kind="stable"), np.zeros(len(rows), bool)
+        else:
+            positions = [compute_positions(item, file_hashes) for item in rows_by_dataset]
+            self._ranks = np.argsort(np.concatenate(positions), kind="stable")
+            has_moments = np.concatenate([item <= np.sort(item)[:MOMENT_CHUNKS_PER_DATASET][-1:] for item in positions])
+        self._rows, self._has_moments = rows[self._ranks], has_moments[self._ranks]
         self.all_chunks = BitMap(range(len(rows)))
         self.chunks_by_replica = self._group_chunks([file.replicas for file in self._files])
-        self.total_event_count = sum(event_counts)
+        self.total_event_count = self.count_events(self.all_chunks)
 
     @cached_property
     def chunks(self) -> list[Chunk]:
@@ -145,7 +169,14 @@ class ChunkPlan:
         selection = np.asarray(indexes.to_array())
         positions, starts, stops = self._rows[selection].T.tolist()
         datasets, files = map(self._datasets.__getitem__, positions), map(self._files.__getitem__, positions)
-        return list(map(Chunk, indexes, self._ranks[selection].tolist(), datasets, files, starts, stops))
+        ranks, flags = self._ranks[selection].tolist(), self._has_moments[selection].tolist()
+        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags))
+
+    def list_event_counts(self, coverage: BitMap) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return the event count of each chunk of `coverage`, and of each of them that has moments."""
+        selection = np.asarray(coverage.to_array())
+        event_counts = self._rows[selection, 2] - self._rows[selection, 1]
+        return event_counts, event_counts[self._has_moments[selection]]
 
     def compute_event_counts(self) -> NDArray[np.int64]:
         """Return the event count of each chunk, by index."""

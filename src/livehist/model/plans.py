@@ -16,13 +16,17 @@ class PlanKey(Struct, frozen=True, array_like=True):
     chunk_size: int
     max_events: int | None
     fraction: float | None
+    sample: float | None
+    version: int
 
     @classmethod
     def from_query(cls, datasets: Sequence[DatasetInfo], options: QueryOptions) -> Self:
         names, blobs = tuple(item.name for item in datasets), tuple(item.manifest_blob for item in datasets)
-        return cls(names, blobs, options.chunk_size, options.max_events, options.fraction)
+        return cls(
+            names, blobs, options.chunk_size, options.max_events, options.fraction, options.sample, options.plan_version
+        )
 
     def build_plan(self, manifests: Sequence[Manifest]) -> ChunkPlan:
         """`manifests` are the contents of `manifest_blobs`."""
         files = {name: manifest.files for name, manifest in zip(self.dataset_names, manifests, strict=True)}
-        return ChunkPlan(files, self.chunk_size, self.max_events, self.fraction)
+        return ChunkPlan(files, self.chunk_size, self.max_events, self.fraction, self.sample, self.version)

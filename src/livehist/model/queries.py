@@ -53,13 +53,24 @@ class QueryOptions(Struct, frozen=True):
     speculation: bool = True
     merge_tree: bool = True
     flush_interval: float | None = None
+    sample: float | None = None
+    plan_version: int = 1  # Clients send `PLAN_VERSION`. The default applies to stored queries that lack the field.
 
     def __post_init__(self) -> None:
-        for name in ("chunk_size", "max_events", "fraction", "chunk_timeout", "view_interval", "flush_interval"):
+        for name in (
+            "chunk_size",
+            "max_events",
+            "fraction",
+            "sample",
+            "chunk_timeout",
+            "view_interval",
+            "flush_interval",
+        ):
             if (value := getattr(self, name)) is not None and not value > 0:
                 raise InvalidRequestError(f"{name} must be positive, not {value}")
-        if self.fraction is not None and self.fraction > 1:
-            raise InvalidRequestError(f"fraction must be at most 1, not {self.fraction}")
+        for name in ("fraction", "sample"):
+            if (value := getattr(self, name)) is not None and value > 1:
+                raise InvalidRequestError(f"{name} must be at most 1, not {value}")
         if not self.unavailable_timeout >= 0:
             raise InvalidRequestError(f"unavailable_timeout must not be negative, not {self.unavailable_timeout}")
 

@@ -2,7 +2,7 @@
 
 import numbers
 from collections.abc import Collection, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple, Self
 
 import boost_histogram as bh
 import numpy as np
@@ -28,35 +28,82 @@ def find_dataset_axis(
     return None
 
 
+class DatasetSample(NamedTuple):
+    """How a view samples one data set. `factor` is the ratio of all events to covered events.
+
+    The `moment_` fields count the covered chunks that have moments. `excess_weight` converts a variance per event
+    beyond that of independent events into a variance of the estimate.
+    """
+
+    factor: Any = 1.0
+    event_count: Any = 1.0
+    moment_chunk_count: Any = 0.0
+    moment_event_count: Any = 0.0
+    excess_weight: Any = 0.0
+
+    @classmethod
+    def from_counts(cls, size: int, event_counts: Any, moment_event_counts: Any) -> Self:
+        if not (event_count := int(event_counts.sum())):
+            return cls()
+        factor, mean_size = size / event_count, moment_event_counts.sum() / max(1, len(moment_event_counts))
+        excess_weight = (factor**2 - factor) * np.square(event_counts, dtype=float).sum() / max(1, mean_size)
+        return cls(factor, event_count, len(moment_event_counts), moment_event_counts.sum(), excess_weight)
+
+    def estimate_variances(self, variances: Any, moments: Any) -> Any:
+        """Scale `variances`, and add what the variation between chunks has beyond that of independent events."""
+        if moments is None:
+            return variances * self.factor**2
+        with np.errstate(all="ignore"):
+            squares = moments.variances(flow=True) - moments.values(flow=True) ** 2 / self.moment_event_count
+            excess = squares / (self.moment_chunk_count - 1) - variances / self.event_count
+        return variances * self.factor**2 + self.excess_weight * np.where(
+            (self.moment_chunk_count > 1) & (excess > 0), excess, 0
+        )
+
+
 class OutputScaler:
-    """`factors` has the ratio of all events to covered events for each data set."""
-
-    def __init__(self, factors: Mapping[str, float]) -> None:
+    def __init__(self, samples: Mapping[str, DatasetSample]) -> None:
         self.unscaled_paths: list[Path] = []
-        self._factors = factors
+        self._samples = samples
 
-    def scale_output(self, value: Any, path: Path = ()) -> Any:
+    def scale_output(self, value: Any, moments: Any, path: Path = ()) -> Any:
         """Return a scaled copy of `value`, or `value` itself if it is not a sum over one known data set."""
+
+        def scale_item(key: Any, item: Any) -> Any:
+            return self.scale_output(item, moments.get(key) if isinstance(moments, dict) else None, (*path, key))
+
         if isinstance(value, Mapping):
-            return {key: self.scale_output(item, (*path, key)) for key, item in value.items()}
+            return {key: scale_item(key, item) for key, item in value.items()}
         if isinstance(value, list | tuple) and value and isinstance(value[0], bh.Histogram):
-            return [self.scale_output(item, (*path, index)) for index, item in enumerate(value)]
-        factor = self._factors.get(find_dataset_key(path, self._factors) or "")
+            return [scale_item(index, item) for index, item in enumerate(value)]
+        sample = self._samples.get(find_dataset_key(path, self._samples) or "")
         if isinstance(value, bh.Histogram) and value.kind == bh.Kind.COUNT:
-            if (factors := factor or self._build_axis_factors(value)) is not None:
-                return _scale_histogram(value, factors)
-        elif factor is not None and _is_additive(value):
-            return value * factor
+            if sample := sample or self._combine_samples(value):
+                return _scale_histogram(value, sample, _align_moments(moments, value))
+        elif sample and _is_additive(value):
+            return value * sample.factor
         self.unscaled_paths.append(path)
         return value
 
-    def _build_axis_factors(self, histogram: Any) -> Any:
+    def _combine_samples(self, histogram: Any) -> DatasetSample | None:
+        """Return a sample whose fields are arrays along the data set axis of `histogram`, if it has one."""
         categories = [list(axis) if isinstance(axis, bh.axis.StrCategory) else None for axis in histogram.axes]
-        if (index := find_dataset_axis(categories, self._factors)) is None:
+        if (index := find_dataset_axis(categories, self._samples)) is None:
             return None
-        factors = np.ones(histogram.axes[index].extent)
-        factors[: histogram.axes[index].size] = [self._factors.get(name, 1.0) for name in histogram.axes[index]]
-        return factors.reshape(-1, *[1] * (histogram.ndim - 1 - index))
+        names = [*histogram.axes[index], ""][: histogram.axes[index].extent]
+        fields = np.array([self._samples.get(name, DatasetSample()) for name in names], float).T
+        return DatasetSample(*fields.reshape(len(fields), -1, *[1] * (histogram.ndim - 1 - index)))
+
+
+def _align_moments(moments: Any, histogram: Any) -> Any:
+    """Return `moments` on the axes of `histogram`, or None if they differ in more than their growing categories."""
+    if not isinstance(moments, bh.Histogram):
+        return None
+    try:
+        aligned = bh.Histogram(*histogram.axes, storage=bh.storage.Weight()) + moments
+    except ValueError:
+        return None
+    return aligned if aligned.shape == histogram.shape else None
 
 
 def _is_additive(value: Any) -> bool:
@@ -65,10 +112,12 @@ def _is_additive(value: Any) -> bool:
     return isinstance(value, numbers.Number | bh.accumulators.WeightedSum) and not isinstance(value, bool)
 
 
-def _scale_histogram(histogram: Any, factors: Any) -> Any:
+def _scale_histogram(histogram: Any, sample: DatasetSample, moments: Any) -> Any:
     variances = histogram.variances(flow=True)
     scaled = type(histogram)(*histogram.axes, storage=bh.storage.Double() if variances is None else bh.storage.Weight())
     vars(scaled).update(vars(histogram))
-    values = histogram.values(flow=True) * factors
-    scaled[...] = values if variances is None else np.stack([values, variances * factors**2], axis=-1)
+    values = histogram.values(flow=True) * sample.factor
+    scaled[...] = (
+        values if variances is None else np.stack([values, sample.estimate_variances(variances, moments)], axis=-1)
+    )
     return scaled

@@ -59,6 +59,7 @@ class View:
         missing_chunks_by_reason: Mapping[str, BitMap],
         build_outputs: Callable[[], Any],
         splits_by_chunk: Mapping[int, Iterable[int]] | None = None,
+        build_moments: Callable[[], Any] = dict,
     ) -> None:
         self.info = info
         self.sequence = info.sequence
@@ -69,6 +70,7 @@ class View:
         self._covered_chunks = covered_chunks
         self._missing_chunks_by_reason = missing_chunks_by_reason
         self._build_outputs = build_outputs
+        self._build_moments = build_moments
         self._splits_by_chunk = splits_by_chunk or {}
 
     @cached_property
@@ -88,13 +90,16 @@ class View:
 
     @cached_property
     def _scaling(self) -> tuple[Any, list[tuple[Any, ...]]]:
-        from livehist.model.scaling import OutputScaler  # It loads boost-histogram.
+        from livehist.model.scaling import DatasetSample, OutputScaler  # It loads boost-histogram.
 
         if self.event_count == sum((sizes := self.dataset_sizes).values()):
             return self.outputs, []
-        counts = self.event_counts_by_dataset
-        scaler = OutputScaler({name: sizes[name] / count if count else 1.0 for name, (count, _) in counts.items()})
-        return scaler.scale_output(self.outputs), scaler.unscaled_paths
+        samples = {
+            name: DatasetSample.from_counts(sizes[name], *self._plan.list_event_counts(chunks & self._covered_chunks))
+            for name, chunks in self._plan.chunks_by_dataset.items()
+        }
+        scaler = OutputScaler(samples)
+        return scaler.scale_output(self.outputs, self._build_moments()), scaler.unscaled_paths
 
     @cached_property
     def coverage(self) -> list[EventRange]:
@@ -124,7 +129,7 @@ class View:
 
     @property
     def dataset_sizes(self) -> dict[str, int]:
-        """The event count of each whole data set, including the events that `fraction` or `max_events` left out."""
+        """The event count of each whole data set, including the events that a limit or `sample` left out."""
         return dict(self._plan.dataset_sizes)
 
     def _repr_html_(self) -> str:

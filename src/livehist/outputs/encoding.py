@@ -42,12 +42,14 @@ class PartialFields(NamedTuple):
     coverage: BitMap
     root: AnyNode | None
     splits: Splits
+    moments_root: AnyNode | None
 
 
 class _Header(Struct, array_like=True):
     coverage: bytes
     root: AnyNode | None
     splits: Splits = {}
+    moments_root: AnyNode | None = None
 
 
 class _ScalarRecord(Struct, array_like=True):
@@ -210,8 +212,8 @@ class _FieldReader:
 
 
 def encode_partial(fields: PartialFields, dense: bool) -> list[Buffer]:
-    root = fields.root and bundle_histograms(fields.root)
-    writer, header_fields = _FieldWriter(), _Header(fields.coverage.serialize(), root, fields.splits)
+    root, moments_root = (node and bundle_histograms(node) for node in (fields.root, fields.moments_root))
+    writer, header_fields = _FieldWriter(), _Header(fields.coverage.serialize(), root, fields.splits, moments_root)
     header = msgspec.msgpack.encode(header_fields, enc_hook=writer.add_field)
     if writer.arrays_by_position:
         writer.encode_arrays(dense)
@@ -262,4 +264,6 @@ def _decode_partial(data: memoryview) -> PartialFields:
         if version == 1:
             header.root = migrate_version_1(header.root)
         check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
-    return PartialFields(coverage, header.root, header.splits)
+    if header.moments_root is not None:
+        header.moments_root.validate(0)
+    return PartialFields(coverage, header.root, header.splits, header.moments_root)

@@ -1,11 +1,12 @@
 """Coverage together with the outputs of exactly those chunks."""
 
+import contextlib
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
-from livehist.errors import LivehistError
+from livehist.errors import LivehistError, OutputError
 from livehist.model.codec import Buffer
 from livehist.outputs.encoding import PartialFields, Splits, decode_partial, encode_partial
 from livehist.outputs.kernels import load_kernels
@@ -29,6 +30,7 @@ class Partial:
     coverage: BitMap = field(default_factory=BitMap)
     outputs: Outputs = field(default_factory=Outputs)
     splits: Splits = field(default_factory=dict)  # The ascending entries at which memory forced a chunk to be split.
+    moments: Outputs = field(default_factory=Outputs)  # See `chunk_moments`.
 
     def merge(self, other: "Partial") -> None:
         """Add `other`. After an `OverlapError` or an `OutputError`, this partial is unchanged."""
@@ -36,11 +38,17 @@ class Partial:
             overlap = self.coverage & other.coverage
             raise OverlapError(f"both partials cover {len(overlap)} chunks, of which the first is {overlap.min()}")
         self.outputs.merge(other.outputs)
+        self.merge_moments(other)
         self.coverage = self.coverage | other.coverage
         self.splits = self.splits | other.splits
 
+    def merge_moments(self, other: "Partial") -> None:
+        """A class with its own addition may add histograms with different axes. Those moments are left out."""
+        with contextlib.suppress(OutputError):
+            self.moments.merge(other.moments)
+
     def copy(self) -> "Partial":
-        return Partial(self.coverage.copy(), self.outputs.copy(), self.splits.copy())
+        return Partial(self.coverage.copy(), self.outputs.copy(), self.splits.copy(), self.moments.copy())
 
     @property
     def byte_count(self) -> int:
@@ -59,13 +67,13 @@ class Partial:
         `dense` makes the buffers views of long arrays, so that neither side packs or unpacks. It doubles the size, so
         set it only within a node. See journal/output-encoding.md.
         """
-        return encode_partial(PartialFields(self.coverage, self.outputs.root, self.splits), dense)
+        return encode_partial(PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root), dense)
 
     @classmethod
     def decode(cls, buffer: Buffer) -> "Partial":
         """Validate and decode `buffer`, or raise `ProtocolError`. The caller must not change it afterwards."""
-        coverage, root, splits = decode_partial(buffer)
-        return cls(coverage, Outputs(root), splits)
+        coverage, root, splits, moments_root = decode_partial(buffer)
+        return cls(coverage, Outputs(root), splits, Outputs(moments_root))
 
 
 def _count_segment_bytes(node: AnyNode | None) -> int:

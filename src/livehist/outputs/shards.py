@@ -29,7 +29,9 @@ def split_partial(partial: Partial, shard_count: int) -> list[Partial]:
     """Each shard has the whole coverage, and shares no mutable memory with `partial` or another shard."""
     root = partial.outputs.root
     roots = [None] * shard_count if root is None else _split_node(root, shard_count, 0)
-    return [Partial(partial.coverage.copy(), Outputs(root), partial.splits.copy()) for root in roots]
+    shards = [Partial(partial.coverage.copy(), Outputs(root), partial.splits.copy()) for root in roots]
+    shards[0].moments = partial.moments.copy()
+    return shards
 
 
 def join_shards(shards: Sequence[Partial]) -> Partial:
@@ -39,6 +41,7 @@ def join_shards(shards: Sequence[Partial]) -> Partial:
         raise ProtocolError("the shards of one partial differ in their coverage")
     for shard in others:
         total.outputs.merge(shard.outputs)
+        total.merge_moments(shard)
     return total
 
 

@@ -13,6 +13,7 @@ from livehist.master.queries.stored_query import PendingView, StoredQuery
 from livehist.model.client_messages import GetView, OutputSelection, ViewHeader
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Done, Message
+from livehist.outputs.chunk_moments import select_moments
 from livehist.outputs.partial import Partial
 from livehist.tasks import MAX_INLINE_BYTES, get_time, run_in_thread_if_large
 from livehist.transport.interface import OutgoingMessage, Reply
@@ -32,7 +33,8 @@ _ViewKey = tuple[str, Selections]  # With the query ID.
 
 def _encode_view(total: Partial, selections: Selections) -> list[Buffer]:
     outputs = total.outputs if selections is None else total.outputs.select(selections)
-    return Partial(total.coverage, outputs.round(), total.splits).encode()
+    moments = total.moments if selections is None else select_moments(total.moments, total.outputs, selections)
+    return Partial(total.coverage, outputs.round(), total.splits, moments.round()).encode()
 
 
 class _CachedView(NamedTuple):

@@ -17,7 +17,6 @@ from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE
 from livehist.outputs.kernels import Floats, call_kernel
 
 _NUMBER_TYPES = (int, float, np.integer, np.floating, np.bool_)
-_BOOST_BLOCK_LENGTH = 2**14
 
 
 def is_array(value: Any) -> bool:
@@ -72,8 +71,6 @@ class Filler:
                 [axes[index] for index in array_axes], arrays, array_strides, is_optional
             )
         bins = self._bins_by_strides[array_strides]
-        if key and max(key) > array_axes[0] and (bins.offsets[::_BOOST_BLOCK_LENGTH] < 0).any():
-            raise UnsupportedInputError  # boost-histogram may drop each block whose first entry has no bin.
         if not len(weights):
             return
 

@@ -1,0 +1,76 @@
+"""The sums from which a scaled view estimates how much a histogram's bins vary between chunks.
+
+They mirror the outputs' keys. For bin contents x of a chunk with n events, a `Weight` histogram holds x as its value
+and x**2 / n as its variance.
+"""
+
+import itertools
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import boost_histogram as bh
+import numpy as np
+
+from livehist.model.client_messages import OutputSelection
+from livehist.outputs.tree import Outputs
+from livehist.outputs.user_values import index_histogram_list
+
+MAX_HISTOGRAM_BIN_COUNT = 20_000
+MAX_TOTAL_BIN_COUNT = 100_000
+MIN_COUNTED_BIN_COUNT = 1_000  # The fixed cost of a histogram, in bins.
+
+
+class MomentBuilder:
+    """Builds the moments of one chunk, for as many of its first histograms as the limits allow."""
+
+    def __init__(self, event_count: int) -> None:
+        self._event_count = event_count
+        self._remaining_bin_count = MAX_TOTAL_BIN_COUNT
+
+    def build_moments(self, value: Any) -> Any:
+        """Return None if `value` has no histogram with moments."""
+        if isinstance(value, bh.Histogram):
+            return self._build_histogram(value)
+        moments = {}
+        if isinstance(value := index_histogram_list(value), Mapping):
+            for key, item in itertools.islice(value.items(), MAX_TOTAL_BIN_COUNT // MIN_COUNTED_BIN_COUNT):
+                if self._remaining_bin_count > 0 and (child := self.build_moments(item)) is not None:
+                    moments[key] = child
+        return moments or None
+
+    def _build_histogram(self, histogram: Any) -> Any:
+        bin_count = math.prod(axis.extent for axis in histogram.axes)
+        if histogram.kind != bh.Kind.COUNT or bin_count > MAX_HISTOGRAM_BIN_COUNT:
+            return None
+        self._remaining_bin_count -= max(bin_count, MIN_COUNTED_BIN_COUNT)
+        moments = bh.Histogram(*histogram.axes, storage=bh.storage.Weight())
+        cells = np.asarray(moments.view(flow=True))
+        cells["value"] = histogram.values(flow=True)
+        with np.errstate(all="ignore"):
+            cells["variance"] = np.square(cells["value"]) / self._event_count
+        return moments
+
+
+def select_moments(moments: Outputs, outputs: Outputs, selections: Sequence[OutputSelection]) -> Outputs:
+    """Apply `selections`, whose bin indexes are those of `outputs`. A growing axis of `moments` can have fewer bins."""
+    sliced = [OutputSelection(selection.path) for selection in selections if selection.axes is not None]
+    own_axes = _describe_axes(moments.select(sliced))
+    output_axes = _describe_axes(outputs.select(list(map(OutputSelection, own_axes))))
+    translated = [selection for selection in selections if selection.axes is None]
+    for selection in selections:
+        if selection.axes is not None and selection.path in output_axes:
+            axes = tuple(map(_translate_bin, selection.axes, output_axes[selection.path], own_axes[selection.path]))
+            translated += [OutputSelection(selection.path, axes)] * (None not in axes)
+    return moments.select(translated)
+
+
+def _describe_axes(outputs: Outputs) -> dict[tuple[str | int, ...], list[dict[str, Any]]]:
+    return {tuple(item["path"]): item["axes"] for item in outputs.describe() if "axes" in item}
+
+
+def _translate_bin(item: str | int, output_axis: dict[str, Any], own_axis: dict[str, Any]) -> Any:
+    if isinstance(item, str) or output_axis == own_axis:
+        return item
+    categories = own_axis.get("categories", [])
+    return categories.index(label) if categories and (label := output_axis["categories"][item]) in categories else None
