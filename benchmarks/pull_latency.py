@@ -2,7 +2,8 @@
 
 A pull lasts from a worker's report of a finished packet until the directive that answers it. Masters and sub-masters
 are real processes, and workers run the production code over loopback TCP without TLS. Their executors only sleep and
-return a checksum, which is checked. Percentiles cover every pull from submission to result.
+return a checksum, which is checked. Each query belongs to another user. Percentiles cover the pulls
+between the warm-up and the time at which the queries are stopped.
 """
 
 import argparse
@@ -12,10 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import psutil
 
-from benchmarks.simulated_workers import FleetSettings, start_fleet
+from benchmarks.simulated_workers import FleetSettings, check_view, start_fleet
 from benchmarks.timing import QUERY_TIMEOUT
-
-REGISTRATION_THREAD_COUNT = 8
 
 
 def measure_cpu_seconds(fleet, role):
@@ -29,26 +28,32 @@ def compute_percentiles(samples, start, stop, percentiles):
     return np.percentile([1000 * seconds for taken_at, seconds in samples if start <= taken_at <= stop], percentiles)
 
 
-def measure_pulls(fleet, threads, datasets, query_count):
-    """Divide `datasets` among the concurrent queries of `query_count` users, and print the figures of their pulls."""
-
-    def run_query(index):
-        return clients[index].submit(len, datasets[index::query_count]).result(QUERY_TIMEOUT)
+def measure_pulls(fleet, threads, datasets, query_count, arguments):
+    def count_chunks():
+        return np.array([info.usage.chunk_count for info in fleet.client.get_cluster_status().queries])
 
     clients = list(threads.map(fleet.cluster.connect, (f"user{index}" for index in range(query_count))))
+    query_ids = list(threads.map(lambda client: client.submit(len, datasets).id, clients))
+    time.sleep(arguments.warm_up_seconds)
     cpu_seconds = {role: measure_cpu_seconds(fleet, role) for role in ("submaster", "master")}
-    start = time.monotonic()
-    views = list(threads.map(run_query, range(query_count)))
-    stop = time.monotonic()
+    start, chunk_counts = time.monotonic(), count_chunks()
+    time.sleep(arguments.seconds)
+    stop, chunk_counts = time.monotonic(), count_chunks() - chunk_counts
     loads = [max(measure_cpu_seconds(fleet, role) - before) / (stop - start) for role, before in cpu_seconds.items()]
     samples = fleet.take_samples()
-    for view in views:
-        fleet.check_result(view)
+    queries = list(threads.map(fleet.client.get_query, query_ids))
+    list(threads.map(lambda query: query.stop(), queries))
+    for view in threads.map(lambda query: query.result(QUERY_TIMEOUT), queries):
+        if view.event_count:
+            check_view(view, [item.file for item in view.coverage])
+    utilization = chunk_counts.sum() * arguments.chunk_seconds / (arguments.workers * arguments.slots * (stop - start))
+    shares = chunk_counts / chunk_counts.mean()
     p50, p99, maximum = compute_percentiles(samples.pulls, start, stop, [50, 99, 100])
     print(
         f"{query_count} queries: {len(samples.pulls):,} pulls in {stop - start:.1f} s; "
         f"p50 {p50:.2f} ms, p99 {p99:.1f} ms, max {maximum:.0f} ms; "
         f"CPU of the busiest sub-master {loads[0]:.0%}, master {loads[1]:.0%}; "
+        f"slots {utilization:.0%} busy; shares {shares.min():.2f} to {shares.max():.2f}; "
         f"workers' event loop lag p99 {compute_percentiles(samples.loop_lags, start, stop, 99):.1f} ms",
         flush=True,
     )
@@ -59,10 +64,12 @@ def parse_arguments():
     parser.add_argument("--workers", type=int, default=1000, help="divided among six sites; each has one disk")
     parser.add_argument("--slots", type=int, default=10, help="slots per worker")
     parser.add_argument("--processes", type=int, default=12, help="processes that simulate the workers")
-    parser.add_argument("--datasets", type=int, default=10, help="divided among the queries")
+    parser.add_argument("--datasets", type=int, default=20, help="each of N queries reads every Nth")
     parser.add_argument("--files", type=int, default=20_000, help="files per data set")
     parser.add_argument("--chunk-seconds", type=float, default=1.0, help="mean time per file")
-    parser.add_argument("--queries", type=int, nargs="+", default=[1, 10], help="numbers of concurrent queries")
+    parser.add_argument("--queries", type=int, nargs="+", default=[1, 10, 300], help="numbers of concurrent queries")
+    parser.add_argument("--warm-up-seconds", type=float, default=10.0)
+    parser.add_argument("--seconds", type=float, default=20.0, help="length of the measurement")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each number of queries")
     return parser.parse_args()
 
@@ -74,10 +81,10 @@ def main():
     )
     datasets = [f"sample{index:05}" for index in range(arguments.datasets)]
     with start_fleet(settings, master_count=3) as fleet, ThreadPoolExecutor(max(arguments.queries)) as threads:
-        with ThreadPoolExecutor(REGISTRATION_THREAD_COUNT) as registration_threads:
-            list(registration_threads.map(fleet.client.register_dataset, datasets, datasets))
+        for dataset in datasets:
+            fleet.client.register_dataset(dataset, dataset)
         for query_count in arguments.queries * arguments.repeats:
-            measure_pulls(fleet, threads, datasets, query_count)
+            measure_pulls(fleet, threads, datasets[::query_count], query_count, arguments)
     print("answers correct")
 
 
