@@ -42,6 +42,9 @@ class Uplink:
             self._new_events[events.job_id] = JobEvents(events.job_id)
         self._new_events[events.job_id].add(events)
 
+    def get_job_report(self, job_id: str) -> JobReport | None:
+        return self._job_reports.get(job_id)
+
     def build_report(
         self, job_reports: dict[str, JobReport], busy_slot_count: int, now: float, other_job_ids: Set[str] = frozenset()
     ) -> Report:

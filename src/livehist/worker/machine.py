@@ -14,6 +14,7 @@ from livehist.model.control_messages import (
     Directive,
     JobDirective,
     JobEvents,
+    JobReport,
     Probe,
     Report,
 )
@@ -51,6 +52,7 @@ class WorkerMachine:
         self._is_report_due = False
         self._has_deferred_report = False
         self._probed_at = -math.inf
+        self._refresh_at = -math.inf  # When the next report covers the jobs whose runs have merely aged.
 
     def receive_directive(self, directive: Directive, now: float) -> None:
         if not self.uplink.accept_directive(directive, now):
@@ -135,9 +137,20 @@ class WorkerMachine:
             self.uplink.add_events(JobEvents(job_id, active_seconds=seconds))
         self._queues = {job_id: self._queues[job_id] for job_id in job_reports}
         self._known_queue_lengths = {job_id: len(queue.queued) for job_id, queue in busy_queues.items()}
-        report = self.uplink.build_report(job_reports, len(self.slots.active_runs), now)
+        aged_job_ids = {job_id for job_id in busy_queues if self._has_only_aged(job_id, job_reports[job_id])}
+        if now >= self._refresh_at:
+            self._refresh_at, aged_job_ids = now + HEARTBEAT_SECONDS, set()
+        covered = {job_id: item for job_id, item in job_reports.items() if job_id not in aged_job_ids}
+        report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
         report.partials = self.outputs.encode_attachments(job_reports)
         return report
+
+    def _has_only_aged(self, job_id: str, job_report: JobReport) -> bool:
+        previous = self.uplink.get_job_report(job_id)
+        if previous is None or previous.backlog is None or job_report.backlog is None:
+            return False
+        backlog = replace(previous.backlog, started_seconds=job_report.backlog.started_seconds)
+        return replace(previous, backlog=backlog) == job_report
 
     def _has_chunks(self) -> bool:
         return any(queue.has_chunks for queue in self._queues.values()) or self.outputs.has_chunks()
