@@ -90,7 +90,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
         if now >= self._adoption_deadline:
             self._unheard_sites.clear()
-        for job in self._planner.iter_due_jobs(len(self.children), now) if not self._unheard_sites else ():
+        for job in self._planner.iter_due_jobs(now) if not self._unheard_sites else ():
             self.review_job(job, now)
         self._send_credits(self.credits.grant_periodic(PERIODIC_BYTES_PER_SECOND, now))
 
@@ -193,7 +193,7 @@ class MasterMachine(Parent[ClusterJob]):
             if site.is_responsive(now) and not (holder and holder.unconfirmed):
                 job_count = 1 + len(self._job_directives.get(name, ()))
                 max_count = max(MIN_GRANT_LIMIT, MAX_CHUNKS_PER_DIRECTIVE // job_count)
-                if chunks := select_grant(job, name, local, job.availability.readable, max_count):
+                if chunks := select_grant(job, name, local, job.availability.readable, max_count, len(self.jobs)):
                     self._send_grant(job, site, chunks)
 
     def _send_grant(self, job: ClusterJob, site: Child, chunks: BitMap, is_speculative: bool = False) -> None:

@@ -7,14 +7,20 @@ from pyroaring import BitMap
 from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
-MAX_UNFINISHED_CHUNKS = 20_000  # Per job and site. This bounds a sub-master's memory.
+# These bound a sub-master's memory, and its work after a burst of submissions.
+MAX_UNFINISHED_CHUNKS = 20_000  # Per job and site.
+MAX_CHUNKS_PER_SITE = 100_000
 
 
-def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, max_count: int) -> BitMap:
+def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, max_count: int, job_count: int) -> BitMap:
+    """The job's window is its part of a site's limit, among `job_count` jobs. It is refilled once it is half empty."""
     if not (assignable := job.compute_assignable(site)):
         return assignable
     unfinished = job.compute_unfinished(site)
-    max_count = max(0, min(max_count, MAX_UNFINISHED_CHUNKS - len(unfinished)))
+    free_count = min(MAX_UNFINISHED_CHUNKS, math.ceil(MAX_CHUNKS_PER_SITE / job_count)) - len(unfinished)
+    if free_count < min(len(unfinished), len(assignable)):
+        return BitMap()
+    max_count = min(max_count, free_count)
     if remote := (assignable & job.non_local & readable) - local:
         estimate, weight = job.estimator.estimate, job.table.sum_weights(remote) / len(remote)
         link_seconds = constants.REMOTE_WINDOW_SECONDS + weight * estimate.seconds_per_weight

@@ -39,8 +39,11 @@ class PacketScheduler(Generic[J]):
         self._unfinished.pop(worker, None)
         self._offers.pop(worker, None)
 
-    def offer_job(self, job: J, worker: str) -> None:
+    def offer_job(self, job: J, worker: str) -> bool:
+        """Return whether the offer is new. An old one is considered whenever `worker` reports."""
+        is_new = job not in self._offers[worker]
         self._offers[worker].add(job)
+        return is_new
 
     def update_unfinished(self, job: J, worker: Child, site_slot_count: int) -> None:
         """Charge the job in advance for up to one packet of its unfinished chunks at `worker`."""

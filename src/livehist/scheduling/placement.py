@@ -19,6 +19,8 @@ from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import MAX_EXAMINED_CHUNKS
 from livehist.scheduling.job import PlannedJob
 
+MIN_STEP_LIMIT = 20
+
 Floats = NDArray[np.float64]
 T = TypeVar("T", float, Floats)
 
@@ -60,6 +62,7 @@ class Placement:
     """One revision of the plan of `job`. Only the chunks in `readable` are planned."""
 
     def __init__(self, job: PlannedJob, candidates: Sequence[Candidate], readable: BitMap, move_seconds: float) -> None:
+        self.step_count = 0  # Attempts to move chunks.
         self._job = job
         self._candidates = candidates
         self._targets = [candidate for candidate in candidates if candidate.is_responsive]
@@ -77,11 +80,11 @@ class Placement:
         if not estimate.is_measured:
             self._seconds_per_weight = max(self._seconds_per_weight, self._estimate_from_started_chunks())
 
-    def update_plan(self) -> None:
+    def update_plan(self, max_step_count: int = MIN_STEP_LIMIT) -> None:
         job = self._job
         if unplanned := self._restore_plan():
             self._place_chunks(unplanned)
-        self._balance_candidates()
+        self._balance_candidates(min(max(max_step_count, MIN_STEP_LIMIT), 2 * len(self._candidates)))
         job.planned.clear()
         job.planned.update((item.name, item.planned | item.started) for item in self._candidates)
         recalled = {name: (queued & self._unstarted) - job.planned[name] for name, queued in self._queued.items()}
@@ -159,14 +162,15 @@ class Placement:
                 self._add_chunks(candidate, self._job.table.select_affine(optional, candidate.name, weight))
                 shared -= candidate.planned
 
-    def _balance_candidates(self) -> None:
+    def _balance_candidates(self, max_step_count: int) -> None:
         """Move chunks away from the candidate that finishes last, preferably to one that stores them."""
         sources = [candidate for candidate in self._candidates if candidate.planned]
         if not sources or not self._targets or len(self._candidates) == 1:
             return
         speeds = [self._compute_speed(item) for item in self._candidates]
         level = statistics.fmean(map(_get_finish_seconds, self._candidates), speeds)
-        for _ in range(2 * len(self._candidates)):
+        while self.step_count < max_step_count:
+            self.step_count += 1
             source, earliest = max(sources, key=_get_finish_seconds), min(self._targets, key=self._rank_target)
             if source.finish_seconds < self._add_tolerance(earliest.finish_seconds):
                 return

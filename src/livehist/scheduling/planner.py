@@ -11,8 +11,10 @@ from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.placement import Candidate, Placement
 
-MAX_CANDIDATES_PER_TICK = 200  # Pulls wait while jobs are planned, about 20 microseconds per job and child.
-MIN_CANDIDATES_PER_JOB = 16  # Accounts for the fixed cost of a plan.
+# Pulls wait while jobs are planned. The unit is the time to examine one child, about 20 microseconds.
+BUDGET_PER_TICK = 200
+COST_PER_PLAN = 6
+COST_PER_STEP = 3
 
 J = TypeVar("J", bound=PlannedJob)
 
@@ -36,7 +38,7 @@ class Planner(Generic[J]):
     def __init__(self, move_seconds: float, max_copy_count: int) -> None:
         self._move_seconds = move_seconds
         self._max_copy_count = max_copy_count
-        self._budget = MAX_CANDIDATES_PER_TICK
+        self._budget = BUDGET_PER_TICK
         self._due_times: dict[J, float] = {}
         self._loads: defaultdict[str, float] = defaultdict(float)  # By child: the number of jobs that keep it busy.
         self._loads_by_job: dict[J, dict[str, float]] = {}
@@ -48,23 +50,21 @@ class Planner(Generic[J]):
         self._due_times.pop(job, None)
         self._remove_loads(job)
 
-    def take_budget(self, child_count: int) -> bool:
-        """Return whether one more job may be planned in this tick."""
-        if has_budget := self._budget > 0:
-            self._budget -= max(child_count, MIN_CANDIDATES_PER_JOB)
-        return has_budget
+    @property
+    def may_borrow(self) -> bool:
+        """Whether a job may be planned between ticks, at the expense of the next two."""
+        return self._budget > -2 * BUDGET_PER_TICK
 
-    def iter_due_jobs(self, child_count: int, now: float) -> Iterator[J]:
+    def iter_due_jobs(self, now: float) -> Iterator[J]:
         """Yield the jobs to plan in this tick. If too many are due, those with a high priority wait less."""
         interval = constants.MAX_PLAN_INTERVAL_SECONDS
         urgencies = {job: (now - at + interval) * job.priority for job, at in self._due_times.items() if at <= now}
-        self._budget = MAX_CANDIDATES_PER_TICK
+        self._budget = min(0, self._budget) + BUDGET_PER_TICK
         for job in sorted(urgencies, key=urgencies.__getitem__, reverse=True):
-            if not self.take_budget(child_count):
+            if self._budget <= 0:
                 break
             self._due_times[job] = now + interval
             yield job
-        self._budget = MAX_CANDIDATES_PER_TICK  # For grants that arrive before the next tick.
 
     def plan_job(
         self,
@@ -82,7 +82,8 @@ class Planner(Generic[J]):
             candidate.load = max(0.0, self._loads[candidate.name])
             candidate.contention = candidate.load * shared_fraction
         placement = Placement(job, candidates, readable, self._move_seconds)
-        placement.update_plan()
+        placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)))
+        self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
         loads = self._loads_by_job[job] = {
             item.name: min(1.0, item.slot_seconds / item.slot_count / constants.PACKET_SECONDS) for item in candidates
         }

@@ -85,7 +85,7 @@ class SubmasterMachine:
             job = self.packetizer.jobs[events.job_id]
             queue_length = len(job.ledger.owned) - len(job.ledger.claimed) - len(job.ledger.received)
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
-            is_contested = job.contested.intersect(job.ledger.claimed)
+            is_contested = events.usage.chunk_count and job.has_contested_claim(report.name)
             if is_contested or events.failures or 2 * queue_length < self._reported_queue_lengths.get(job.spec.id, 0):
                 self._report_job(job.spec.id)
         for job_id, content in report.partials.items():

@@ -45,7 +45,7 @@ class Packetizer(OutputCollector):
             self._plan_exclusive_roots(job, job.add_grant(grant))
         if job_directive.assignments:
             self._planner.request_plan(job, now)
-            if self._planner.take_budget(len(self.children)):
+            if self._planner.may_borrow:
                 self._plan_job(job, now)
             else:
                 self._offer_job(job, now)
@@ -72,7 +72,7 @@ class Packetizer(OutputCollector):
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
         self._packets.order.sort_jobs()
-        for job in self._planner.iter_due_jobs(len(self.children), now):
+        for job in self._planner.iter_due_jobs(now):
             self._plan_job(job, now)
         self._start_periodic_flushes(now)
 
@@ -197,8 +197,7 @@ class Packetizer(OutputCollector):
 
     def _offer_job(self, job: SiteJob, now: float) -> None:
         for name, planned in list(job.planned.items()):
-            if name in self.children and planned.intersect(job.ledger.pending):
-                self._packets.offer_job(job, name)
+            if name in self.children and planned.intersect(job.ledger.pending) and self._packets.offer_job(job, name):
                 self._issue_packets(self.children[name], now)
 
     def _issue_packets(self, worker: Child, now: float) -> None:

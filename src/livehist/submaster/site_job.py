@@ -42,12 +42,18 @@ class SiteJob(PlannedJob):
     def compute_confirmed_claims(self, worker: str) -> BitMap:
         return self.ledger.holders[worker].claimed - self.contested
 
+    def has_contested_claim(self, worker: str) -> bool:
+        return worker in self.ledger.holders and self.contested.intersect(self.ledger.holders[worker].claimed)
+
     def build_backlog(self) -> Backlog:
-        workers = self.ledger.holders
+        holders = self.ledger.holders.values()
+        backlogs = [holder.reported.backlog for holder in holders if holder.reported.backlog]
+        queued = [backlog.queued for backlog in backlogs if backlog.queued]
+        queued += [chunks for holder in holders for _, chunks in holder.unconfirmed]
         return Backlog(
-            queued=self.ledger.pending.union(*map(self.compute_queued, workers)) - self.ledger.duplicated,
+            queued=(self.ledger.pending.union(*queued) & self.ledger.owned) - self.ledger.duplicated,
             overdue=(self.overdue & self.ledger.owned) - self.ledger.claimed - self.ledger.received,
-            started_seconds=sum(self.get_backlog(worker).started_seconds for worker in workers),
+            started_seconds=sum(backlog.started_seconds for backlog in backlogs),
             slow_roots=list(self.slow_roots),
         )
 
