@@ -35,7 +35,7 @@ def build_packet(indexes, chunk_seconds=0.1, user="user", priority=0.0, servers=
 
 
 def send_directive(machine, job_directives, lease_deadline=math.inf):
-    directive = Directive("site", "site", next(SEQUENCES), "first", 1, lease_deadline, job_directives)
+    directive = Directive("site", "site", next(SEQUENCES), "first", math.inf, lease_deadline, job_directives)
     machine.receive_directive(directive, now=0.0)
 
 

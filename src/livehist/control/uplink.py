@@ -33,6 +33,10 @@ class Uplink:
         self._new_events: dict[str, JobEvents] = {}
         self._sent_events: deque[JobEvents] = deque(maxlen=MAX_UNACKNOWLEDGED_EVENTS)
 
+    @property
+    def is_acknowledged(self) -> bool:
+        return self._acknowledged_sequence >= self._sequence
+
     def set_capacity(self, capacity: Capacity) -> None:
         self._capacity = capacity
         self.needs_snapshot = True

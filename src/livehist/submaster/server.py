@@ -53,6 +53,7 @@ class SubmasterServer:
         self._tasks = TaskSet()
         self._deliveries: dict[asyncio.Timeout, str] = {}  # The master address of each running delivery.
         self._is_recovered = False
+        self._has_scheduled_commands = False
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
@@ -76,7 +77,9 @@ class SubmasterServer:
                 self._artifacts.add_artifacts(artifacts)
             case Probe() if get_time() < self._machine.uplink.lease_deadline:
                 self._network.send(message.address, ProbeReply())
-        self._execute_commands()
+        if not self._has_scheduled_commands:  # The messages of one iteration of the event loop share their answers.
+            self._has_scheduled_commands = True
+            asyncio.get_running_loop().call_soon(self._execute_commands)
 
     async def handle_request(self, request: Request) -> Reply:
         match request.message:
@@ -118,6 +121,7 @@ class SubmasterServer:
         )
 
     def _execute_commands(self) -> None:
+        self._has_scheduled_commands = False
         for command in self._machine.take_commands(get_time()):
             match command:
                 case Send(address, message):

@@ -110,7 +110,7 @@ class WorkerMachine:
             self._attach(0, now)
         elif now >= self._attach_deadline:
             self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
-        self._is_report_due |= now - self.uplink.reported_at >= HEARTBEAT_SECONDS
+        self._is_report_due |= self._is_heartbeat_due(now)
         self._is_report_due |= self._has_deferred_report
         self.slots.tick(now)
         if self._submaster_index != 0 and now - self._probed_at >= HEARTBEAT_SECONDS:
@@ -122,7 +122,9 @@ class WorkerMachine:
         address = self._submaster_addresses[self._submaster_index]
         commands += self.slots.take_commands(now < self.uplink.lease_deadline, now)
         commands += self.outputs.take_commands(address)
-        if self._is_report_due or self.outputs.is_report_due:
+        # With one report in flight per worker, a busy sub-master gets fewer and larger reports instead of a backlog.
+        may_report = self.uplink.is_acknowledged or self.uplink.needs_snapshot or self._is_heartbeat_due(now)
+        if may_report and (self._is_report_due or self.outputs.is_report_due):
             commands.append(Send(address, self._build_report(now)))
         return commands
 
@@ -144,6 +146,9 @@ class WorkerMachine:
         report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
         report.partials = self.outputs.encode_attachments(job_reports)
         return report
+
+    def _is_heartbeat_due(self, now: float) -> bool:
+        return now - self.uplink.reported_at >= HEARTBEAT_SECONDS
 
     def _has_only_aged(self, job_id: str, job_report: JobReport) -> bool:
         previous = self.uplink.get_job_report(job_id)
