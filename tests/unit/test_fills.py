@@ -94,7 +94,14 @@ def read_state(histogram):
     return repr(histogram.axes), [vars(axis) for axis in histogram.axes], vars(histogram), bins.shape, bins.tobytes()
 
 
-def run_random_program(seed):
+def expand_scalars(coordinates):
+    """The stock library can drop entries if a scalar follows an array, so the reference gives it arrays there."""
+    start = next((index for index, item in enumerate(coordinates) if not np.isscalar(item)), len(coordinates))
+    later = (np.full(len(coordinates[start]), item) if np.isscalar(item) else item for item in coordinates[start:])
+    return [*coordinates[:start], *later] if start < len(coordinates) and len(coordinates[start]) else coordinates
+
+
+def run_random_program(seed, prepare=list):
     """Return what a program of fills, reads and mutations observes, and the sum of its histograms as outputs."""
     observations, accumulator = [], OutputAccumulator()
     for rank in range(3):
@@ -112,7 +119,8 @@ def run_random_program(seed):
             if not count and all(map(np.isscalar, coordinates)):
                 continue  # boost-histogram would read beyond the empty weights.
             try:
-                histogram.fill(*coordinates, weight=draw_weight(generator, count + (action == 0)), sample=sample)
+                weight = draw_weight(generator, count + (action == 0))
+                histogram.fill(*prepare(coordinates), weight=weight, sample=sample)
             except (ValueError, TypeError) as error:
                 observations.append(str(error))
             observations.append(repr(histogram.axes))
@@ -138,7 +146,7 @@ def run_random_program(seed):
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_random_programs_match_stock_library(low_thresholds):
     for seed in range(250):
-        expected = run_random_program(seed)
+        expected = run_random_program(seed, expand_scalars)
         with install_fast_fills():
             assert run_random_program(seed) == expected, seed
 
@@ -156,7 +164,7 @@ def test_fill_variations_matches_plain_fills(low_thresholds, install_patches):
         weights = {label: draw_weight(generator, 50) for label in labels}
         sample = generator.random(50) if expected.kind == "MEAN" else None
         for label, weight in [*weights.items()] * 2:
-            expected.fill(*values[:index], label, *values[index:], weight=weight, sample=sample)
+            expected.fill(*expand_scalars([*values[:index], label, *values[index:]]), weight=weight, sample=sample)
         with install_patches():
             actual = create_histogram(np.random.default_rng(seed))
             for _ in range(2):

@@ -23,6 +23,20 @@ def is_array(value: Any) -> bool:
     return type(value) is np.ndarray and value.ndim > 0
 
 
+def broadcast_scalars(storage: Any, coordinates: Any) -> Any:
+    """Expand the scalars that follow an array on an axis without both flow bins.
+
+    With such a scalar, boost-histogram drops each block of 16,384 entries whose first entry has no bin.
+    """
+    for index, values in enumerate(coordinates[: storage.rank() - 1]):
+        if is_array(values) and not all(map(is_array, later := coordinates[index + 1 :])):
+            axis = storage.axis(index)
+            if not (axis.traits_underflow and axis.traits_overflow):
+                expanded = (np.full(len(values), item) if np.ndim(item) == 0 else item for item in later)
+                return *coordinates[: index + 1], *expanded
+    return coordinates
+
+
 def _convert_scalar(value: Any) -> Any:
     if not isinstance(value, (str, np.ndarray, *_NUMBER_TYPES)) or (isinstance(value, str) and "\0" in value):
         raise UnsupportedInputError

@@ -11,12 +11,11 @@ from contextlib import ExitStack, suppress
 from typing import Any
 
 import boost_histogram as bh
-import numpy as np
 from boost_histogram._utils import cast
 from boost_histogram.histogram import _fill_cast
 
 from livehist.environment.library_patches import UnsupportedInputError, is_patching_enabled
-from livehist.outputs.fills.filler import Filler, is_array
+from livehist.outputs.fills.filler import Filler, broadcast_scalars, is_array
 from livehist.outputs.fills.sparse_storage import (
     CORE_SLOT,
     FIELD_COUNT_BY_CORE_TYPE,
@@ -61,20 +60,6 @@ def _is_filler_faster(storage: Any, coordinates: Any) -> bool:
     return bool(storage.small_fill_count * MIN_ENTRY_COUNT < bin_count)
 
 
-def _broadcast_scalars(storage: Any, coordinates: Any) -> Any:
-    """Expand the scalars that follow an array on an axis without both flow bins.
-
-    With such a scalar, boost-histogram drops each block of 16,384 entries whose first entry has no bin.
-    """
-    for index, values in enumerate(coordinates[: storage.rank() - 1]):
-        if is_array(values) and not all(map(is_array, later := coordinates[index + 1 :])):
-            axis = storage.axis(index)
-            if not (axis.traits_underflow and axis.traits_overflow):
-                expanded = (np.full(len(values), item) if np.ndim(item) == 0 else item for item in later)
-                return *coordinates[: index + 1], *expanded
-    return coordinates
-
-
 @functools.wraps(_fill_stock)
 def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = None, threads: Any = None) -> Any:
     storage, coordinates, weight = CORE_SLOT.__get__(self), _fill_cast(values), _fill_cast(weight)
@@ -84,7 +69,7 @@ def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = N
             filler.add_entries(coordinates, weight)
             filler.update_histogram(self, is_weighted=weight is not None)
             return self
-    return _fill_stock(self, *_broadcast_scalars(storage, coordinates), weight=weight, sample=sample, threads=threads)
+    return _fill_stock(self, *broadcast_scalars(storage, coordinates), weight=weight, sample=sample, threads=threads)
 
 
 _REPLACEMENT_BY_NAME = {

@@ -10,7 +10,7 @@ import numpy as np
 from boost_histogram.histogram import _fill_cast
 
 from livehist.environment.library_patches import UnsupportedInputError
-from livehist.outputs.fills.filler import Filler
+from livehist.outputs.fills.filler import Filler, broadcast_scalars
 from livehist.outputs.fills.sparse_storage import CORE_SLOT
 
 HistogramT = TypeVar("HistogramT")
@@ -53,6 +53,7 @@ def fill_variations(
     has_stock_fill = type(target).fill in (bh.Histogram.fill, hist.Hist.fill, hist.NamedHist.fill)
     done_count = _fill_supported(target, fills) if has_stock_fill and sample is None else 0
     for coordinates, weight in fills[done_count:]:
+        coordinates = broadcast_scalars(CORE_SLOT.__get__(target), coordinates)
         options = {"weight": weight} | ({} if sample is None else {"sample": sample})
         if all(names) and type(target).fill is not bh.Histogram.fill:
             target.fill(**dict(zip(names, coordinates, strict=True)), **options)
