@@ -92,10 +92,11 @@ def test_revoked_chunk_rejects_the_whole_round(finished_site):
 
 
 @pytest.mark.parametrize(("failed_names", "expected_members"), [("a", ["bcdef"]), (NAMES, [])])
-def test_unreachable_workers_deliver_directly(finished_site, failed_names, expected_members):
-    finished_site.packetizer.abort_round(finished_site.rounds[0], set(failed_names), now=0.2)
-    finished_site.take_commands(0.2)
-    assert (finished_site.list_members()[1:], finished_site.credited_names) == (expected_members, set(failed_names))
+def test_unreachable_workers_deliver_directly_after_one_retry(finished_site, failed_names, expected_members):
+    for index in range(2):
+        finished_site.packetizer.abort_round(finished_site.rounds[index], set(failed_names), now=0.2)
+        finished_site.take_commands(0.2)
+    assert (finished_site.list_members()[2:], finished_site.credited_names) == (expected_members, set(failed_names))
 
 
 def test_round_does_not_wait_for_a_straggler():
@@ -139,7 +140,8 @@ def test_groups_bound_the_number_of_peers():
 def test_exclusion_grows_with_consecutive_failures():
     groups = PeerGroups()
     groups.add_worker("a")
-    groups.record_failure("a", now=0)
+    for _ in range(2):
+        groups.record_failure("a", now=0)
     assert (groups.is_excluded("a", now=5), groups.is_excluded("a", now=20)) == (True, False)
     groups.record_failure("a", now=20)
     assert groups.is_excluded("a", now=40)

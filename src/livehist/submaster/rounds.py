@@ -60,7 +60,7 @@ def compute_start_time(final_times: Collection[float], busy_count: int, partial_
 
 @dataclass(slots=True)
 class _Peer:
-    backoff_seconds: float = 0.0
+    backoff_seconds: float = 0.0  # For the next failure.
     excluded_until: float = -math.inf
 
 
@@ -91,10 +91,10 @@ class PeerGroups:
         return now < self._peers[name].excluded_until
 
     def record_failure(self, name: str, now: float) -> None:
-        """Exclude `name` from rounds, for four times longer after each consecutive failure."""
+        """Exclude `name` from rounds after its second consecutive failure, and four times longer after each next."""
         peer = self._peers[name]
-        peer.backoff_seconds = 4 * peer.backoff_seconds or FIRST_BACKOFF_SECONDS
         peer.excluded_until = now + peer.backoff_seconds
+        peer.backoff_seconds = 4 * peer.backoff_seconds or FIRST_BACKOFF_SECONDS
 
     def record_success(self, name: str) -> None:
         self._peers[name] = _Peer()

@@ -52,4 +52,4 @@ async def perform_round(machine: SubmasterMachine, network: Network, round_: Rou
             metrics.record_delivery(byte_count, machine.finish_round(round_, partial, get_time()))
             return
     if machine.packetizer.abort_round(round_, failed_members, get_time()):
-        logger.warning("workers %s failed in a merge round, and deliver directly for now", sorted(failed_members))
+        logger.warning("round %s was aborted: workers %s failed or are unreachable", round_.id, sorted(failed_members))
