@@ -4,7 +4,7 @@ import hashlib
 from dataclasses import dataclass, field
 from random import Random
 
-from livehist.model.chunks import ChunkPlan
+from livehist.model.chunks import PLAN_VERSION, ChunkPlan
 from livehist.model.files import FileRecord
 from livehist.model.queries import QueryOptions
 from tests.simulation.kernel import Clock
@@ -183,6 +183,7 @@ class Scenario:
     def _build_options(self):
         random = self._random
         return QueryOptions(
+            plan_version=PLAN_VERSION,
             chunk_size=25 if self.focus == "long outage" else random.choice([15, 60, 100, 100, 200, 1000]),
             max_events=random.choice([None] * 9 + [700]),
             fraction=random.choice([None] * 9 + [0.5]),
