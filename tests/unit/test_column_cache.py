@@ -23,7 +23,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.worker.reads.prediction import ColumnPredictor
-from livehist.worker.reads.service import MAX_PREFETCHES_PER_SLOT, ReadService
+from livehist.worker.reads.service import MAX_PREFETCHES_PER_SLOT, PREFETCH_DEPTH, ReadService
 from tests.event_files import (
     ENTRY_COUNT,
     build_columns,
@@ -183,6 +183,14 @@ def test_prefetches_beyond_the_limit_wait(worker):
 
     worker.runner.run(prefetch_chunks(worker.add_file(write_ttree, "remote")))
     assert worker.network.call_count == 20
+
+
+def test_packet_prefetches_its_next_chunks_and_the_start_of_its_next_file(worker, monkeypatch):
+    file, indexes = worker.add_file(write_ttree, "remote"), []
+    chunks = [Chunk(index, index, "data", replace(file, name=str(index // 10)), 0, 1) for index in range(30)]
+    monkeypatch.setattr(worker.service, "_start_prefetch", lambda job, chunk, *_: indexes.append(chunk.index))
+    worker.service.prefetch_packet(RunPacket(build_job("job"), chunks, [None] * 30), SERVERS, 1)
+    assert indexes == [*range(1, 1 + PREFETCH_DEPTH), 10]
 
 
 def test_later_chunks_take_one_call_each(worker):

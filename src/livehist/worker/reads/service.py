@@ -1,6 +1,7 @@
 """Serves executors' reads from the column cache, and fills it from replicas on demand or ahead of need."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -28,7 +29,7 @@ from livehist.worker.reads.prediction import ColumnPredictor
 from livehist.worker.reads.reader_pool import ReaderPool
 from livehist.worker.reads.replicas import LocatedReplica, Replica, ServedReplica
 
-PREFETCH_DEPTH = 3  # Chunks after the running one.
+PREFETCH_DEPTH = 4  # Chunks after the running one.
 MAX_PREFETCHES_PER_SLOT = 6
 _REMEMBERED_PREFETCH_COUNT = 4096
 
@@ -100,8 +101,11 @@ class ReadService:
                 await asyncio.wait([task])
 
     def prefetch_packet(self, packet: RunPacket, servers: Mapping[str, str], first_position: int = 0) -> None:
-        for position in range(first_position, len(packet.chunks))[:PREFETCH_DEPTH]:
-            self._start_prefetch(packet.job, packet.chunks[position], packet.locations[position], servers)
+        """Prefetch the next chunks, and the first of the following file, which takes the most round trips."""
+        chunks, positions = packet.chunks, range(first_position, len(packet.chunks))
+        file_starts = (item for item in positions[PREFETCH_DEPTH:] if chunks[item].file != chunks[item - 1].file)
+        for position in (*positions[:PREFETCH_DEPTH], *itertools.islice(file_starts, 1)):
+            self._start_prefetch(packet.job, chunks[position], packet.locations[position], servers)
 
     async def serve_read(self, packet: RunPacket, servers: Mapping[str, str], request: ReadRemote) -> list[Buffer]:
         if not 0 <= request.position < len(packet.chunks):
