@@ -106,6 +106,10 @@ class Ledger:
     def compute_revoked(self, holder: Holder) -> BitMap:
         """Return the chunks of `holder` that can no longer be accepted from it."""
         unclaimed = holder.held - holder.claimed
+        if unclaimed.issubset(self.owned) and not (
+            unclaimed.intersect(self.claimed) or unclaimed.intersect(self.received)
+        ):
+            return BitMap()
         return (unclaimed - self.owned) | (unclaimed & self.claimed) | ((unclaimed & self.received) - holder.delivered)
 
     def take_holders_to_notify(self) -> list[str]:

@@ -84,7 +84,7 @@ class Placement:
         job = self._job
         if unplanned := self._restore_plan():
             self._place_chunks(unplanned)
-        self._balance_candidates(min(max(max_step_count, MIN_STEP_LIMIT), 2 * len(self._candidates)))
+        self._balance_candidates(max_step_count)
         job.planned.clear()
         job.planned.update((item.name, item.planned | item.started) for item in self._candidates)
         recalled = {name: (queued & self._unstarted) - job.planned[name] for name, queued in self._queued.items()}
@@ -169,6 +169,8 @@ class Placement:
             return
         speeds = [self._compute_speed(item) for item in self._candidates]
         level = statistics.fmean(map(_get_finish_seconds, self._candidates), speeds)
+        # The later plans of a long job can continue the work.
+        max_step_count = min(max(int(max_step_count / max(1.0, level)), MIN_STEP_LIMIT), 2 * len(self._candidates))
         while self.step_count < max_step_count:
             self.step_count += 1
             source, earliest = max(sources, key=_get_finish_seconds), min(self._targets, key=self._rank_target)

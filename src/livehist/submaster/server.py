@@ -77,9 +77,7 @@ class SubmasterServer:
                 self._artifacts.add_artifacts(artifacts)
             case Probe() if get_time() < self._machine.uplink.lease_deadline:
                 self._network.send(message.address, ProbeReply())
-        if not self._has_scheduled_commands:  # The messages of one iteration of the event loop share their answers.
-            self._has_scheduled_commands = True
-            asyncio.get_running_loop().call_soon(self._execute_commands)
+        self._schedule_commands()
 
     async def handle_request(self, request: Request) -> Reply:
         match request.message:
@@ -88,7 +86,7 @@ class SubmasterServer:
                 is_accepted = self._machine.receive_partial(job_id, sender, partial)
                 metrics.record_delivery(len(request.payload), is_accepted)
                 if is_accepted:
-                    self._execute_commands()
+                    self._schedule_commands()
                 return Reply(Receipt(self._machine.packetizer.incarnation, is_accepted))
             case GetArtifacts(digests):
                 return Reply(payload=[encode(await self._artifacts.get_artifacts(digests))])
@@ -119,6 +117,12 @@ class SubmasterServer:
         metrics.record_capacity(
             len(site.children), site.slot_count, site.count_busy_slots(), site.credits.in_flight_bytes
         )
+
+    def _schedule_commands(self) -> None:
+        """The messages of one iteration of the event loop share their answers."""
+        if not self._has_scheduled_commands:
+            self._has_scheduled_commands = True
+            asyncio.get_running_loop().call_soon(self._execute_commands)
 
     def _execute_commands(self) -> None:
         self._has_scheduled_commands = False

@@ -52,7 +52,7 @@ class WorkerMachine:
         self._is_report_due = False
         self._has_deferred_report = False
         self._probed_at = -math.inf
-        self._refresh_at = -math.inf  # When the next report covers the jobs whose runs have merely aged.
+        self._covered_times: dict[str, float] = {}  # By job ID: the time of the last report that covered it.
 
     def receive_directive(self, directive: Directive, now: float) -> None:
         if not self.uplink.accept_directive(directive, now):
@@ -139,9 +139,7 @@ class WorkerMachine:
             self.uplink.add_events(JobEvents(job_id, active_seconds=seconds))
         self._queues = {job_id: self._queues[job_id] for job_id in job_reports}
         self._known_queue_lengths = {job_id: len(queue.queued) for job_id, queue in busy_queues.items()}
-        aged_job_ids = {job_id for job_id in busy_queues if self._has_only_aged(job_id, job_reports[job_id])}
-        if now >= self._refresh_at:
-            self._refresh_at, aged_job_ids = now + HEARTBEAT_SECONDS, set()
+        aged_job_ids = self._select_aged_jobs(job_reports, now)
         covered = {job_id: item for job_id, item in job_reports.items() if job_id not in aged_job_ids}
         report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
         report.partials = self.outputs.encode_attachments(job_reports)
@@ -149,6 +147,14 @@ class WorkerMachine:
 
     def _is_heartbeat_due(self, now: float) -> bool:
         return now - self.uplink.reported_at >= HEARTBEAT_SECONDS
+
+    def _select_aged_jobs(self, job_reports: dict[str, JobReport], now: float) -> set[str]:
+        """Return the jobs to omit: those whose runs have merely aged, except the stalest if it is a heartbeat old."""
+        times = {key: self._covered_times[key] for key, item in job_reports.items() if self._has_only_aged(key, item)}
+        if times and now - times[stalest := min(times, key=times.__getitem__)] >= HEARTBEAT_SECONDS:
+            del times[stalest]
+        self._covered_times = dict.fromkeys(job_reports, now) | times
+        return set(times)
 
     def _has_only_aged(self, job_id: str, job_report: JobReport) -> bool:
         previous = self.uplink.get_job_report(job_id)
