@@ -60,3 +60,30 @@ per change of user, which is within the noise here.
   code from one user's executor cannot be trusted by another's.
 - Executors run at nice 10. With a profiler busy on the same core, 0.65 s of CPU time took 6.3 s. A busy daemon or
   tunnel stretches start-up in the same way.
+
+## An executor per query
+
+Every query now starts its own executors, and the target became 10 ms of CPU per query and worker. It is missed: an empty
+analysis costs 43 ms, and a three-column scan about 60 ms. All figures here are single runs on a machine with a load of
+15 to 28 on 32 cores.
+
+| Step of a scan | ms | Page faults |
+| --- | --- | --- |
+| Daemon: code directory, sockets, removal | 7 to 11 | |
+| `fork` in the template | 7 to 10 | |
+| From the fork to the assignment | 5.6 | 800 |
+| Confinement | 9 | 430 |
+| Environment, opening the file, loading the analysis | 12 | 1,040 |
+| First call and encoding; 5 ms when warm | 13 | 1,120 |
+| Exit | 9 to 14 | |
+
+The time follows the faults, at 11 µs each, and those are reference counts on the template's scattered pages. Only reusing
+a process avoids them, and the state of extension modules cannot be reset, so that would leak between queries.
+
+| Change | Gain |
+| --- | --- |
+| `MADV_COLLAPSE` on the template's heap | `fork` from 10 to 7.5 ms. Most 1 MB arenas lie between libraries and cannot be collapsed. |
+| Filling the allocators' free blocks before the fork | 3,386 to 3,344 faults. Not kept. |
+| A trivial numba compilation in the template | None: 650 and 690 ms for Q5. Not kept. |
+| A template per set of libraries | xgboost with scikit-learn: from 2 s per query to 54 to 72 ms. pandas: from 430 to 73 ms. coffea no longer enlarges everyone's fork. |
+| A spare per slot, up to 16, replaced after 20 ms instead of 1 s | First chunk of a scan from 55 to 32 ms; a resubmission on 16 slots from 236 to 142 ms. A spare costs 20 to 28 ms more CPU, while the slot is idle. |

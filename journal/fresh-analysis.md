@@ -49,7 +49,8 @@ a running maximum is then overwritten with the new output.
 
 Executors that were kept per code version held files read by earlier queries. They now belong to one job. A worker lists
 those jobs in its reports, and the reply names the ended ones, so a lost message leaks nothing. The cost is a fork and the
-analysis's imports in each query: about 20 ms of loading for a small module, and 2 s for xgboost with scikit-learn.
+analysis's imports in each query: about 20 ms of loading for a small module, and 2 s for xgboost with scikit-learn
+until it got [its own template](executor-start.md).
 
 ## Reproducible pickles
 

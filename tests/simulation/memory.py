@@ -14,9 +14,9 @@ EXECUTOR_LIMITS = (400 << 20, 640 << 20)  # Workers differ, so two attempts may 
 STEP_BYTES, MIN_STEP_SECONDS = 64 << 20, 0.016
 
 
-class _Executor:
-    def __init__(self):
-        self.byte_count, self.termination = 0, None
+class ExecutorMemory:
+    def __init__(self, byte_count=0):
+        self.byte_count, self.termination = byte_count, None
 
     def measure_memory(self):
         return self.byte_count
@@ -48,7 +48,7 @@ class SimulatedMemory:
             await self._budget.wait_for_admission(reservation)
             await run.spend_seconds(0.0)
             with self._budget.hold_reservation(reservation):
-                self._executors.append(executor := _Executor())
+                self._executors.append(executor := ExecutorMemory())
                 try:
                     self._budget.monitor_executor(reservation, executor)
                     await self._grow_executor(run, executor, byte_count)

@@ -39,7 +39,8 @@ def _kill_process_group(pid: int) -> None:
 
 def _limit_resources(memory_limit_bytes: int, file_limit_bytes: int) -> None:
     """Both limits end the process by a signal. The daemon enforces the totals."""
-    limit_mapping_size(memory_limit_bytes)
+    with suppress(OSError, KeyError):  # A sandbox or architecture without this filter.
+        limit_mapping_size(memory_limit_bytes)
     signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
     with suppress(ValueError):  # The inherited limit is lower.
         resource.setrlimit(resource.RLIMIT_FSIZE, (file_limit_bytes, file_limit_bytes))
