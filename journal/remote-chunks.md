@@ -25,7 +25,39 @@ neighbour. Median and range of alternating runs, on a loaded host.
 The request names branches, not stream IDs, so it also works when the files of a data set have different branches. For
 that, `events/schema.py` no longer imports awkward.
 
+## Prefetching in the daemon
+
+An executor learns of a packet only when it starts, and edited code gets a new executor. So a packet's first chunk was never
+prefetched, and a query's first chunk took one call per column. The daemon now does all non-local reads, through its
+[column cache](column-cache.md). It prefetches queued chunks, with the branches of the query or of its user's last queries.
+
+| Measurement, on a loaded host | Executors prefetch (commit 2d79583) | The daemon prefetches |
+| --- | --- | --- |
+| `benchmarks.remote_read`, no delay, cold cache: extra ms per remote chunk, packets of 1 and 4 | 9.4, 7.2 | 8.5, 8.4 |
+| Uneven medium query on 6 workers, slot seconds of the first run | 3.1 to 3.3 | 3.4 to 3.8 |
+| Its second run | 3.0 to 3.2 | 1.9 |
+| Its third and fourth runs | 3.1 to 3.2 | 1.2 to 1.3 |
+
+The uneven rows also include a new scheduler, which read 26 to 28% of the bytes from other sites in the first run and almost none
+later. A cold remote chunk costs as much CPU time as before. No function has over 3% of the profile of the daemon's event loop: the time is
+spread over planning, cache keys, TLS and the executor's socket.
+
+## Against uproot and pyarrow
+
+`python -m benchmarks.read_matrix`; docs/benchmarks.md has the table.
+
+| Change | Gain |
+| --- | --- |
+| Parquet column chunks and the footer are in the index, so they are batched and prefetched | 2,000 row groups over HTTP at 40 ms take 1.3 times a local read |
+| No numpy conversion by pyarrow, which imported pandas in each executor | 0.7 s per executor, under a profiler |
+| 32 HTTP connections, gaps up to 128 KiB, parallel XRootD vector reads, pyarrow on the executor's heap | not measured separately |
+| Four chunks ahead instead of three, and the first chunk of the next file | XRootD at 40 ms: 2.9 to 2.1 s for one row group, 1.9 to 1.6 s for 20 clusters |
+
+livehist is still up to twice as slow where the peer needs few requests. In one warm process, a Parquet file of one row group costs both
+0.15 s of CPU time. In a new executor, two thirds of the first chunk's time are page faults, and bytes from a URL cross two sockets.
+With 2,000 row groups the warm cost is 0.66 s against 0.41 s; pyarrow calls back into Python for each column chunk.
+
 ## Not built
 
-- The first chunk of a packet is not prefetched, because an executor learns of a packet only when it starts.
-- An executor's first chunk takes one call per column of awkward code, since nothing predicts them yet.
+- A remote file's whole index is transferred, once per worker: 4.8 MB for 150,000 baskets.
+- uproot reads the RNTuple fields that it deserializes one page at a time.
