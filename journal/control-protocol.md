@@ -8,8 +8,7 @@ Two protocols would mean two sets of bugs.
 | Separate pull, claim, heartbeat, revoke and acknowledge messages | Not built. Each needs its own retry and ordering rules. |
 | One report with everything held, and one directive | Chosen. Sequence numbers turn duplication and reordering into loss. A revocation also serves as the acknowledgement of a commit. |
 
-The price is that a report lists every job. With 60 queries, reports took a third of the leader's time under the GIL; see
-shared-load.md. Reporting only the jobs that changed is the next step.
+Messages list only the jobs that changed; see change-only-messages.md.
 
 Scheduling is in state machines without I/O. The saving order, election and replication are short coroutines over injected
 interfaces instead, since as state machines they would have been mostly continuation bookkeeping. The simulator runs both.

@@ -15,8 +15,22 @@ chunks was never completed when its plan arrived late.
 | First answer | none in 300 s | 3.6 to 4.8 s |
 | A new commit of every query | | 16.5 to 20.9 s |
 
-A manifest takes 38 ms and a plan 66 to 94 ms on an idle core. Storing plans, or building them on followers, would
-shorten the second row; neither is built.
+A manifest takes 38 ms and a plan 66 to 94 ms on an idle core, so followers now build the plans in advance. The leader
+sends them the keys every second. Polling the query records was rejected on paper: that prefix also holds the archive's IDs.
+
+| On a shared 32-core machine, 3 failovers | First answer | A new commit of every query |
+| --- | --- | --- |
+| Release | 4.4, 4.2, 4.2 s | 19.6, 18.7, 18.4 s |
+| Preloaded plans, and renewals with timestamps | 3.5, 3.8, 4.1 s | 4.7, 4.4, 5.6 s |
+
+- **Timestamps.** If etcd's leader fails with the master, a follower can see the last renewal a second late, and counted
+  the lease from then. A timestamp in the renewal key itself would be unsound, because a delayed renewal can overwrite a
+  later one. So each has its own key. The gain was not measured apart.
+- **Handshakes during loading, and overlapping reads of the fence,** with one shared data set: the median first batch
+  arrived after 3.5 to 3.6 s instead of 3.8 to 4.0 s. In one of those four runs, one query's first batch took 9.9 s; that was not explained.
+- **The lease stays at 3 s,** two thirds of the total, so that a leader survives a stall of 2 s.
+- **Totals are not preloaded.** A small one is on every master's disk. A large one goes to one follower only and is
+  replaced by each commit, so preloading would double the replication traffic.
 
 **The same risk in merges.** Decoding and merging 2,000 small histograms is Python code. With 60 such merges submitted
 together, a socket round trip on the event loop took (one run each):
