@@ -34,7 +34,8 @@ def test_damaged_and_duplicated_streams_leave_totals_exact(monkeypatch):
     accept_request, check_outputs, damaged_roles = Call._accept_request, checker._check_outputs, set()
 
     def analyze_with_array(query, chunk):
-        return analysis.analyze_chunk(query, chunk) | {"array": compute_array([chunk])}
+        outputs = analysis.analyze_chunk(query, chunk)
+        return outputs | {"array": compute_array([chunk] if "weight" in outputs else [])}
 
     def check_with_array(query, coverage, outputs, subject):
         if coverage:

@@ -142,12 +142,23 @@ def test_total_does_not_retain_the_partials_of_single_segments():
 
 
 def test_freed_buffers_return_to_the_budget(set_budget):
-    set_budget(2**23)
+    set_budget(2**24)
     buffer = spool.allocate_buffer(2**22)[:10]
     assert not spool.has_memory(2**22)
     del buffer
     gc.collect()
     assert spool.has_memory(2**22)
+
+
+def test_spool_file_is_reused_only_after_its_last_view_is_freed(set_budget):
+    set_budget(0)
+    view = np.frombuffer(spool.store_buffers([b"a" * 2**20])[:10], np.uint8)
+    address = view.ctypes.data
+    other = spool.store_buffers([b"b" * 2**20])
+    assert view.tobytes() == b"a" * 10
+    del view
+    reused = spool.store_buffers([b"c" * (2**20 - 1)])
+    assert (np.asarray(reused).ctypes.data, reused, other) == (address, b"c" * (2**20 - 1), b"b" * 2**20)
 
 
 def test_buffer_stays_in_memory_if_it_cannot_spill(set_budget, tmp_path, caplog):

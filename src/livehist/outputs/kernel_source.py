@@ -150,12 +150,30 @@ def mark_filled_rows(
     is_filled: Any,
 ) -> int:
     for row in range(row_count):
-        for index in range(row_length):
-            offset = sources[row] + (columns[index] if has_columns else index)
-            if (values[offset] if item_size == 8 else view_as_float32(values)[offset]) != 0.0:
-                is_filled[row] = 1
-                break
+        location = sources[row], row_length, columns, has_columns
+        if not is_filled[row]:
+            is_filled[row] = (
+                _is_filled(values, *location) if item_size == 8 else _is_filled(view_as_float32(values), *location)
+            )
     return 0
+
+
+@register_jitable
+def _is_filled(values: Any, source: int, length: int, columns: Any, has_columns: int) -> bool:
+    """The inner loops have no exit, so that they vectorize."""
+    if length and values[source + (columns[0] if has_columns else 0)] != 0.0:
+        return True
+    for start in range(0, length, TILE_LENGTH):
+        filled_count = 0
+        if has_columns:
+            for index in range(min(TILE_LENGTH, length - start)):
+                filled_count += values[source + columns[start + index]] != 0.0
+        else:
+            for index in range(min(TILE_LENGTH, length - start)):
+                filled_count += values[source + start + index] != 0.0
+        if filled_count:
+            return True
+    return False
 
 
 @register_jitable

@@ -238,6 +238,7 @@ def _round_bins(node: HistogramNode, start: int, stop: int) -> Any:
 
 
 def _write_fixed_bins(node: HistogramNode, bins: Any) -> None:
+    assert bins.flags.f_contiguous  # Otherwise `ravel` would copy.
     field_count, flat_bins = STORAGE_BY_NAME[node.storage].field_count, bins.ravel("F")
     bin_count = SEGMENT_LENGTH // field_count
 

@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from livehist.errors import ProtocolError
 from livehist.model.codec import Buffer, decode, encode
-from livehist.system.spool import allocate_buffer, iter_slices
+from livehist.system.spool import allocate_buffer, allocate_heap_buffer, iter_slices
 
 T = TypeVar("T")
 
@@ -142,7 +142,7 @@ class AsyncChannel:
         if size > _MAX_EVENT_LOOP_RECEIVE_BYTES:
             # The thread has its own descriptor, since `close` frees this one's number for reuse.
             return await asyncio.to_thread(_receive_and_close, self.socket.dup(), size)
-        buffer, offset = allocate_buffer(size), 0
+        buffer, offset = allocate_heap_buffer(size), 0
         while offset < size:
             try:
                 byte_count = self.socket.recv_into(buffer[offset:])

@@ -7,9 +7,6 @@ called `configure_spool` has no budget. See journal/segmented-partials.md.
 import logging
 import math
 import mmap
-import os
-import queue
-import tempfile
 import threading
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
@@ -22,49 +19,37 @@ from numpy.typing import NDArray
 
 from livehist.model.codec import Buffer, count_bytes
 from livehist.system.linux import call_libc
+from livehist.system.spool_files import SpoolFiles, SpoolMapping
 
 _SLICE_BYTES = 4 << 20
-MIN_SPILLED_BYTES = 256 << 10  # Each spilled buffer takes a file descriptor and a mapping.
+MIN_SPILLED_BYTES = 256 << 10
 
 logger = logging.getLogger(__name__)
 
 
 @dataclass
 class _Budget:
-    directory: Path | None = None
+    files: SpoolFiles | None = None
     max_bytes: float = math.inf
     used_bytes: int = 0
 
 
-class _SpoolMapping(mmap.mmap):
-    """A shared mapping, so unmapping its pages loses no data."""
-
-
 _budget = _Budget()
 _budget_lock = threading.RLock()  # A finalizer can run in the thread that holds it.
-_unused_mappings: queue.SimpleQueue[_SpoolMapping] = queue.SimpleQueue()
 
 
 def configure_spool(directory: Path, max_memory_bytes: int) -> None:
-    if _budget.directory is None:
-        threading.Thread(target=_close_unused_mappings, name="spool", daemon=True).start()
-    _budget.directory, _budget.max_bytes = directory, max_memory_bytes
-
-
-def _close_unused_mappings() -> None:
-    """Deleting a file takes 0.1 s per GB, and the last reference is often the event loop's."""
-    while True:
-        _unused_mappings.get()
+    _budget.files, _budget.max_bytes = SpoolFiles(directory), max_memory_bytes
 
 
 def has_memory(byte_count: int) -> bool:
-    """A buffer may take half of the remaining budget, so that large buffers leave some to smaller ones."""
-    return byte_count < MIN_SPILLED_BYTES or _budget.used_bytes + 2 * byte_count <= _budget.max_bytes
+    """A buffer may take a quarter of the remaining budget, so that large buffers leave some to smaller ones."""
+    return byte_count < MIN_SPILLED_BYTES or _budget.used_bytes + 4 * byte_count <= _budget.max_bytes
 
 
 def track_memory(array: NDArray[Any]) -> None:
     """Count `array` toward the budget until it is freed."""
-    if _budget.directory is not None and array.nbytes >= MIN_SPILLED_BYTES:
+    if _budget.files is not None and array.nbytes >= MIN_SPILLED_BYTES:
         _add_used_bytes(_budget, array.nbytes)
         weakref.finalize(array, _add_used_bytes, _budget, -array.nbytes)
 
@@ -76,7 +61,7 @@ def _add_used_bytes(budget: _Budget, byte_count: int) -> None:
 
 def allocate_buffer(size: int) -> memoryview:
     """Return a writable, aligned buffer. Unlike `bytearray`, this touches no page while it holds the GIL."""
-    return (not has_memory(size) and _spill_buffer(size)) or _allocate_heap_buffer(size)
+    return (not has_memory(size) and _spill_buffer(size)) or allocate_heap_buffer(size)
 
 
 def store_buffers(buffers: Sequence[Buffer], group_bytes: int = 0) -> memoryview:
@@ -85,46 +70,42 @@ def store_buffers(buffers: Sequence[Buffer], group_bytes: int = 0) -> memoryview
     is_spilled = size >= MIN_SPILLED_BYTES and not has_memory(max(size, group_bytes))
     if is_spilled and (spilled := _spill_buffer(size, buffers)):
         return spilled
-    result = _allocate_heap_buffer(size)
+    result = allocate_heap_buffer(size)
     np.concatenate([np.frombuffer(buffer, np.uint8) for buffer in (b"", *buffers)], out=np.asarray(result))
     for buffer in buffers:
         release_pages(buffer)
     return result
 
 
-def _allocate_heap_buffer(size: int) -> memoryview:
+def allocate_heap_buffer(size: int) -> memoryview:
     track_memory(array := np.empty(size, np.uint8))
     return array.data
 
 
 def _spill_buffer(size: int, content: Sequence[Buffer] = ()) -> memoryview | None:
+    assert _budget.files is not None
     try:
-        with tempfile.TemporaryFile(dir=_budget.directory) as file:
-            os.posix_fallocate(file.fileno(), 0, size)  # Otherwise a full disk would cause SIGBUS.
-            file.writelines(iter_slices(content))
-            array = np.frombuffer(mapping := _SpoolMapping(file.fileno(), size), np.uint8)
+        return _budget.files.allocate_buffer(size, iter_slices(content))
     except OSError as error:
-        logger.warning("%d bytes stay in memory, since they cannot spill to %s: %s", size, _budget.directory, error)
+        logger.warning("%d bytes stay in memory, since they cannot spill to disk: %s", size, error)
         return None
-    weakref.finalize(array, _unused_mappings.put, mapping)
-    return array.data
 
 
-def _get_owner(buffer: Any) -> Any:
-    """Return the object whose memory `buffer` keeps alive."""
+def _is_spilled(buffer: Any) -> bool:
     while (owner := buffer.obj if isinstance(buffer, memoryview) else getattr(buffer, "base", None)) is not None:
         buffer = owner
-    return buffer
+    return isinstance(buffer, SpoolMapping)
 
 
 def count_retained_bytes(buffers: Iterable[Buffer]) -> int:
-    """Return the size of the allocations of which `buffers` are parts."""
-    return count_bytes(list({id(owner): owner for owner in map(_get_owner, buffers)}.values()))
+    """Return the size of the allocations of which `buffers` are slices."""
+    owners = (memoryview(buffer).obj for buffer in buffers)
+    return sum({id(owner): memoryview(owner).nbytes for owner in owners}.values())
 
 
 def release_pages(buffer: Buffer) -> None:
     """Remove a spilled `buffer` from the resident set until its next use. Its contents stay valid."""
-    if isinstance(_get_owner(buffer), _SpoolMapping):
+    if _is_spilled(buffer):
         array = np.frombuffer(buffer, np.uint8)
         misalignment = array.ctypes.data % mmap.PAGESIZE
         call_libc("madvise", array.ctypes.data - misalignment, len(array) + misalignment, mmap.MADV_DONTNEED)
@@ -133,7 +114,7 @@ def release_pages(buffer: Buffer) -> None:
 def iter_slices(buffers: Iterable[Buffer]) -> Iterator[memoryview]:
     """Yield the bytes of `buffers`: of a spilled one in slices, of which only the current one is resident."""
     for view in (memoryview(buffer) for buffer in buffers):
-        if isinstance(_get_owner(view), _SpoolMapping):
+        if _is_spilled(view):
             for start in range(0, view.nbytes, _SLICE_BYTES):
                 yield (part := view.cast("B")[start : start + _SLICE_BYTES])
                 release_pages(part)

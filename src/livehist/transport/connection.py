@@ -7,7 +7,7 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 
 from livehist.errors import InvalidRequestError, ProtocolError
 from livehist.model.codec import Buffer, count_bytes, encode
-from livehist.system.spool import allocate_buffer
+from livehist.system.spool import allocate_buffer, has_memory
 from livehist.transport import frames
 from livehist.transport.bulk import split_segments
 from livehist.transport.frames import Bulk, Envelope, Frame, Stripe, Trailer
@@ -26,6 +26,11 @@ def create_transfer_threads() -> ThreadPoolExecutor:
 def check_payload_size(size: int, max_bytes: int) -> None:
     if size > max_bytes:
         raise InvalidRequestError(f"a payload of {size} bytes exceeds the limit of {max_bytes} bytes")
+
+
+async def allocate_payload(size: int) -> memoryview:
+    """A slow disk can delay a buffer that spills, and must not block the event loop."""
+    return allocate_buffer(size) if has_memory(size) else await asyncio.to_thread(allocate_buffer, size)
 
 
 class Connection:
@@ -47,7 +52,7 @@ class Connection:
             return envelope.inline_payload
         size = sum(envelope.bulk.segment_sizes)
         check_payload_size(size, max_bytes)
-        payload = allocate_buffer(size)
+        payload = await allocate_payload(size)
         await self.receive_bulk(envelope.bulk, payload, timeout)
         return payload
 

@@ -12,10 +12,9 @@ from livehist.errors import AuthenticationError, InvalidRequestError, LivehistEr
 from livehist.model import codec
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
-from livehist.system.spool import allocate_buffer
 from livehist.transport import frames
 from livehist.transport.addresses import is_loopback, join_address, split_address
-from livehist.transport.connection import Connection, check_payload_size, create_transfer_threads
+from livehist.transport.connection import Connection, allocate_payload, check_payload_size, create_transfer_threads
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe
 from livehist.transport.interface import Handler, Request
@@ -39,7 +38,7 @@ class _Session:
 
 @dataclass
 class _StripedPayload:
-    content: memoryview
+    allocation: asyncio.Task[memoryview]
     missing_byte_count: int
 
 
@@ -180,10 +179,11 @@ class Listener:
         session.transfer_id = stripe.transfer_id
         payload = self._striped_payloads.get(stripe.transfer_id)
         if payload is None:
-            payload = _StripedPayload(allocate_buffer(stripe.total_size), stripe.total_size)
+            payload = _StripedPayload(asyncio.create_task(allocate_payload(stripe.total_size)), stripe.total_size)
             self._striped_payloads[stripe.transfer_id] = payload
         size = sum(bulk.segment_sizes)
-        destination = payload.content[stripe.offset : stripe.offset + size]
+        content = await asyncio.shield(payload.allocation)
+        destination = content[stripe.offset : stripe.offset + size]
         if len(destination) != size:
             raise ProtocolError(f"a stripe of {size} bytes at offset {stripe.offset} exceeds its payload")
         await session.connection.receive_bulk(bulk, destination, TRANSFER_TIMEOUT_SECONDS)
@@ -191,7 +191,7 @@ class Listener:
         if payload.missing_byte_count:
             return None
         self._striped_payloads.pop(stripe.transfer_id, None)
-        return payload.content
+        return content
 
     async def _answer_request(self, connection: Connection, message: bytes, payload: Buffer, user: str | None) -> None:
         """Run the handler to its end, even if the caller disconnects meanwhile."""

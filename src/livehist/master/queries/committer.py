@@ -20,6 +20,7 @@ from livehist.tasks import get_time, run_in_thread_if_large
 
 LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
+MAX_VIEW_GAP_SECONDS = 5.0
 
 
 class Committer:
@@ -38,6 +39,7 @@ class Committer:
         self._end_commit: Commit | None = None
         self._wakeup = asyncio.Event()
         self._next_commit_at = -math.inf
+        self._commit_seconds = 0.0  # The duration of the last commit.
 
     def set_plan(self, plan: ChunkPlan) -> None:
         self.job.set_plan(plan)
@@ -95,11 +97,24 @@ class Committer:
     def _has_all_batches(self) -> bool:
         return len(self.job.ledger.received) == len(self.job.ledger.owned)
 
+    def _are_last_batches_sealed(self) -> bool:
+        """Return whether no site waits for any more outputs from its workers."""
+        ledger = self.job.ledger
+        return not ledger.pending and all(holder.reported.is_final for holder in ledger.holders.values() if holder.held)
+
     async def _wait_until_due(self) -> None:
+        has_postponed = False
         while self._end_command is None and not self._has_all_batches():
             delay = self._next_commit_at - get_time() if self._batches else None
             if delay is not None and delay <= 0.001:
                 is_exempt = self.backlog_bytes <= SMALL_BLOB_BYTES or not self.query.state.coverage
+                if not (is_exempt or has_postponed) and self._are_last_batches_sealed():
+                    # A live commit would delay the last one by up to its own duration.
+                    self._next_commit_at = get_time() + min(
+                        self._commit_seconds, MAX_VIEW_GAP_SECONDS - self._commit_seconds
+                    )
+                    has_postponed = True
+                    continue
                 if is_exempt or self._queue.try_acquire(self._wakeup, self._next_commit_at):
                     return
                 delay = None
@@ -115,7 +130,7 @@ class Committer:
         byte_count = self.backlog_bytes
         is_first = not self.query.state.coverage
         interval = max(self.job.spec.options.view_interval, len(self._machine.jobs) / MAX_COMMITS_PER_SECOND)
-        self._next_commit_at = get_time() + interval
+        self._next_commit_at = (started_at := get_time()) + interval
         try:
             with metrics.COMMIT_SECONDS.time():
                 delta = await run_in_thread_if_large(byte_count, merge_partials, batches)
@@ -125,6 +140,7 @@ class Committer:
         except OutputError as error:
             await self.query.commit_status(Status.FAILED, str(error))
             return
+        self._commit_seconds = get_time() - started_at
         self.backlog_bytes -= byte_count
         self._machine.remove_chunks(self.job.spec.id, coverage)
         if is_first:
