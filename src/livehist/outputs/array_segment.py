@@ -1,7 +1,8 @@
 """One megabyte of a large exact array: the unit of checksums, merging and spilling."""
 
+import contextlib
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -119,6 +120,16 @@ def sum_segments(segments: Sequence[ArraySegment], mask: TileMask | None = None)
             total = values if segment.content.record.packed_sizes else values.copy()
         segment.release_pages()
     return Tiles(mask, total)
+
+
+@contextlib.contextmanager
+def borrow_sum(segments: Sequence[ArraySegment], mask: TileMask) -> Iterator[ExactArray]:
+    """Like `sum_segments`, for a caller that only reads the values, so that a single segment needs no copy."""
+    if len(segments) > 1 or not np.array_equal(segments[0].mask, mask):
+        yield sum_segments(segments, mask).values
+    else:
+        yield _pad_last_tile(decode_arrays([segments[0].content])[0])
+        segments[0].release_pages()
 
 
 def merge_segments(segments: Sequence[ArraySegment]) -> ArraySegment:

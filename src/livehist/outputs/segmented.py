@@ -16,6 +16,7 @@ from livehist.outputs.array_segment import (
     SEGMENT_LENGTH,
     ArraySegment,
     Tiles,
+    borrow_sum,
     build_full_mask,
     merge_segments,
     sum_segments,
@@ -29,6 +30,7 @@ R = TypeVar("R")
 
 MIN_SEGMENTED_LENGTH = 2**15
 WINDOW_LENGTH = 16 * SEGMENT_LENGTH  # Rows that change their position are added through a dense array of this length.
+_MAX_WINDOW_COUNT = 8  # Longer arrays have longer windows, since each window may decode every source segment.
 _MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
 _MAX_DEFERRED_COUNT = 32
 _MAX_THREAD_COUNT = min(4, os.cpu_count() or 1)
@@ -130,10 +132,10 @@ class SegmentedArray(ExactArray):
         for index in self.addends_by_index.keys() & locator.list_segment_indexes():
             start = index * SEGMENT_LENGTH
             if blocks := list(locator.iter_blocks(start, start + SEGMENT_LENGTH)):
-                values = self._read_segment(index)
-                for row_indexes, columns in blocks:
-                    block_rows = _slice_rows(rows, row_indexes, columns, start)
-                    total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
+                with borrow_sum(self.addends_by_index[index], build_full_mask(self.length - start)) as values:
+                    for row_indexes, columns in blocks:
+                        block_rows = _slice_rows(rows, row_indexes, columns, start)
+                        total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
 
     def round(self) -> "SegmentedArray":
         def round_addends(segments: Addends) -> ArraySegment:
@@ -172,11 +174,15 @@ class SegmentedArray(ExactArray):
 
     def _append_moved_rows(self, targets: Offsets, other: ExactArray, rows: Rows) -> None:
         locator = _RowLocator(Rows(targets, rows.length))
-        convert_window = self.wrap_array if has_memory(8 * self.length) else self.pack_array
+        if has_memory(8 * self.length):
+            convert_window, window_count = self.wrap_array, 1
+        else:
+            convert_window, window_count = self.pack_array, _MAX_WINDOW_COUNT
+        window_length = WINDOW_LENGTH * (1 + self.length // (window_count * WINDOW_LENGTH))
         indexes = locator.list_segment_indexes()
         stop = min(self.length, indexes.stop * SEGMENT_LENGTH)
-        for start in range(indexes.start * SEGMENT_LENGTH, stop, WINDOW_LENGTH):
-            window = ExactArray(min(WINDOW_LENGTH, stop - start))
+        for start in range(indexes.start * SEGMENT_LENGTH, stop, window_length):
+            window = ExactArray(min(window_length, stop - start))
             for row_indexes, columns in locator.iter_blocks(start, start + window.length):
                 window_targets = targets[row_indexes] + (columns.start - start)
                 window.add_rows(window_targets, other, _slice_rows(rows, row_indexes, columns, 0))
