@@ -25,5 +25,7 @@ on a machine with a load average of 18 to 30 on 32 cores. Each row adds to the p
 
 **The target, a p99 of 10 ms with 300 queries, is missed by far.** The profile is flat. A packet has about three chunks, and
 its job is reconciled at its assignment, at each chunk's start and end, and after its delivery, for 85 microseconds each
-plus 45 for the directive. Its partial is then decoded and merged alone. Longer packets when many jobs compete would
-divide all of these costs.
+plus 45 for the directive. Its partial is then decoded and merged alone. After 40 s of warm-up, slots were 53% busy, with
+a p50 of 467 ms and a p99 of 977 ms. Packets of 2 s instead of 0.5 s, with ten times the grant window, gave 81% but a p99
+of 1,352 ms, and were not kept. A single query had a p99 of 106 to 112 ms at 75 to 82% CPU, so such a site is near the limit of
+one sub-master process whatever the number of queries. Smaller steps in the plans of a long job made no measurable difference.

@@ -22,6 +22,7 @@ sends them the keys every second. Polling the query records was rejected on pape
 | --- | --- | --- |
 | Release | 4.4, 4.2, 4.2 s | 19.6, 18.7, 18.4 s |
 | Preloaded plans, and renewals with timestamps | 3.5, 3.8, 4.1 s | 4.7, 4.4, 5.6 s |
+| Also handshakes during loading, with the new scheduler | 4.1, 3.5, 3.7 s | 4.5, 4.1, 4.2 s |
 
 - **Timestamps.** If etcd's leader fails with the master, a follower can see the last renewal a second late, and counted
   the lease from then. A timestamp in the renewal key itself would be unsound, because a delayed renewal can overwrite a
