@@ -39,7 +39,7 @@ def list_leaks(world, referenced_blobs):
     """Return what remains although every query has ended. The list must become empty."""
     leaks = []
     masters = [host for host in world.list_hosts("master") if host.process.is_alive]
-    # Only a sub-master can tell a worker that a job has ended.
+    # Only a sub-master can tell a worker that a job has ended, or renew the lease that its suspended runs need.
     has_submaster = not all(host.is_destroyed for host in world.list_hosts("submaster"))
     for host in world.hosts.values():
         if not host.process.is_alive and not host.is_destroyed:
@@ -47,7 +47,7 @@ def list_leaks(world, referenced_blobs):
         elif host.process.is_alive:
             resources = _list_resources(host)
             if host.role == "worker" and not has_submaster:
-                del resources["jobs"], resources["queued packets"]
+                del resources["jobs"], resources["queued packets"], resources["suspended runs"]
             if host.disk is not None:
                 resources["files"] = sorted(host.disk.blobs.keys() - referenced_blobs)
             leaks += [f"{host.role} {host} has {name}: {value}" for name, value in resources.items() if value]
@@ -80,6 +80,9 @@ def _list_resources(host):
         resources["rounds"] = [*parent._rounds, *parent._withheld_job_ids]
     elif host.role == "worker":
         resources["jobs"] = [*server._machine._queues, *server._machine.outputs._jobs]
-        resources["work"] = len(server._run_tasks) + len(server._machine.slots.active_runs)
+        resources["suspended runs"] = [run for run in server._run_tasks if run.is_suspended]
+        resources["runs"] = [
+            run for run in server._run_tasks if not run.is_suspended
+        ] + server._machine.slots.active_runs
         resources["queued packets"] = list(server._machine.slots._order)
     return resources

@@ -26,7 +26,11 @@ def plan_job(job, plan, names, planner=None):
         Candidate(name, 1, chunks_by_root.get(name, BitMap()) | chunks_by_root.get("*", BitMap())) for name in names
     ]
     overdue = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
-    return (planner or Planner(0.05, 2)).plan_job(job, candidates, plan.all_chunks, overdue, now=0.0).duplicates
+    return (
+        (planner or Planner(is_cross_site=False))
+        .plan_job(job, candidates, plan.all_chunks, overdue, now=0.0)
+        .duplicates
+    )
 
 
 def count_planned(job, names):
@@ -54,7 +58,7 @@ def test_chunks_are_read_non_locally_only_if_that_saves_time(chunk_seconds, tran
 
 
 def test_child_with_local_chunks_of_another_job_reads_none_non_locally():
-    planner = Planner(0.05, 2)
+    planner = Planner(is_cross_site=False)
     plan_job(*create_job("ab" * 50), "ab", planner)
     job, plan = create_job("a" * 30 + "b" * 15)
     plan_job(job, plan, "ab", planner)

@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from livehist.master.availability import Availability
 from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
+from livehist.model.control_messages import JobEvents
 from livehist.model.queries import Job, Usage
 from livehist.scheduling import constants
 from livehist.scheduling.deliveries import DeliveryTimes
@@ -30,11 +31,10 @@ class ClusterJob(PlannedJob):
         self.costs = AnalysisCosts()
         self.deliveries = DeliveryTimes()
         self.startup_errors: dict[str, str] = {}  # By site.
-        self.active_seconds = 0.0
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.
         self.is_ending = False
-        self._total_weight = 0.0
+        self._total_weight = self._finished_weight = self._cpu_seconds = self._active_seconds = 0.0
 
     @property
     def has_plan(self) -> bool:
@@ -50,8 +50,14 @@ class ClusterJob(PlannedJob):
         self.table.set_event_counts(plan.compute_event_counts())
         self._total_weight = self.table.sum_weights(self.ledger.owned)
 
+    def record_usage(self, events: JobEvents) -> None:
+        self.usage.add(events.usage)
+        self._active_seconds += events.active_seconds
+        self._finished_weight += events.weight
+        self._cpu_seconds += max(0.0, events.usage.cpu_seconds - events.usage.startup_seconds)
+
     def update_priority(self, slot_count: int) -> None:
-        """An edit may have made the analysis cheaper, so a remembered estimate does not lower the priority."""
-        estimate = self.estimator.estimate
-        rate = estimate.seconds_per_weight if estimate.is_measured else constants.DEFAULT_SECONDS_PER_WEIGHT
-        self.priority = compute_priority(max(self.active_seconds, self._total_weight * rate) / max(1, slot_count))
+        """Extrapolate this job's own CPU time. Its slot time would also reflect the load of other jobs."""
+        weight = self._finished_weight
+        rate = self._cpu_seconds / weight if weight else constants.DEFAULT_SECONDS_PER_WEIGHT
+        self.priority = compute_priority(max(self._active_seconds, self._total_weight * rate) / max(1, slot_count))

@@ -52,7 +52,7 @@ class MasterMachine(Parent[ClusterJob]):
         self.topology_version = 0
         self._unheard_sites = set(site_names)
         self._adoption_deadline = math.inf
-        self._planner: Planner[ClusterJob] = Planner(constants.SITE_MOVE_SECONDS, max_copy_count=3)
+        self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._history = CostHistory()
         self._commands: list[Command] = []
 
@@ -126,8 +126,7 @@ class MasterMachine(Parent[ClusterJob]):
             job_directive.claimed = holder.reported.backlog.unconfirmed_claims & (holder.claimed | holder.yielded)
 
     def _apply_events(self, job: ClusterJob, site: Child, events: JobEvents, now: float) -> None:
-        job.usage.add(events.usage)
-        job.active_seconds += events.active_seconds
+        job.record_usage(events)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.estimator.add_sample(site.name, site.slot_count, events)

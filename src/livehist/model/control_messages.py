@@ -70,6 +70,7 @@ class JobEvents(Struct, array_like=True):
     startup_error: str | None = None
     weight: int = 0
     active_seconds: float = 0.0
+    cross_site_waits: list[float] = []  # Of each cross-site run: the seconds per chunk for which its slot was idle.
     cost_factors: dict[str, float] = {}
     is_slow_by_root: dict[str, bool] = {}
 
@@ -78,6 +79,7 @@ class JobEvents(Struct, array_like=True):
         self.usage.add(other.usage)
         self.startup_error = other.startup_error or (None if other.usage.chunk_count else self.startup_error)
         self.weight += other.weight
+        self.cross_site_waits += other.cross_site_waits
         self.active_seconds += other.active_seconds
         self.cost_factors |= other.cost_factors
         self.is_slow_by_root |= other.is_slow_by_root

@@ -140,6 +140,8 @@ class ChunkQueue:
         if not (other_roots or run.packet.assignment.servers or is_url(root)):  # A busy file service is no slow disk.
             events.is_slow_by_root = {root: is_slow(wait_seconds, expected_seconds, reference.is_measured)}
         idle_seconds = min(usage.read_seconds, usage.slot_seconds - usage.cpu_seconds)
+        if run.packet.assignment.is_cross_site:
+            events.cross_site_waits = [max(0.0, idle_seconds) / len(chunks)]
         self.waits_for_reads = idle_seconds > constants.BALANCE_TOLERANCE * usage.slot_seconds
         self.estimator.add_sample("", 1, events)
 

@@ -4,8 +4,9 @@
 CHUNK_OVERHEAD_EVENTS = 5_000
 DEFAULT_SECONDS_PER_WEIGHT = 2.5e-7  # A scan of a few columns. An underestimate is corrected after one run.
 DEFAULT_STARTUP_SECONDS = 0.05
-TRANSFER_SECONDS_PER_BYTE = 1.5e-8  # The CPU time at each end of a transfer, and one job's part of a link.
+TRANSFER_SECONDS_PER_BYTE = 2e-8  # The CPU time at each end of a transfer, and one job's part of a link.
 TRANSFER_SECONDS_PER_CHUNK = 0.003
+DEFAULT_CROSS_SITE_WAIT_SECONDS = 0.25  # Per chunk: connection set-up, round trips and TCP slow start.
 SAMPLE_COUNT = 32
 WORST_COST_FACTOR = 32  # The multiple of its estimate that a chunk may take.
 SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
@@ -14,8 +15,8 @@ STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been mea
 SLOW_ROOT_RETRY_SECONDS = 60.0
 
 # Order. Virtual time and priority are in seconds of all slots of a node.
-MAX_PRIORITY_SECONDS = 4.0
-HALF_PRIORITY_SECONDS = 0.3  # A job that needs the whole cluster for this long has half of the maximum priority.
+MAX_PRIORITY_SECONDS = 8.0
+HALF_PRIORITY_SECONDS = 0.4  # A job that needs the whole cluster for this long has half of the maximum priority.
 UNCROWDED_USER_COUNT = 12  # With more users at a node, the unit is this many users' shares instead.
 MAX_LAG_SECONDS = 1.0
 PREEMPTION_LEAD_SECONDS = 0.25

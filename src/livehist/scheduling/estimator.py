@@ -32,6 +32,7 @@ class Estimator:
         self.startup_seconds = constants.DEFAULT_STARTUP_SECONDS
         self.partial_bytes = 0
         self._samples: deque[float] = deque(maxlen=constants.SAMPLE_COUNT)
+        self._cross_site_waits = deque([constants.DEFAULT_CROSS_SITE_WAIT_SECONDS], constants.SAMPLE_COUNT)
         self._samples_by_child: dict[str, tuple[float, float]] = {}  # The last two.
         self._weight, self._transfer_seconds = 0, 0.0
 
@@ -39,6 +40,10 @@ class Estimator:
     def reference(self) -> Estimate:
         """The estimate for a healthy node. It differs from `estimate` if this whole node is slow."""
         return min(self.estimate, self.prior, key=lambda item: (not item.is_measured, item.seconds_per_weight))
+
+    @property
+    def cross_site_wait_seconds(self) -> float:
+        return statistics.fmean(self._cross_site_waits)
 
     @property
     def flush_seconds(self) -> float:
@@ -61,6 +66,7 @@ class Estimator:
         if not events.weight:
             return
         usage = events.usage
+        self._cross_site_waits.extend(events.cross_site_waits)
         seconds = max(usage.slot_seconds - usage.startup_seconds, 1e-5)
         if child in self._samples_by_child:
             previous = self._samples_by_child[child][1]

@@ -26,7 +26,7 @@ def compute_priority(cluster_seconds: float) -> float:
     It is rounded, because every change is sent to all nodes that run the job.
     """
     priority = constants.MAX_PRIORITY_SECONDS / (1 + cluster_seconds / constants.HALF_PRIORITY_SECONDS)
-    return math.ceil(10 * priority) / 10
+    return math.ceil(5 * priority) / 5
 
 
 class FairQueue(Generic[M]):
@@ -80,7 +80,7 @@ class JobOrder(Generic[J]):
     def __init__(self) -> None:
         self._jobs_by_user: dict[str, FairQueue[J]] = {}
         self._users: FairQueue[str] = FairQueue(lambda user: self.get_priority(self._jobs_by_user[user].members[0]))
-        self._crowding = 1.0
+        self.crowding = 1.0  # Seconds of virtual time per second of all slots.
 
     def __iter__(self) -> Iterator[J]:
         for user in self._users.members:
@@ -101,13 +101,13 @@ class JobOrder(Generic[J]):
 
     def charge_job(self, job: J, seconds_per_slot: float) -> None:
         """A negative value refunds an earlier estimate."""
-        self._jobs_by_user[job.spec.user].charge_member(job, seconds_per_slot * self._crowding)
-        self._users.charge_member(job.spec.user, seconds_per_slot * self._crowding)
+        self._jobs_by_user[job.spec.user].charge_member(job, seconds_per_slot * self.crowding)
+        self._users.charge_member(job.spec.user, seconds_per_slot * self.crowding)
 
     def get_priority(self, job: J) -> float:
         """Return the result of `compute_priority` for the length of `job` in this node's unit of virtual time."""
         relative_length = constants.MAX_PRIORITY_SECONDS - job.priority
-        return job.priority * constants.MAX_PRIORITY_SECONDS / (job.priority + relative_length * self._crowding)
+        return job.priority * constants.MAX_PRIORITY_SECONDS / (job.priority + relative_length * self.crowding)
 
     def set_priority(self, job: J, priority: float) -> None:
         job.priority = priority
@@ -115,7 +115,7 @@ class JobOrder(Generic[J]):
 
     def sort_jobs(self) -> None:
         """Call this periodically. A charge moves only its own job and user."""
-        self._crowding = max(1.0, len(self._jobs_by_user) / constants.UNCROWDED_USER_COUNT)
+        self.crowding = max(1.0, len(self._jobs_by_user) / constants.UNCROWDED_USER_COUNT)
         for jobs in self._jobs_by_user.values():
             jobs.sort_members()
         self._users.sort_members()

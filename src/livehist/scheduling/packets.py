@@ -70,6 +70,24 @@ class PacketScheduler(Generic[J]):
                 max_priority = job.priority
         return None
 
+    def select_packet(self, job: J, worker: Child, cross_site: BitMap) -> list[int]:
+        """Return the next chunks of `worker` in index order, after those that could prolong the job.
+
+        The chunks of a packet are all among `cross_site`, all from other workers or all local.
+        """
+        chunks, rate = job.compute_assignable(worker.name), job.estimator.estimate_rate(worker.name)
+        tail_weight = job.table.sum_weights(chunks) / worker.slot_count / constants.WORST_COST_FACTOR
+        min_weight = max(tail_weight, constants.RUN_SECONDS / 2 / rate)
+        for group in (cross_site, job.non_local):
+            if chunks.intersect(group):  # In a tie the group goes first, so that its transfers spread over the job.
+                chunks = max(
+                    chunks & group, chunks - group, key=lambda part: job.table.find_max_weight(part, min_weight)
+                )
+        weight = job.estimator.packet_seconds * worker.slot_count / rate
+        if not job.estimator.estimate.is_measured:  # With many users, an underestimate would cost several shares.
+            weight /= self.order.crowding**2
+        return job.table.take_prefix(job.table.sort_by_weight(chunks, min_weight), weight)
+
     def _iter_offers(self, worker: str) -> Iterator[J]:
         offers = self._offers[worker]
         for job in itertools.islice(filter(offers.__contains__, self.order), len(offers)):
@@ -84,8 +102,12 @@ class PacketScheduler(Generic[J]):
         That distance grows with the number of users or own jobs at `worker`, since suspended runs occupy memory.
         """
         unfinished, margin = self._unfinished[worker.name], constants.PREEMPTION_LEAD_SECONDS
-        rivals = {other if other.spec.user == job.spec.user else other.spec.user for other in unfinished} - {job}
-        min_lead = margin * max(1.0, len(rivals) / worker.slot_count)
+        slots_by_rival = {
+            other if other.spec.user == job.spec.user else other.spec.user: min(item.chunk_count, worker.slot_count)
+            for other, item in unfinished.items()
+            if other is not job
+        }
+        min_lead = margin * max(1.0, sum(slots_by_rival.values()) / worker.slot_count) ** 1.5
         priority = self.order.get_priority(job) if self.order.get_lag(job) > margin else 0.0
         min_priority = priority - min_lead
         ahead = [
@@ -96,18 +118,3 @@ class PacketScheduler(Generic[J]):
         has_free_slot = sum(item.chunk_count for item in ahead) < worker.slot_count
         max_seconds = (constants.RUN_SECONDS + constants.PACKET_SECONDS) / 2 * worker.slot_count
         return has_free_slot or sum(item.slot_seconds for item in ahead) < max_seconds
-
-
-def select_packet(job: PlannedJob, worker: Child, cross_site: BitMap) -> list[int]:
-    """Return the next chunks of `worker` in index order, or else those that could prolong the job if they began later.
-
-    The chunks of a packet are all among `cross_site`, all from other workers or all local.
-    """
-    chunks, rate = job.compute_assignable(worker.name), job.estimator.estimate_rate(worker.name)
-    tail_weight = job.table.sum_weights(chunks) / worker.slot_count / constants.WORST_COST_FACTOR
-    min_weight = max(tail_weight, constants.RUN_SECONDS / 2 / rate)
-    for group in (cross_site, job.non_local):
-        if chunks.intersect(group):  # In a tie the group goes first, so that its transfers spread over the job.
-            chunks = max(chunks & group, chunks - group, key=lambda part: job.table.find_max_weight(part, min_weight))
-    weight = job.estimator.packet_seconds * worker.slot_count / rate
-    return job.table.take_prefix(job.table.sort_by_weight(chunks, min_weight), weight)

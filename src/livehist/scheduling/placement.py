@@ -61,12 +61,12 @@ class Candidate:
 class Placement:
     """One revision of the plan of `job`. Only the chunks in `readable` are planned."""
 
-    def __init__(self, job: PlannedJob, candidates: Sequence[Candidate], readable: BitMap, move_seconds: float) -> None:
+    def __init__(self, job: PlannedJob, candidates: Sequence[Candidate], readable: BitMap, is_cross_site: bool) -> None:
         self.step_count = 0  # Attempts to move chunks.
         self._job = job
         self._candidates = candidates
         self._targets = [candidate for candidate in candidates if candidate.is_responsive]
-        self._move_seconds = move_seconds
+        self._move_seconds = constants.SITE_MOVE_SECONDS if is_cross_site else constants.WORKER_MOVE_SECONDS
         ledger, estimate = job.ledger, job.estimator.estimate
         self._queued = {name: job.compute_queued(name) for name in ledger.holders}
         begun = ledger.received.union(*(holder.held - self._queued[name] for name, holder in ledger.holders.items()))
@@ -77,6 +77,8 @@ class Placement:
                 candidate.started = job.compute_unfinished(candidate.name) - self._queued[candidate.name]
         self._seconds_per_weight = estimate.seconds_per_weight
         self._transfer_seconds_per_weight = estimate.transfer_seconds_per_weight
+        wait_seconds = job.estimator.cross_site_wait_seconds * len(self._unstarted) if is_cross_site else 0.0
+        self._wait_seconds_per_weight = wait_seconds and wait_seconds / job.table.sum_weights(self._unstarted)
         if not estimate.is_measured:
             self._seconds_per_weight = max(self._seconds_per_weight, self._estimate_from_started_chunks())
 
@@ -189,6 +191,8 @@ class Placement:
         """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""
         job, is_local = self._job, chunks.issubset(target.local)
         source_rate, target_rate = (self._seconds_per_weight * item.slowdown for item in (source, target))
+        if is_local and not chunks.intersect(source.local):
+            source_rate += self._compute_read_overhead(source)
         saved_rate, penalty, max_count = source_rate, 1.0, len(chunks)
         if not is_local:
             # A non-local read uses the CPUs at both ends, which a busy target can spend on other jobs' local chunks.
@@ -248,7 +252,8 @@ class Placement:
     def _compute_read_overhead(self, candidate: Candidate) -> float:
         """Return the extra slot seconds per weight of a non-local chunk. All slots of `candidate` share one link."""
         link_seconds = candidate.slot_count * self._transfer_seconds_per_weight
-        return max(self._transfer_seconds_per_weight, link_seconds - self._seconds_per_weight)
+        slot_seconds = self._transfer_seconds_per_weight + self._wait_seconds_per_weight
+        return max(slot_seconds, link_seconds - self._seconds_per_weight)
 
     def _compute_speed(self, candidate: Candidate) -> float:
         """Return the weight that `candidate` processes per second."""

@@ -33,11 +33,11 @@ def build_candidate(child: Child, local: BitMap, now: float, delay_seconds: floa
 
 
 class Planner(Generic[J]):
-    """A chunk takes `move_seconds` to move between two children, and at most `max_copy_count` of them run it."""
+    """`is_cross_site` says that the children are sites, not workers."""
 
-    def __init__(self, move_seconds: float, max_copy_count: int) -> None:
-        self._move_seconds = move_seconds
-        self._max_copy_count = max_copy_count
+    def __init__(self, is_cross_site: bool) -> None:
+        self._is_cross_site = is_cross_site
+        self._max_copy_count = 3 if is_cross_site else 2  # A second site may have read from the stalled replica.
         self._budget = BUDGET_PER_TICK
         self._due_times: dict[J, float] = {}
         self._loads: defaultdict[str, float] = defaultdict(float)  # By child: the number of jobs that keep it busy.
@@ -77,11 +77,11 @@ class Planner(Generic[J]):
         """Update `job.planned` and `job.recalled`."""
         self._remove_loads(job)
         # Other jobs are suspended for as long as the priority of this one lasts.
-        shared_fraction = max(0.0, 1 - job.priority / (2 * constants.MAX_LAG_SECONDS))
+        shared_fraction = max(0.0, 1 - 2 * job.priority / constants.MAX_PRIORITY_SECONDS)
         for candidate in candidates:
             candidate.load = max(0.0, self._loads[candidate.name])
             candidate.contention = candidate.load * shared_fraction
-        placement = Placement(job, candidates, readable, self._move_seconds)
+        placement = Placement(job, candidates, readable, self._is_cross_site)
         placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)))
         self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
         loads = self._loads_by_job[job] = {

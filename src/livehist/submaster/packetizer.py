@@ -10,7 +10,7 @@ from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.parent import Child
 from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport
 from livehist.scheduling import constants
-from livehist.scheduling.packets import PacketScheduler, select_packet
+from livehist.scheduling.packets import PacketScheduler
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
@@ -24,7 +24,7 @@ class Packetizer(OutputCollector):
         self.lease_deadline = -math.inf
         self.capacity_version = 0
         self._packets: PacketScheduler[SiteJob] = PacketScheduler()
-        self._planner: Planner[SiteJob] = Planner(constants.WORKER_MOVE_SECONDS, max_copy_count=2)
+        self._planner: Planner[SiteJob] = Planner(is_cross_site=False)
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
 
@@ -204,7 +204,7 @@ class Packetizer(OutputCollector):
         if now >= self.lease_deadline or not worker.is_responsive(now) or not worker.slot_count:
             return
         while job := self._packets.select_job(worker):
-            self._send_packet(worker, job, select_packet(job, worker, job.cross_site))
+            self._send_packet(worker, job, self._packets.select_packet(job, worker, job.cross_site))
 
     def _send_packet(self, worker: Child, job: SiteJob, indexes: Iterable[int], is_speculative: bool = False) -> None:
         assignment = self.locality.build_assignment(job, worker, indexes)
