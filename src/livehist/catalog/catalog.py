@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import difflib
 import functools
+import itertools
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -13,6 +14,7 @@ from cachetools import LRUCache
 from msgspec import Struct
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation, UrlCache
+from livehist.catalog.friends import find_files_with_friends, list_with_friends
 from livehist.catalog.manifest_codec import LoadedManifest, build_loaded_manifest, decode_manifest
 from livehist.catalog.manifests import (
     MAX_FILE_COUNT,
@@ -23,7 +25,14 @@ from livehist.catalog.manifests import (
 )
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.catalog.url_indexes import UrlIndexes
-from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, RegistrationError, UnavailableError
+from livehist.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    NotFoundError,
+    OutputError,
+    RegistrationError,
+    UnavailableError,
+)
 from livehist.file_service.patterns import normalize_pattern
 from livehist.model.catalog_messages import AwaitScan
 from livehist.model.client_messages import (
@@ -40,7 +49,8 @@ from livehist.model.client_messages import (
     VerifyDataset,
 )
 from livehist.model.codec import Buffer, check_format_version, decode, encode
-from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Manifest
+from livehist.model.derived import is_derived_root
+from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Manifest, Origin
 from livehist.model.urls import strip_credentials
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
@@ -95,7 +105,7 @@ def _check_registration(message: RegisterDataset) -> None:
 
 def _normalize_item(item: FilePattern) -> FilePattern:
     local_path = item.local_path and normalize_pattern(item.local_path)
-    return FilePattern(normalize_pattern(item.pattern), item.tree, local_path)
+    return FilePattern(normalize_pattern(item.pattern), item.tree, local_path, item.friend)
 
 
 def _decode_patterns(content: Buffer) -> list[FilePattern]:
@@ -180,6 +190,7 @@ class Catalog:
         allow_duplicates: bool = False,
         commit: Commit | None = None,
         index_table_blob: str = "",
+        origin: Origin | None = None,
     ) -> DatasetInfo:
         """Store a data set durably, replacing any other called `name`."""
         manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
@@ -191,7 +202,7 @@ class Catalog:
             blobs.append(await self._blobs.put("catalog", [content]))
             blobs.append(await self._blobs.put("catalog", [encode(patterns)]))
             info = DatasetInfo(
-                name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {})
+                name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {}), origin
             )
             entry = _Entry(info, blobs[1], allow_duplicates, index_table_blob)
             writes = {DATASET_PREFIX + name: encode(entry)}
@@ -204,9 +215,27 @@ class Catalog:
                 self._blobs.release(blob)
         return info
 
+    def list_derived_datasets(self) -> list[tuple[DatasetInfo, Origin]]:
+        return [(entry.info, entry.info.origin) for entry in self._entries.values() if entry.info.origin]
+
+    def check_derived_name(self, name: str, user: str) -> None:
+        """A query may replace only a data set that another query of the same user has made."""
+        if (entry := self._entries.get(name)) and (entry.info.owner != user or entry.info.origin is None):
+            raise OutputError(
+                f"an output would replace the data set {name!r} of user {entry.info.owner!r}; "
+                "choose another name, or delete that data set and resume the query"
+            )
+
+    async def add_derived_dataset(
+        self, name: str, user: str, files: Sequence[FileRecord], metadata: Mapping[str, Any], origin: Origin
+    ) -> None:
+        async with self._get_lock(DATASET_PREFIX + name):
+            self.check_derived_name(name, user)
+            await self.add_dataset(name, user, files, metadata, origin=origin)
+
     async def remember_roots(self, names: Iterable[str]) -> None:
         """Persist the new items of `names`. A registration fails while a remembered storage root is unreachable."""
-        new_names = sorted(set(names) - self._known_roots)
+        new_names = sorted(set(itertools.filterfalse(is_derived_root, names)) - self._known_roots)
         self._known_roots.update(new_names)
         for start in range(0, len(new_names), ROOTS_PER_COMMIT):
             keys = [ROOT_PREFIX + name for name in new_names[start : start + ROOTS_PER_COMMIT]]
@@ -214,7 +243,8 @@ class Catalog:
 
     def list_blobs(self) -> set[str]:
         entry_blobs = ((entry.info.manifest_blob, entry.patterns_blob) for entry in self._entries.values())
-        return self._superseded_blobs.union(self.url_indexes.list_blobs(), *entry_blobs)
+        source_blobs = (origin.sources.values() for _, origin in self.list_derived_datasets())
+        return self._superseded_blobs.union(self.url_indexes.list_blobs(), *entry_blobs, *source_blobs)
 
     async def _migrate_entry(self, entry: _Entry) -> None:
         """Replace an entry of format 1 if its files' names have credentials. Existing queries keep their manifest."""
@@ -309,14 +339,19 @@ class Catalog:
         with self.url_indexes.open_table(previous.index_table_blob if previous else "") as table:
             known_files = {(file.replicas[0], file.tree): file for file in previous_files if file.index_digest in table}
             url_cache = UrlCache(known_files, functools.partial(self.url_indexes.add_index, table))
-            files = await scan.find_files(patterns, self._known_roots, allow_duplicates, url_cache)
+            files = await find_files_with_friends(
+                patterns,
+                lambda items: scan.find_files(
+                    items, self._known_roots, allow_duplicates or bool(items[0].friend), url_cache
+                ),
+            )
             if not allow_missing:
                 raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files, scan.list_roots()))
             async with self._get_lock(DATASET_PREFIX + name):
                 if expected is not None and self._entries.get(name) is not expected:
                     raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
                 owner = self._authorize_change(name, user)
-                table_blob = await self.url_indexes.store_table(table, files)
+                table_blob = await self.url_indexes.store_table(table, list_with_friends(files))
                 info = await self.add_dataset(
                     name, owner, files, message.metadata, patterns, allow_duplicates, commit, table_blob
                 )
@@ -335,6 +370,10 @@ class Catalog:
         self, request: RefreshDataset, user: str | None, scan: ClusterScan, commit: Commit
     ) -> Datasets:
         entry = self._get_entry(request.name)
+        if entry.info.origin is not None:
+            raise InvalidRequestError(
+                f"data set {request.name!r} was made by a query, so it has no patterns to refresh"
+            )
         message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
         patterns = await self._blobs.get(entry.patterns_blob)
         return await self._register_dataset(message, patterns, user, entry, scan, commit, request.allow_missing)

@@ -24,6 +24,7 @@ from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanSite
 from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
+from livehist.model.derived import is_derived_root
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.tasks import run_all, run_gil_bound
 from livehist.transport.interface import Network
@@ -42,6 +43,11 @@ class SiteLocation(NamedTuple):
 
     address: str
     root_names: Collection[str]
+
+    def omit_derived_roots(self, required_roots: Collection[str]) -> "SiteLocation":
+        """Patterns must not match derived files, which are deleted with their own data sets."""
+        roots = [root for root in self.root_names if root in required_roots or not is_derived_root(root)]
+        return SiteLocation(self.address, roots)
 
 
 class UrlCache(NamedTuple):
@@ -136,7 +142,9 @@ class ClusterScan:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + UNREACHABLE_TIMEOUT
         while True:
-            sites = sorted(self._get_sites().items())
+            sites = sorted(
+                (site, item and item.omit_derived_roots(required_roots)) for site, item in self._get_sites().items()
+            )
             self._site_by_root = {
                 root: site
                 for site, location in reversed(sites)

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, RegistrationError
 from livehist.file_service.patterns import is_absolute
@@ -54,8 +55,8 @@ def add_local_path(item: FilePattern) -> FilePattern:
         return item
     path = os.path.normpath(os.path.join(glob.escape(os.getcwd()), pattern))
     if pattern.startswith("../") and any(glob.iglob(path, recursive=True)):  # It cannot be a logical name.
-        return FilePattern(path, item.tree)
-    return FilePattern(item.pattern, item.tree, path)
+        return replace(item, pattern=path, local_path=None)
+    return replace(item, local_path=path)
 
 
 def has_suffix(source: object, suffixes: str | tuple[str, ...]) -> bool:

@@ -3,11 +3,9 @@
 from typing import NamedTuple
 
 from msgspec import Raw, Struct
-from msgspec.structs import replace
 
 from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.files import MANIFEST_FORMAT_VERSION, FileRecord, Manifest
-from livehist.model.urls import strip_credentials
 
 
 class LoadedManifest(NamedTuple):
@@ -20,13 +18,8 @@ class _EncodedManifest(Struct):
     format_version: int
 
 
-def _strip_replica_credentials(file: FileRecord) -> FileRecord:
-    replicas = tuple(map(strip_credentials, file.replicas))
-    return file if replicas == file.replicas else replace(file, replicas=replicas)
-
-
 def build_loaded_manifest(manifest: Manifest, content: Buffer) -> LoadedManifest:
-    public_files = list(map(_strip_replica_credentials, manifest.files))
+    public_files = list(map(FileRecord.remove_credentials, manifest.files))
     return LoadedManifest(manifest, content if public_files == manifest.files else encode(Manifest(public_files)))
 
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 from collections import Counter
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
@@ -57,6 +58,9 @@ def register_dataset(
     metadata: Annotated[
         list[str] | None, Option(help="KEY=VALUE for events.metadata. VALUE is a number, JSON or text. Repeatable.")
     ] = None,
+    friend: Annotated[
+        list[str] | None, Option(help="NAME=PATTERN of files with further branches for the same events. Repeatable.")
+    ] = None,
     allow_duplicates: Annotated[
         bool, Option("--allow-duplicates", help="Count a file that was copied under a second name twice.")
     ] = False,
@@ -65,6 +69,11 @@ def register_dataset(
     from livehist.catalog.file_lists import parse_dataset, parse_fileset
 
     overrides = dict(map(_parse_metadata_item, metadata or []))
+    friends: dict[str, list[str]] = {}
+    for friend_name, separator, pattern in (item.partition("=") for item in friend or []):
+        if not separator:
+            raise InvalidRequestError(f"--friend needs NAME=PATTERN, not {friend_name!r}")
+        friends.setdefault(friend_name, []).append(pattern)
     if patterns:
         specifications = {name: parse_dataset(name, patterns if len(patterns) > 1 else patterns[0], tree)}
     elif name.lower().endswith(".json"):
@@ -78,6 +87,7 @@ def register_dataset(
                 specification.patterns,
                 metadata=specification.metadata | overrides,
                 allow_duplicates=allow_duplicates,
+                friends=friends,
                 report_progress=report_progress,
             )
         print_line(f"Registered {summarize_dataset(info)}")
@@ -112,10 +122,17 @@ def verify_dataset(client: "Client", name: str) -> None:
 @dataset_app.command("delete")
 @pass_client
 def delete_datasets(client: "Client", names: list[str]) -> None:
-    """Remove data sets from the catalog. Their files and queries are kept."""
+    """Remove data sets from the catalog. Registered files are kept; those that a query wrote are deleted."""
     for name in names:
         client.delete_dataset(name)
         print_line(f"Deleted {name} from the catalog")
+
+
+@dataset_app.command("download")
+@pass_client
+def download_dataset(client: "Client", name: str, output_directory: Path) -> None:
+    """Copy the files of a data set that a query wrote to this machine."""
+    print_line(f"Downloaded {len(client.download_dataset(name, output_directory)):,} files to {output_directory}")
 
 
 @dataset_app.command("list")
@@ -141,6 +158,8 @@ def show_dataset(
     counts = Counter("URLs" if is_url(replica) else replica for file in files for replica in file.replicas)
     print_line(summarize_dataset(info), "bold")
     print_line(f"Registered by {info.owner} at {format_time(info.registered_at)}")
+    if (origin := info.origin) is not None:
+        print_line(f"Written by query {origin.query_id} ({origin.code}) from {', '.join(origin.sources)}")
     print_line(f"Metadata: {info.metadata}")
     print_line(f"Replicas: {', '.join(f'{count:,} in {root}' for root, count in sorted(counts.items()))}\n")
     rows = [

@@ -2,20 +2,27 @@
 
 import contextlib
 import difflib
+import functools
+import hashlib
 import os
 import secrets
 import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping
 from datetime import timedelta
+from pathlib import Path
 from types import ModuleType
 from typing import Any, Self
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from livehist.catalog.file_lists import add_local_path, check_metadata, parse_dataset
+from livehist.catalog.friends import parse_friend_patterns
+from livehist.catalog.selections import parse_entries, parse_friend_names
 from livehist.client.connection import LeaderConnection
+from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
 from livehist.client.settings import ClientSettings, resolve_settings
@@ -25,10 +32,13 @@ from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
 from livehist.model.chunks import PLAN_VERSION
 from livehist.model.codec import Buffer, encode
-from livehist.model.files import DatasetInfo, FilePattern, FileRecord
+from livehist.model.derived_values import SelectedEntries
+from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Origin
 from livehist.model.html import format_properties, format_table
 from livehist.model.message import Done, Message
+from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
+from livehist.model.view import EventRange
 from livehist.transport.interface import Response
 
 DEFAULT_RECONNECT_TIMEOUT = 300.0
@@ -73,6 +83,12 @@ def _build_options(options: Mapping[str, Any]) -> QueryOptions:
         raise InvalidRequestError(f"invalid query option: {error}") from None
 
 
+def _get_origin(info: DatasetInfo) -> Origin:
+    if info.origin is None:
+        raise InvalidRequestError(f"data set {info.name!r} was registered, not written by a query")
+    return info.origin
+
+
 def _select_inline_artifacts(artifacts: Mapping[str, bytes]) -> dict[str, bytes]:
     selected, byte_count = {}, 0
     for digest, content in sorted(artifacts.items(), key=lambda item: len(item[1])):
@@ -103,17 +119,20 @@ class Client:
         *,
         metadata: Mapping[str, Any] | None = None,
         allow_duplicates: bool = False,
+        friends: Mapping[str, Any] | None = None,
         report_progress: ReportProgress | None = None,
     ) -> DatasetInfo:
         """Scan the storage roots and store the matching files as data set `name`, replacing any of that name.
 
         `patterns` is a glob, path or URL; a list of them; {path: tree}; the path of a text file list; or a coffea
         fileset or the path of its JSON file. `report_progress` receives (replicas scanned, total replicas).
+        `friends` is {name: patterns} of files that have further branches for the same events.
         """
         specification = parse_dataset(name, patterns, tree)
         metadata = check_metadata(name, specification.metadata) | check_metadata(name, metadata)
         request = messages.RegisterDataset(name, metadata, bool(allow_duplicates))
-        response = self._run_scan(request, [_encode_patterns(specification.patterns)], report_progress)
+        payload = _encode_patterns([*specification.patterns, *parse_friend_patterns(friends or {}, tree)])
+        response = self._run_scan(request, [payload], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
 
     def refresh_dataset(
@@ -132,7 +151,10 @@ class Client:
         return response.get_message(messages.Verification).problems
 
     def delete_dataset(self, name: str) -> None:
-        """Remove `name` from the catalog. Its files, and the queries that were submitted with it, are not affected."""
+        """Remove `name` from the catalog. Queries that were submitted with it are not affected.
+
+        Registered files are kept. Files that a query wrote are deleted once no other query can read them.
+        """
         self._connection.call(messages.DeleteDataset(check_string("name", name)))
 
     def check_files(self, patterns: Any, tree: str = "Events") -> messages.CheckedFiles:
@@ -151,6 +173,38 @@ class Client:
         """Return the files of data set `name`, with their replicas, in sequential order."""
         return list(self._plans.get_manifest(self.get_dataset(name).manifest_blob).files)
 
+    def download_dataset(self, name: str, output_directory: str | os.PathLike[str]) -> list[Path]:
+        """Copy the files that a query wrote for the data set `name`. Return their paths, in sequential order."""
+        _get_origin(info := self.get_dataset(name))
+        files = self._plans.get_manifest(info.manifest_blob).files
+        return download_files(self._connection, files, output_directory)
+
+    def list_source_ranges(self, name: str) -> list[EventRange]:
+        """Return the coverage of the derived data set `name`: the events that its rows were computed from."""
+        origin = _get_origin(info := self.get_dataset(name))
+        sources = [replace(info, name=source, manifest_blob=blob) for source, blob in origin.sources.items()]
+        plan = self._plans.load_plan(PlanKey.from_query(sources, msgspec.convert(origin.options, QueryOptions)))
+        return [EventRange(*fields) for fields in plan.list_ranges(plan.all_chunks)]
+
+    def read_events(self, entries: Iterable[Any], columns: str | Iterable[str] | None = None) -> Any:
+        """Return an awkward array with `columns`, by default all, of the events in `entries`, in sequential order.
+
+        `entries` is an `EventRange`, several of them, or the `EntryList` output of a view.
+        """
+        from livehist.client.event_reads import read_columns
+
+        selected = SelectedEntries(parse_entries(entries))
+        if not selected:
+            raise InvalidRequestError("entries has no events")
+        names = None if columns is None else [columns] if isinstance(columns, str) else list(columns)
+        datasets = {item.dataset for item in selected.selections}
+        query = self.submit(functools.partial(read_columns, names), datasets, name="read_events", entries=selected)
+        try:
+            return query.result().outputs.value
+        finally:
+            query.cancel()
+            query.delete()
+
     def submit(
         self,
         analysis: Any,
@@ -160,11 +214,14 @@ class Client:
         files: Iterable[str | os.PathLike[str]] = (),
         modules: Iterable[str | ModuleType] = (),
         environment: Mapping[str, str | None] | None = None,
+        friends: str | Iterable[str] = (),
+        entries: Iterable[Any] | None = None,
         **options: Any,
     ) -> Query:
         """Start `analysis(events)` on every chunk of `datasets`: one name, several, or {name: metadata}.
 
         `files`, `modules` and the variables in `environment` are shipped with the code.
+        `friends` names `Friend` outputs of earlier queries. `entries` restricts the query as in `read_events`.
         `options` are the fields of `QueryOptions`.
         """
         # Imported here because clients that only inspect the cluster should start quickly.
@@ -177,7 +234,11 @@ class Client:
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
         request.source = describe_source(analysis, code)
+        request.friends = parse_friend_names(friends)
         attached = _select_inline_artifacts(artifacts)
+        if entries is not None:
+            request.entries_digest = hashlib.sha256(content := encode(parse_entries(entries))).hexdigest()
+            attached[request.entries_digest] = content
         while True:
             response = self._connection.call(request, [encode(attached)])
             missing = response.message.digests if isinstance(response.message, messages.MissingArtifacts) else []

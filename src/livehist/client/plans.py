@@ -25,10 +25,10 @@ class PlanCache:
         manifests = LRUCache[object, Manifest](MAX_CACHED_FILES, lambda item: len(item.files) + ENTRY_OVERHEAD)
         plans = LRUCache[object, ChunkPlan](MAX_CACHED_CHUNKS, lambda item: len(item.all_chunks) + ENTRY_OVERHEAD)
         self.get_manifest = cached(manifests, condition=threading.Condition())(self._fetch_manifest)
-        self._get_cached_plan = cached(plans, condition=threading.Condition())(self._build_plan)
+        self.load_plan = cached(plans, condition=threading.Condition())(self._build_plan)
 
     def get_plan(self, info: QueryInfo) -> ChunkPlan:
-        return self._get_cached_plan(PlanKey.from_query(info.datasets, info.options))
+        return self.load_plan(PlanKey.from_query(info.datasets, info.options))
 
     def _fetch_manifest(self, blob: str) -> Manifest:
         return decode(self._connection.call(GetManifest(blob)).payload, Manifest)

@@ -1,13 +1,16 @@
 """The handle of a submitted query."""
 
 import math
+import os
 import threading
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from livehist.client.connection import LeaderConnection, run_in_thread
+from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
 from livehist.errors import IncompleteResultError, InvalidRequestError, QueryCancelledError, QueryFailedError
 from livehist.model.chunks import ChunkPlan
@@ -25,6 +28,9 @@ from livehist.model.client_messages import (
     UnreadableChunks,
     ViewHeader,
 )
+from livehist.model.codec import decode
+from livehist.model.derived_messages import ListQueryFiles
+from livehist.model.files import FileRecord
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.model.view import MissingRange, View, list_missing_ranges
 from livehist.transport.interface import Response
@@ -160,6 +166,11 @@ class Query:
         """Return the ranges for which the running query waits, because none of their replicas can be read."""
         message = self._connection.call(GetUnreadableChunks(self.id)).get_message(UnreadableChunks)
         return list_missing_ranges(self._load_plan().result(), message.chunks_by_reason)
+
+    def download_files(self, dataset: str, output_directory: str | os.PathLike[str]) -> list[Path]:
+        """Like `Client.download_dataset`, for the files that a query that is not complete has saved for `dataset`."""
+        listing = self._connection.call(ListQueryFiles(self.id, check_string("dataset", dataset))).payload
+        return download_files(self._connection, decode(listing, list[FileRecord]), output_directory)
 
     def stop(self) -> QueryInfo:
         """End the query, and keep what is saved as its result."""

@@ -14,15 +14,23 @@ from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, Sub
 from livehist.deploy.metadata_store import open_metadata_store
 from livehist.environment.profile import get_profile
 from livehist.events.column_cache import ColumnCache
+from livehist.file_service.derived_service import DerivedService
+from livehist.file_service.derived_store import DirectoryStore
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
+from livehist.model.derived_messages import CombineParts
+from livehist.model.files import FileRecord, StorageRoot
 from livehist.storage.blobs.directory import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.transport.interface import Handler, Network
+from livehist.worker.derived.combination import combine_parts
+from livehist.worker.derived.packet_files import DerivedStorage
+from livehist.worker.derived.replication import Replicator
 from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.executors.pool import ExecutorPool
+from livehist.worker.root_directory import RootDirectory
 from livehist.worker.server import WorkerServer
 
 
@@ -67,6 +75,7 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
 
 
 def _assemble_submaster(config: SubmasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+    store = _open_derived_store(config)
     server = SubmasterServer(
         site=config.site,
         address=config.address,
@@ -74,7 +83,7 @@ def _assemble_submaster(config: SubmasterConfig, network: Network, resources: As
         profile=get_profile(),
         network=network,
         batch_log=DirectoryBlobStore(Path(config.state_directory) / "batches"),
-        file_service=_create_file_service(config, resources),
+        file_service=DerivedService(_create_file_service(config, store.root, resources), store, network),
     )
     return Assembly(server, [server.run])
 
@@ -85,13 +94,17 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     cache_directory = Path(config.state_directory) / "columns"
     column_cache = ColumnCache(slot_count, cache_directory, config.column_cache_bytes)
     resources.callback(column_cache.close)
+    store = _open_derived_store(config)
+    root_directory = RootDirectory(network, lambda: server.get_parent_address())
 
     def create_executors(fetch_artifacts: FetchArtifacts) -> ExecutorPool:
         pool = ExecutorPool(
             fetch_artifacts,
             node_name=config.name,
             slot_count=slot_count,
-            storage_roots=config.storage_roots,
+            storage_roots=[*config.storage_roots, store.root],
+            derived_storage=DerivedStorage(store, Replicator(config.address, network, root_directory).replicate_file),
+            root_directory=root_directory,
             network=network,
             scratch_directory=Path(config.state_directory) / "scratch",
             hidden_paths=[*_list_hidden_paths(config), *list_credential_paths(), str(cache_directory)],
@@ -107,9 +120,12 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         pools.append(pool)
         return pool
 
-    file_service = _create_file_service(config, resources, column_cache)
+    async def combine(request: CombineParts) -> FileRecord:
+        return await combine_parts(pool, request)
+
+    file_service = _create_file_service(config, store.root, resources, column_cache)
     await file_service.start()
-    server = WorkerServer(
+    server: WorkerServer = WorkerServer(
         name=config.name,
         site=config.site,
         address=config.address,
@@ -117,7 +133,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         slot_count=slot_count,
         profile=get_profile(),
         network=network,
-        file_service=file_service,
+        file_service=DerivedService(file_service, store, network, combine),
         create_executors=create_executors,
     )
     (pool,) = pools
@@ -137,12 +153,19 @@ def _select_url_policy(config: SiteNodeConfig) -> UrlPolicy:
     return UrlPolicy.REQUIRE_ISOLATION if isinstance(config, WorkerConfig) else UrlPolicy.REFUSE
 
 
+def _open_derived_store(config: SiteNodeConfig) -> DirectoryStore:
+    return DirectoryStore(config.name, Path(config.derived_directory or Path(config.state_directory, "derived")))
+
+
 def _create_file_service(
-    config: SiteNodeConfig, resources: AsyncExitStack, column_cache: ColumnCache | None = None
+    config: SiteNodeConfig,
+    derived_root: StorageRoot,
+    resources: AsyncExitStack,
+    column_cache: ColumnCache | None = None,
 ) -> FileService:
     hidden_paths = [*_list_hidden_paths(config), config.state_directory]
     file_service = FileService(
-        config.storage_roots,
+        [*config.storage_roots, derived_root],
         config.scan_process_count or _count_cores(),
         hidden_paths,
         _select_url_policy(config),

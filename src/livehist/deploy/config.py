@@ -129,6 +129,7 @@ class MasterConfig(NodeConfig, kw_only=True, tag="master"):
 class SiteNodeConfig(NodeConfig, kw_only=True):
     storage_roots: list[StorageRoot] = msgspec.field(default_factory=list)
     scan_process_count: PositiveInt | None = None
+    derived_directory: str | None = None
     hidden_paths: list[str] = msgspec.field(default_factory=list)
 
     def __post_init__(self) -> None:
@@ -138,6 +139,7 @@ class SiteNodeConfig(NodeConfig, kw_only=True):
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)
         self.hidden_paths = list(map(resolve, self.hidden_paths))
+        self.derived_directory = self.derived_directory and resolve(self.derived_directory)
         self.storage_roots = [
             replace(
                 root,

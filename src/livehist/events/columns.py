@@ -42,7 +42,7 @@ class ChunkColumns:
         self.file = file
         self.start = prediction.start
         self.stop = prediction.stop
-        self.schema = index.get_schema()
+        self.schema = self.file_schema = index.get_schema()
         self.schema_key: Hashable = index.schema_key
         self.branch_names = self.schema.names
         self.read_error: ReadError | None = None

@@ -15,7 +15,7 @@ from livehist.events.formats.interface import ReadRanges, SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
-from livehist.events.sources import FileSource, join_location
+from livehist.events.sources import BuildIndex, FileSource, join_location
 from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import has_wildcards, is_http_url, is_xrootd_url, split_parameters, strip_credentials
 
@@ -96,19 +96,29 @@ def expand_url(url: str) -> list[str]:
 
 
 def describe_file(
-    location: str, name: str, tree: str, index_directory: str | None, *, refresh: bool = False
+    location: str,
+    name: str,
+    tree: str,
+    index_directory: str | None,
+    *,
+    refresh: bool = False,
+    indexer: BuildIndex | None = None,
 ) -> FileRecord:
-    """Identify the file at `location` and store its basket index. With `refresh`, ignore the index already stored."""
+    """Identify the file at `location` and store its basket index. With `refresh`, ignore the index already stored.
+
+    `indexer` supplies the index, so that the file is not parsed.
+    """
 
     def index_file(read_ranges: ReadRanges, size: int, fingerprint: bytes) -> FileIndex:
         return build_index(SourceFile(read_ranges, size, strip_credentials(location)), tree, fingerprint)
 
-    source = FileSource(location, tree, index_directory, refresh=refresh, build_index=index_file)
+    indexer = indexer or index_file
+    source = FileSource(location, tree, index_directory, refresh=refresh, build_index=indexer)
     with contextlib.closing(source):
         identity, size = source.identity, source.handle.size
         index = decode_record(identity.index, FileIndex)
         if index is None:
-            index = index_file(source.read_ranges, size, identity.fingerprint)
+            index = indexer(source.read_ranges, size, identity.fingerprint)
             source.write_index(index)
     return FileRecord(
         name=name,

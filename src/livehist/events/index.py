@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 import xxhash
 import zstandard
+from numpy.typing import NDArray
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
@@ -74,6 +75,10 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
         boundaries = self.cluster_boundaries
         end = bisect.bisect_left(boundaries, stop, hi=len(boundaries) - 1)
         return boundaries[bisect.bisect_right(boundaries, start) - 1], boundaries[end]
+
+    def list_block_stops(self, stream: Stream) -> NDArray[np.int64]:
+        first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
+        return np.frombuffer(self.block_table, _INTEGER)[2::3][first_row:stop_row]
 
     def find_metadata_runs(self) -> list[BlockRun]:
         if (stream := self.metadata_stream) is None:

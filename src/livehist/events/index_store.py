@@ -70,6 +70,11 @@ class IndexStore:
                 stored = decode_record(file.read(), StoredIndex)
         return stored
 
+    def delete(self) -> None:
+        if self._path is not None:
+            with contextlib.suppress(OSError):
+                os.unlink(self._path)
+
     def save(self, stored: StoredIndex) -> None:
         if self._path is not None and _unstored_indexes.get(self._key) is None:
             try:

@@ -10,6 +10,7 @@ import numpy as np
 from livehist.errors import InvalidRequestError
 from livehist.events.baskets import compute_offsets
 from livehist.events.columns import ChunkColumns
+from livehist.events.composed_columns import ComposedColumns, OpenFriend
 from livehist.events.fetcher import MAX_PREDICTED_BYTES, RunFetcher, get_direct_source, list_file_ranges
 from livehist.events.file_cache import FileCache, get_file_key
 from livehist.events.index import FileIndex
@@ -43,8 +44,13 @@ class EventReader:
     def predict_names(self) -> frozenset[str]:
         return frozenset().union(*self._usage_history)
 
-    def open_chunk(self, source: Source, file: FileRecord, start: int, stop: int) -> ChunkColumns:
-        """Return the columns of entries [start, stop). `source` must stay open while they are read."""
+    def open_chunk(
+        self, source: Source, file: FileRecord, start: int, stop: int, open_friend: OpenFriend | None = None
+    ) -> ChunkColumns:
+        """Return the columns of entries [start, stop). `source` must stay open while they are read.
+
+        The friends and the selected entries of `file` apply only with `open_friend`.
+        """
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
         readahead = self._readaheads.pop((get_file_key(file), start, stop), None) if is_local(source) else None
@@ -55,6 +61,8 @@ class EventReader:
         fetcher.read_seconds += time.perf_counter() - start_time
         used_names: set[str] = set()
         self._usage_history.append(used_names)
+        if open_friend is not None and (file.friends or file.entries):
+            return ComposedColumns(file, prediction, index, fetcher, self._cache, used_names, open_friend)
         return ChunkColumns(file, prediction, index, fetcher, self._cache, used_names)
 
     def prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> None:

@@ -102,6 +102,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class Schema:
     def __init__(self, branches: list[Branch]) -> None:
+        self.branches = branches
         self.names = [branch.name for branch in branches if branch.is_listed]
         self._branches = {branch.path: branch for branch in branches} | {branch.name: branch for branch in branches}
 

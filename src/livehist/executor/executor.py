@@ -14,10 +14,11 @@ from typing import Any
 import msgspec
 from pyroaring import BitMap
 
-from livehist.errors import OutputError, ReadError
+from livehist.errors import LivehistError, OutputError, ReadError
 from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReader
 from livehist.events.sources import is_local
 from livehist.executor import failures
+from livehist.executor.derived_outputs import DerivedOutputs
 from livehist.executor.environment import EnvironmentGuard, QueryEnvironment
 from livehist.executor.global_generators import compute_seed
 from livehist.executor.loader import AnalysisLoader
@@ -38,6 +39,7 @@ from livehist.executor.sources import PacketSources, ReadChannel
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer, decode
+from livehist.model.derived import Encoding, Target
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.chunk_moments import MomentBuilder
@@ -55,11 +57,11 @@ class _PacketSum:
     def __init__(self) -> None:
         self.coverage, self._accumulator, self._moments = BitMap(), OutputAccumulator(), OutputAccumulator()
 
-    def add_chunk(self, chunk: Chunk, value: Any) -> None:
+    def add_chunk(self, chunk: Chunk, value: Any, event_count: int) -> None:
         self._accumulator.add_user(value, chunk.rank)
         self.coverage.add(chunk.index)
-        if chunk.has_moments and (moments := MomentBuilder(chunk.stop - chunk.start).build_moments(value)) is not None:
-            with contextlib.suppress(OutputError):  # As in `Partial.merge_moments`.
+        if chunk.has_moments and (moments := MomentBuilder(event_count or 1).build_moments(value)) is not None:
+            with contextlib.suppress(OutputError):  # As in `Partial.merge_contents`.
                 self._moments.add_user(moments, chunk.rank)
 
     def encode(self, part_index: int) -> list[Buffer]:
@@ -158,13 +160,15 @@ class Executor:
 
     def _run_chunk(self, packet: RunPacket, position: int, partial: _PacketSum, usage: Usage) -> ChunkFailure | None:
         chunk = packet.chunks[position]
+        if packet.job.combination is not None:
+            return self._combine_parts(chunk, packet.job.combination, partial)
         try:
             columns = self._open_chunk(packet, position)
         except ReadError as error:
             return failures.build_read_failure(chunk, error)
         failure = None
         try:
-            self._analyze_chunk(packet.job, chunk, columns, partial, usage)
+            self._analyze_chunk(packet, position, columns, partial, usage)
         except MemoryError:
             os._exit(MEMORY_ERROR_EXIT_CODE)  # A merge may have been interrupted.
         except BaseException as error:
@@ -173,13 +177,25 @@ class Executor:
         usage.read_seconds += columns.read_seconds
         return failure if columns.read_error is None else failures.build_read_failure(chunk, columns.read_error)
 
+    def _combine_parts(
+        self, chunk: Chunk, combination: tuple[Target, Encoding], partial: _PacketSum
+    ) -> ChunkFailure | None:
+        try:
+            open_part = self._sources.select_chunk(0).open_friend
+            DerivedOutputs(self._read_channel, 0, chunk).combine_parts(*combination, open_part)
+        except LivehistError as error:
+            return failures.build_read_failure(chunk, error)
+        partial.coverage.add(chunk.index)
+        return None
+
     def _open_chunk(self, packet: RunPacket, position: int) -> ChunkColumns:
         if position >= self._prefetched_position:
             self._sources.close_other_files(position)
             if self._chunk_seconds < math.inf:  # The reader can predict the columns.
                 self._prefetch_batch(packet, position)
         chunk = packet.chunks[position]
-        return self._reader.open_chunk(self._sources.select_source(position), chunk.file, chunk.start, chunk.stop)
+        source, open_friend = self._sources.select_source(position), self._sources.select_chunk(position).open_friend
+        return self._reader.open_chunk(source, chunk.file, chunk.start, chunk.stop, open_friend)
 
     def _prefetch_batch(self, packet: RunPacket, position: int) -> None:
         """Prefetch the chunk after `position`, and further local ones if chunks are short."""
@@ -194,8 +210,15 @@ class Executor:
             if time.monotonic() + count * self._chunk_seconds > deadline:
                 return
 
-    def _analyze_chunk(self, job: Job, chunk: Chunk, columns: ChunkColumns, partial: _PacketSum, usage: Usage) -> None:
+    def _analyze_chunk(
+        self, packet: RunPacket, position: int, columns: ChunkColumns, partial: _PacketSum, usage: Usage
+    ) -> None:
+        job, chunk = packet.job, packet.chunks[position]
+        output_directory = job.options.output_directory
+
         def reset_state() -> None:
+            if output_directory is not None:
+                self._working_directory.clear_subdirectory(output_directory)
             with self._environment_guard.check_reads():
                 self._loader.reset_state(compute_seed(chunk))
 
@@ -209,9 +232,13 @@ class Executor:
         value = self._state_guard.run_analysis(run_chunk, reset_state)
         if columns.read_error is not None:
             return
+        derived_outputs = DerivedOutputs(self._read_channel, position, chunk)
+        value = derived_outputs.store_outputs(value, columns)
+        if output_directory is not None:
+            derived_outputs.store_directory(self._working_directory.path / output_directory, output_directory)
         self._working_directory.check_files()
         merge_start = time.monotonic()
-        partial.add_chunk(chunk, value)
+        partial.add_chunk(chunk, value, columns.stop - columns.start)
         usage.merge_seconds += time.monotonic() - merge_start
 
     def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:

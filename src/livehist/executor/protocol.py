@@ -4,8 +4,11 @@ import ctypes
 
 from msgspec import Struct
 
+from livehist.errors import ReadError
+from livehist.events.index import FileIndex
 from livehist.events.runs import RunRequest
 from livehist.model.chunks import Chunk
+from livehist.model.derived import Encoding, Target
 from livehist.model.queries import ChunkFailure, Job, Usage
 
 MEMORY_ERROR_EXIT_CODE = 112
@@ -109,6 +112,12 @@ class RunPacket(Struct, frozen=True, array_like=True, tag=True):
     locations: list[FileLocation | None]
     part_index: int = 0  # If the only chunk has the entry range of one part of a split chunk.
 
+    def get_chunk(self, position: int) -> Chunk:
+        """`position` may come from an executor."""
+        if not 0 <= position < len(self.chunks):
+            raise ReadError(f"the packet has no chunk at position {position}")
+        return self.chunks[position]
+
 
 class PacketReport(Struct, frozen=True, array_like=True):
     """The reply to `RunPacket`. Its payload is the encoded partial, if any chunk succeeded."""
@@ -118,12 +127,41 @@ class PacketReport(Struct, frozen=True, array_like=True):
     column_names: frozenset[str] = frozenset()  # The branches that the last few chunks have read.
 
 
-class ReadRemote(Struct, frozen=True, array_like=True):
-    """From an executor: read `ranges`, `runs`, or else the basket index, for the packet's chunk at `position`."""
+class ReadRemote(Struct, frozen=True, array_like=True, tag=True):
+    """From an executor: read `ranges`, `runs`, or else the basket index, for the packet's chunk at `position`.
+
+    With `friend_index`, the file is that of an item of the chunk's `FileRecord.friends`.
+    """
 
     position: int
     ranges: list[tuple[int, int]] | None = None
     runs: RunRequest | None = None
+    friend_index: int | None = None
+
+
+class AppendBlock(Struct, frozen=True, array_like=True, tag=True):
+    """From an executor: the next bytes of a derived file."""
+
+    block: memoryview
+
+
+class DeclareTarget(Struct, frozen=True, array_like=True, tag=True):
+    """From an executor: the packet's chunk at `position` contributes to `target`, if only with no rows."""
+
+    position: int
+    target: Target
+
+
+class SealFile(DeclareTarget, frozen=True):
+    """The appended blocks are one file of `target`. A file of rows has `encoding` and `index`."""
+
+    label: str
+    encoding: Encoding | None = None
+    index: FileIndex | None = None
+
+
+WriteRequest = AppendBlock | DeclareTarget | SealFile
+FileRequest = ReadRemote | WriteRequest
 
 
 class ReadReply(Struct, frozen=True, array_like=True):

@@ -4,12 +4,15 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, suppress
 
+from msgspec.structs import replace
+
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.runs import MAX_RANGE_COUNT, MAX_REQUEST_BYTES, RunRequest, split_content
 from livehist.events.sources import FileSource, ReadCachedRuns, Source
 from livehist.executor.protocol import (
     FileLocation,
+    FileRequest,
     ReadRemote,
     ReadReply,
     RunPacket,
@@ -62,7 +65,7 @@ class ReadChannel:
         self._channel = channel
         self._lock = threading.Lock()
 
-    def call_daemon(self, request: ReadRemote) -> list[Buffer]:
+    def call_daemon(self, request: FileRequest) -> list[Buffer]:
         with self._lock:
             try:
                 self._channel.send(request)
@@ -76,13 +79,19 @@ class ReadChannel:
 
 
 class DaemonSource:
-    """The file of the packet's chunk at `position`, which the daemon reads."""
+    """The file of the packet's chunk at `position`, or of its friend at `friend_index`, which the daemon reads."""
 
-    def __init__(self, channel: ReadChannel, tracker: _ReadTracker) -> None:
-        self.position = 0
+    def __init__(
+        self, channel: ReadChannel, tracker: _ReadTracker, position: int = 0, friend_index: int | None = None
+    ) -> None:
+        self.position = position
+        self._friend_index = friend_index
         self.tracker = tracker
         self.read_cached_runs: ReadCachedRuns | None = self._read_runs
         self._channel = channel
+
+    def open_friend(self, friend_index: int) -> "DaemonSource":
+        return DaemonSource(self._channel, self.tracker, self.position, friend_index)
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         parts = [self._call_daemon(ReadRemote(self.position, ranges=group))[0] for group in _split_ranges(ranges)]
@@ -99,7 +108,7 @@ class DaemonSource:
 
     def _call_daemon(self, request: ReadRemote) -> list[Buffer]:
         with self.tracker:
-            return self._channel.call_daemon(request)
+            return self._channel.call_daemon(replace(request, friend_index=self._friend_index))
 
 
 class _TrackedFileSource(FileSource):
@@ -134,13 +143,18 @@ class PacketSources:
         }
         self._selected_source: DaemonSource | None = None
 
-    def select_source(self, position: int) -> Source:
-        """Return the source of the chunk at `position`, which is at fault if a read of its file hangs from now on."""
-        file = self._packet.chunks[position].file
+    def select_chunk(self, position: int) -> DaemonSource:
+        """From now on, the chunk at `position` is at fault if a read of its file or of its friends hangs."""
         with self._lock:
-            self._selected_source = self._daemon_sources[file]
+            self._selected_source = self._daemon_sources[self._packet.chunks[position].file]
             self._selected_source.position = position
             self._publish_position()
+            return self._selected_source
+
+    def select_source(self, position: int) -> Source:
+        """Select the chunk at `position`, and return the source of its file."""
+        file = self._packet.chunks[position].file
+        self.select_chunk(position)
         if (source := self._sources.get(file)) is None:
             source = self._open_source(self._packet.chunks[position], self._packet.locations[position])
             self._sources[file] = source

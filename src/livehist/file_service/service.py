@@ -30,6 +30,7 @@ from livehist.model.catalog_messages import (
     ReadRuns,
 )
 from livehist.model.codec import Buffer, decode, encode
+from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
 from livehist.tasks import run_all
@@ -62,7 +63,7 @@ class FileService:
         self._read_queues = {name: ReadQueue() for name in self._roots}
 
     async def start(self) -> None:
-        if self._roots:
+        if not all(map(is_derived_root, self._roots)):
             await self._scanners.start()
 
     async def handle_request(self, request: Request) -> Reply:

@@ -2,6 +2,7 @@
 
 import asyncio
 import atexit
+import contextlib
 import functools
 import itertools
 import os
@@ -18,20 +19,34 @@ from typing import Any, TypeVar
 import psutil
 from pyroaring import BitMap
 
+from livehist.catalog.derived import build_product_files, group_products
 from livehist.catalog.file_lists import DatasetSpec, check_metadata
+from livehist.catalog.selections import attach_friends, parse_entries, parse_friend_names, select_entries
 from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
 from livehist.executor.environment import Variables, attach_environment
 from livehist.executor.protocol import FileLocation, RunPacket
+from livehist.file_service.derived_store import DirectoryStore
+from livehist.local.derived import (
+    DEFAULT_DERIVED_DIRECTORY,
+    attach_existing_friends,
+    export_dataset,
+    load_friend,
+    locate_dataset,
+)
 from livehist.local.files import Patterns, describe_datasets, locate_file, parse_paths
 from livehist.local.splits import assign_splits
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, Chunk, ChunkPlan
-from livehist.model.files import is_url
+from livehist.model.derived import DerivedPart, PartsByTarget, Target
+from livehist.model.derived_messages import CombineParts
+from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import FailureKind, Job, QueryInfo, QueryOptions, Status, Usage
 from livehist.model.view import Split, View
 from livehist.outputs.encoding import Splits
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
+from livehist.worker.derived.combination import combine_parts
+from livehist.worker.derived.packet_files import DerivedStorage
 from livehist.worker.executors.interface import PacketResult
 from livehist.worker.executors.pool import ExecutorPool
 
@@ -51,11 +66,13 @@ class _LocalPool:
         self.artifacts_by_run: dict[int, Mapping[str, bytes]] = {}
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, name="livehist-local", daemon=True).start()
+        self._store = DirectoryStore(LOCAL_NAME, Path(self._directory.name, "derived"))
         self._pool = ExecutorPool(
             self._fetch_artifacts,
             node_name=LOCAL_NAME,
             slot_count=1,
-            storage_roots=[],
+            storage_roots=[self._store.root],
+            derived_storage=DerivedStorage(self._store),
             network=None,
             scratch_directory=self._directory.name,
             hidden_paths=[],
@@ -72,8 +89,23 @@ class _LocalPool:
     def set_splits(self, job_id: str, splits: Splits) -> None:
         self._loop.call_soon_threadsafe(self._pool.set_splits, job_id, splits)
 
-    def end_job(self, job_id: str) -> None:
-        self._loop.call_soon_threadsafe(self._pool.end_jobs, [job_id])
+    def export_datasets(self, job: Job, parts_by_target: PartsByTarget, derived_directory: Path) -> None:
+        lock = asyncio.Lock()  # The pool has one slot.
+
+        async def combine(target: Target, parts: list[DerivedPart]) -> FileRecord | None:
+            async with lock:
+                with contextlib.suppress(UnavailableError):
+                    return await combine_parts(self._pool, CombineParts(job, target, parts))
+            return None
+
+        for name, product in group_products(parts_by_target, LOCAL_NAME).items():
+            files = self._run_coroutine(build_product_files(product, combine))
+            export_dataset(files, self._store.root, locate_dataset(derived_directory, name))
+
+    def end_job(self, job: Job) -> None:
+        self._loop.call_soon_threadsafe(self._pool.end_jobs, [job.id])
+        if names := self._run_coroutine(self._store.list_files(job.query_id)):
+            self._run_coroutine(self._store.delete_files(names))
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
@@ -162,6 +194,10 @@ def run_local(
     chunk_timeout: float = QueryOptions().chunk_timeout,
     allow_duplicates: bool = False,
     splits: Iterable[Split] = (),
+    friends: str | Iterable[str] | Mapping[str, Patterns] = (),
+    entries: Iterable[Any] | None = None,
+    output_directory: str | None = None,
+    derived_directory: PathArgument = DEFAULT_DERIVED_DIRECTORY,
 ) -> View:
     """Run `analysis` on every chunk in sequential order, in one executor process, and return the final view.
 
@@ -169,6 +205,8 @@ def run_local(
     `metadata` is {data set: dict}, or one dict for all data sets. `splits` takes the `View.splits` of the result to
     reproduce. The other arguments are those of `Client.submit` and `Client.register_dataset`, and the errors are
     theirs and those of `Query.result`.
+
+    Each derived data set becomes a subdirectory of `derived_directory`, where `friends` are also looked up by name.
     """
     submitted_at = time.time()
     event_limit = None if max_events is None else int(max_events)
@@ -178,6 +216,7 @@ def run_local(
         fraction and float(fraction),
         chunk_timeout=chunk_timeout,
         sample=sample and float(sample),
+        output_directory=output_directory,
         plan_version=PLAN_VERSION,
     )
     code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
@@ -186,16 +225,28 @@ def run_local(
         pool = _get_local_pool(os.getpid())
     datasets = parse_paths(paths, tree)
     files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
-    plan = ChunkPlan(files_by_dataset, options.chunk_size, options.max_events, options.fraction, options.sample)
-    job = Job(uuid.uuid4().hex, LOCAL_NAME, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
+    derived_path = Path(derived_directory).expanduser().absolute()
+    if isinstance(friends, Mapping):
+        files_by_dataset = attach_existing_friends(files_by_dataset, friends, tree, location, pool.index_directory)
+    if entries is not None:
+        files_by_dataset = select_entries(files_by_dataset, parse_entries(entries))
+    if not isinstance(friends, Mapping) and (names := parse_friend_names(friends)):
+        for dataset, dataset_files in files_by_dataset.items():
+            computed_friends = [load_friend(name, dataset, LOCAL_NAME, derived_path) for name in names]
+            files_by_dataset[dataset] = attach_friends(dataset_files, computed_friends, options)
+    plan = options.build_plan(files_by_dataset)
+    job_id = uuid.uuid4().hex
+    job = Job(job_id, job_id, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
     run = _LocalRun(pool, job, plan, location)
     pool.set_splits(job.id, assign_splits(plan, splits))
     pool.artifacts_by_run[id(run)] = artifacts
     try:
         run.process_chunks()
+        if not run.missing_chunks_by_reason:
+            pool.export_datasets(job, run.partial.derived, derived_path)
     finally:
         del pool.artifacts_by_run[id(run)]
-        pool.end_job(job.id)
+        pool.end_job(job)
     info = QueryInfo(
         id=LOCAL_NAME,
         user=LOCAL_NAME,

@@ -6,8 +6,10 @@ import time
 from msgspec.structs import replace
 
 from livehist.catalog import catalog
+from livehist.catalog.derived import group_products
 from livehist.environment.profile import check_client_profile
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
+from livehist.master.derived.stores import SiteStores
 from livehist.master.machine import MasterMachine
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import StoredQuery
@@ -16,7 +18,9 @@ from livehist.master.queries.views import ViewPublisher
 from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
 from livehist.model import client_messages as messages
-from livehist.model.codec import Buffer, decode
+from livehist.model.codec import Buffer, decode, encode
+from livehist.model.derived import is_derived_root
+from livehist.model.derived_messages import DownloadBlock, ListQueryFiles
 from livehist.model.message import Message
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.storage.metadata.request_log import Commit, RequestLog
@@ -37,6 +41,7 @@ class ClientService:
         table: QueryTable,
         runner: QueryRunner,
         machine: MasterMachine,
+        stores: SiteStores,
     ) -> None:
         self._settings = settings
         self._term = term
@@ -46,6 +51,7 @@ class ClientService:
         self._table = table
         self._runner = runner
         self._machine = machine
+        self._stores = stores
         self._views = ViewPublisher()
 
     async def handle_request(self, request: Request, user: str) -> Reply:
@@ -78,6 +84,10 @@ class ClientService:
                     else {}
                 )
                 return Reply(messages.UnreadableChunks(reasons))
+            case ListQueryFiles(query_id, name):
+                return await self._list_query_files(await self._table.get_query(query_id, user), name)
+            case DownloadBlock():
+                return Reply(payload=[await self._stores.download_block(message)])
             case messages.GetClusterStatus():
                 return Reply(self._describe_cluster(user))
             case messages.Mutation():
@@ -132,6 +142,19 @@ class ClientService:
             if not query.status.is_final and query.user not in users
         )
 
+    async def _list_query_files(self, query: StoredQuery, name: str) -> Reply:
+        async with query.lock:
+            if query.status in (Status.COMPLETE, Status.CANCELLED):
+                raise InvalidRequestError(
+                    f"query {query.id} is {query.status}, so only its data sets, if any, have files"
+                )
+            products = group_products((await query.load_total()).derived, query.user)
+        if query.status.is_final:
+            self._runner.retain_result(query)
+        if name not in products:
+            raise NotFoundError(f"query {query.id} has saved nothing for {name[:200]!r}, only for {list(products)}")
+        return Reply(payload=[encode([part.file for part in products[name].parts])])
+
     async def _describe_query(self, query_id: str, user: str) -> Reply:
         return Reply(messages.Queries([(await self._table.get_query(query_id, user)).info]))
 
@@ -151,7 +174,7 @@ class ClientService:
     def _describe_cluster(self, user: str) -> messages.ClusterStatus:
         sites = {name: messages.SiteStatus(name, False, {}, 0, []) for name in self._settings.site_names}
         for name, site in self._machine.children.items():
-            roots = list(site.capacity.servers_by_root)
+            roots = [root for root in site.capacity.servers_by_root if not is_derived_root(root)]
             sites[name] = messages.SiteStatus(
                 name, True, site.capacity.slots_by_worker, site.report.busy_slot_count, roots
             )

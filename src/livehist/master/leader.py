@@ -11,6 +11,9 @@ from livehist.control.commands import Send
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
+from livehist.master.derived.collector import Collector
+from livehist.master.derived.publisher import Publisher
+from livehist.master.derived.stores import SiteStores
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.runner import QueryRunner
@@ -20,6 +23,7 @@ from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Report
+from livehist.model.derived_messages import LocateRoots, RootServers
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
@@ -58,9 +62,11 @@ class Leader:
         self._machine = MasterMachine(settings.address, store.term, settings.profile, settings.site_names)
         storage = QueryStorage(store, blobs, settings.retention_seconds)
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
+        self._stores = SiteStores(network, self._machine.children)
         self._runner = QueryRunner(
             self._table,
             self._machine,
+            Publisher(self.catalog, self._stores),
             self.tasks,
             settings.profile,
             settings.memory_limit_bytes,
@@ -68,7 +74,15 @@ class Leader:
             self._send_artifacts,
         )
         self._clients = ClientService(
-            settings, store.term, self._requests, self.tokens, self.catalog, self._table, self._runner, self._machine
+            settings,
+            store.term,
+            self._requests,
+            self.tokens,
+            self.catalog,
+            self._table,
+            self._runner,
+            self._machine,
+            self._stores,
         )
         self._topology_version = 0
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
@@ -88,6 +102,7 @@ class Leader:
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
+        self.tasks.spawn(Collector(self._store, self.catalog, self._table, self._stores).run())
 
     def receive_report(self, report: Report) -> None:
         """A handshake needs no record, so it overlaps with loading."""
@@ -111,6 +126,8 @@ class Leader:
                 return Reply(
                     Receipt(self._machine.incarnation, await self._receive_batch(job_id, sender, request.payload))
                 )
+            case LocateRoots(roots):
+                return Reply(RootServers(self._stores.locate_roots(roots)))
             case GetArtifacts(digests):
                 artifacts = await asyncio.gather(*map(self._get_artifact, digests))
                 return Reply(payload=[encode(dict(zip(digests, artifacts, strict=True)))])

@@ -1,5 +1,6 @@
 """The division of a query's files into chunks. It depends only on the files and the query's options."""
 
+import bisect
 import hashlib
 import itertools
 import math
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
+from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_entries, list_ranges, slice_entries
 from livehist.model.files import FileRecord
 from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, compute_positions, sample_chunks
 
@@ -103,6 +105,29 @@ def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk
     return rows[np.argsort(rows[:, 0], kind="stable")]
 
 
+def _apply_selections(rows: NDArray[np.int64], files: Sequence[FileRecord]) -> NDArray[np.int64]:
+    """Append each chunk's event count to its row. Narrow chunks to their selected entries, and drop the empty ones."""
+    rows = np.column_stack([rows, rows[:, 2] - rows[:, 1]])
+    for position in [position for position, file in enumerate(files) if file.entries]:
+        entries = list_entries(files[position].entries, 0, MAX_ENTRY_COUNT)
+        file_rows = rows[slice(*(bisect.bisect_left(rows[:, 0], value) for value in (position, position + 1)))]
+        first, end = entries.searchsorted(file_rows[:, 1:3]).T
+        file_rows[:, 1:] = np.column_stack([entries.take(first, mode="clip"), entries[end - 1] + 1, end - first])
+    return rows[np.flatnonzero(rows[:, 3])]
+
+
+def _count_selected_events(file: FileRecord) -> int:
+    return len(BitMap.deserialize(file.entries)) if file.entries else file.entry_count
+
+
+def _narrow_file(file: FileRecord, start: int, stop: int) -> FileRecord:
+    """Keep only the friends and selected entries that the chunk [start, stop) needs."""
+    friends = tuple(part for part in file.friends if part.start < stop and start < part.stop)
+    return replace(
+        file, friends=friends, entries=file.entries and encode_entries(slice_entries(file.entries, start, stop))
+    )
+
+
 def _hash_names(files: Iterable[FileRecord]) -> NDArray[np.uint64]:
     create_hasher, digests = hashlib.blake2s(digest_size=8).copy, bytearray()  # `copy` is faster than the constructor.
     for file in files:
@@ -131,15 +156,16 @@ class ChunkPlan:
         self._files: list[FileRecord] = []
         self._datasets: list[str] = []  # One per file.
         self.dataset_sizes: dict[str, int] = {}  # Event counts without the limits.
-        rows_by_dataset = [np.empty((0, 3), np.int64)]
+        rows_by_dataset = [np.empty((0, 4), np.int64)]
         for name in self._dataset_names:
             files, counts = _select_files(files_by_dataset[name], max_events, fraction)
-            self.dataset_sizes[name] = sum(map(attrgetter("entry_count"), files_by_dataset[name]))
+            self.dataset_sizes[name] = sum(map(_count_selected_events, files_by_dataset[name]))
             if sample is None or not files:
                 rows = _split_files(files, counts, chunk_size)
             else:
                 size = min(chunk_size, math.ceil(sum(counts) / MIN_SAMPLE_CHUNK_COUNT))
                 rows = sample_chunks(_split_files(files, counts, size), sample)
+            rows = _apply_selections(rows, files)
             rows[:, 0] += len(self._files)
             rows_by_dataset.append(rows)
             _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)
@@ -153,6 +179,7 @@ class ChunkPlan:
             self._ranks = np.argsort(np.concatenate(positions), kind="stable")
             has_moments = np.concatenate([item <= np.sort(item)[:MOMENT_CHUNKS_PER_DATASET][-1:] for item in positions])
         self._rows, self._has_moments = rows[self._ranks], has_moments[self._ranks]
+        self._needs_narrowing = any(file.friends or file.entries for file in self._files)
         self.all_chunks = BitMap(range(len(rows)))
         self.chunks_by_replica = self._group_chunks([file.replicas for file in self._files])
         self.total_event_count = self.count_events(self.all_chunks)
@@ -167,33 +194,34 @@ class ChunkPlan:
 
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
         selection = np.asarray(indexes.to_array())
-        positions, starts, stops = self._rows[selection].T.tolist()
+        positions, starts, stops = self._rows[selection, :3].T.tolist()
         datasets, files = map(self._datasets.__getitem__, positions), map(self._files.__getitem__, positions)
+        if self._needs_narrowing:
+            files = map(_narrow_file, files, starts, stops)
         ranks, flags = self._ranks[selection].tolist(), self._has_moments[selection].tolist()
         return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags))
 
     def list_event_counts(self, coverage: BitMap) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the event count of each chunk of `coverage`, and of each of them that has moments."""
         selection = np.asarray(coverage.to_array())
-        event_counts = self._rows[selection, 2] - self._rows[selection, 1]
+        event_counts = self._rows[selection, 3]
         return event_counts, event_counts[self._has_moments[selection]]
 
     def compute_event_counts(self) -> NDArray[np.int64]:
         """Return the event count of each chunk, by index."""
-        return self._rows[:, 2] - self._rows[:, 1]
+        return self._rows[:, 3].copy()
 
     def count_events(self, coverage: BitMap) -> int:
         selection = np.asarray(coverage.to_array())
-        return int(self._rows[selection, 2].sum() - self._rows[selection, 1].sum())
+        return int(self._rows[selection, 3].sum())
 
     def list_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
         """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
         ranges: list[tuple[str, str, int, int]] = []
         for chunk in sorted(self.build_chunks(coverage), key=attrgetter("rank")):
-            start = chunk.start
-            if ranges and ranges[-1][:2] == (chunk.dataset, chunk.file.name) and ranges[-1][3] == start:
-                start = ranges.pop()[2]
-            ranges.append((chunk.dataset, chunk.file.name, start, chunk.stop))
+            for start, stop in list_ranges(chunk.file.entries, chunk.start, chunk.stop):
+                is_adjacent = ranges and ranges[-1][:2] == (chunk.dataset, chunk.file.name) and ranges[-1][3] == start
+                ranges.append((chunk.dataset, chunk.file.name, ranges.pop()[2] if is_adjacent else start, stop))
         return ranges
 
     def _group_chunks(self, keys_of_files: Sequence[tuple[str, ...]]) -> dict[str, BitMap]:

@@ -87,7 +87,8 @@ class Submit(Mutation):
 
     Answered with `Queries`, or with `MissingArtifacts` if the master lacks some that the payload omits.
     The client chooses `query_id`: 16 random hexadecimal digits. `metadata_by_dataset` names the data sets, each with
-    metadata that overrides the registered keys.
+    metadata that overrides the registered keys. `entries_digest` names an artifact in the payload that has an encoded
+    `list[FileSelection]`.
     """
 
     query_id: str
@@ -97,6 +98,8 @@ class Submit(Mutation):
     options: QueryOptions
     profile: dict[str, str]
     source: str = ""
+    friends: list[str] = []
+    entries_digest: str | None = None
 
 
 class MissingArtifacts(Message):

@@ -9,7 +9,15 @@ import msgspec
 from pyroaring import BitMap
 
 from livehist.errors import ProtocolError
-from livehist.model import blob_messages, catalog_messages, client_messages, control_messages, message, node_messages
+from livehist.model import (
+    blob_messages,
+    catalog_messages,
+    client_messages,
+    control_messages,
+    derived_messages,
+    message,
+    node_messages,
+)
 from livehist.model.message import Message
 
 Buffer = bytes | bytearray | memoryview
@@ -17,7 +25,15 @@ T = TypeVar("T")
 
 _MESSAGE_TYPES = [
     value
-    for module in (blob_messages, catalog_messages, client_messages, control_messages, message, node_messages)
+    for module in (
+        blob_messages,
+        catalog_messages,
+        client_messages,
+        control_messages,
+        derived_messages,
+        message,
+        node_messages,
+    )
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Message) and value is not Message
 ]
@@ -58,4 +74,4 @@ def decode(data: Buffer, value_type: type[T]) -> T:
     try:
         return cast(T, get_decoder(cast(Any, value_type)).decode(data))
     except (msgspec.DecodeError, ValueError, IndexError, RecursionError) as error:
-        raise ProtocolError(f"malformed {value_type.__name__}: {error}") from error
+        raise ProtocolError(f"malformed {getattr(value_type, '__name__', 'message')}: {error}") from error

@@ -1,12 +1,17 @@
 """Storage roots, files and data set manifests."""
 
-from typing import Any
+from typing import Any, Literal
 
+import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livehist.model.html import format_properties
+from livehist.model.urls import strip_credentials
 
 MANIFEST_FORMAT_VERSION = 1
+
+DerivedKind = Literal["snapshot", "friend", "files"]
 
 
 class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -30,6 +35,9 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     holds the file under `name`, or a complete URL that every worker can read. `revisions` identify the
     registered content of the replicas; see `events.identity`. `index_digest` names the artifact that holds the basket
     index of a complete URL, as of its `stamp`. Such a URL may have credentials; `name` has none.
+
+    A query reads only the `entries` of a file that has that serialized bitmap. A file that a `Friend` has written has
+    an `alignment`: the content key of its source, and the entry there of its first row.
     """
 
     name: str
@@ -42,6 +50,33 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     revisions: tuple[bytes, ...] = ()
     index_digest: str = ""
     stamp: bytes = b""
+    friends: "tuple[FriendPart, ...]" = ()
+    entries: bytes = b""
+    alignment: tuple[bytes, int] | None = None
+
+    @property
+    def content_key(self) -> bytes:
+        """Equal for the same events under any name."""
+        return xxhash.xxh3_128_digest(b"".join([self.fingerprint, *self.revisions, self.tree.encode()]))
+
+    def remove_credentials(self) -> "FileRecord":
+        replicas = tuple(map(strip_credentials, self.replicas))
+        if replicas == self.replicas and not self.friends:
+            return self
+        friends = tuple(replace(part, file=part.file.remove_credentials()) for part in self.friends)
+        return replace(self, replicas=replicas, friends=friends)
+
+
+class FriendPart(Struct, frozen=True, array_like=True, gc=False):
+    """The rows of `file` are further columns of another file's entries [start, stop)."""
+
+    name: str
+    file: FileRecord
+    start: int
+
+    @property
+    def stop(self) -> int:
+        return self.start + self.file.entry_count
 
 
 class ColumnPrediction(Struct, frozen=True, array_like=True):
@@ -63,15 +98,36 @@ class FilePattern(Struct, frozen=True, omit_defaults=True):
     """A glob or logical name relative to the storage roots, an absolute path under one, or a URL.
 
     `local_path` is `pattern` under the client's working directory. It applies only if `pattern` matches nothing.
+    With `friend`, the files are those of the friend with that name.
     """
 
     pattern: str
     tree: str
     local_path: str | None = None
+    friend: str = ""
+
+
+class Origin(Struct, frozen=True):
+    """How a query has made a data set: from its output `name`, with the `QueryOptions` in `options`.
+
+    `code` describes the analysis, whose pickle has the SHA-256 `code_digest`. `sources` has the manifest blob of each
+    input data set, as the query read it.
+    """
+
+    kind: DerivedKind
+    name: str
+    query_id: str
+    code: str
+    code_digest: str
+    sources: dict[str, str]
+    options: dict[str, Any]
 
 
 class DatasetInfo(Struct, frozen=True):
-    """The catalog entry of a data set. `manifest_blob` names the blob that holds its `Manifest`."""
+    """The catalog entry of a data set. `manifest_blob` names the blob that holds its `Manifest`.
+
+    In a query that has `friends=`, `friend_query_ids` are the queries that computed them.
+    """
 
     name: str
     owner: str
@@ -81,6 +137,12 @@ class DatasetInfo(Struct, frozen=True):
     byte_count: int
     registered_at: float
     metadata: dict[str, Any] = {}
+    origin: Origin | None = None
+    friend_query_ids: tuple[str, ...] = ()
+
+    def list_producer_ids(self) -> tuple[str, ...]:
+        """Return the queries that wrote files of the manifest."""
+        return self.friend_query_ids + (() if self.origin is None else (self.origin.query_id,))
 
     def _repr_html_(self) -> str:
         sizes = {"Files": self.file_count, "Events": self.event_count, "Bytes": self.byte_count}

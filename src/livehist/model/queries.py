@@ -1,13 +1,15 @@
 """What a query asks for, and what the master reports about it."""
 
+from collections.abc import Mapping, Sequence
 from enum import StrEnum
 from typing import Any
 
 from msgspec import Struct, field
 
 from livehist.errors import InvalidRequestError
-from livehist.model.chunks import DEFAULT_CHUNK_SIZE
-from livehist.model.files import DatasetInfo
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE, ChunkPlan
+from livehist.model.derived import Encoding, Target, check_target_name
+from livehist.model.files import DatasetInfo, FileRecord
 from livehist.model.html import format_properties
 
 
@@ -54,6 +56,7 @@ class QueryOptions(Struct, frozen=True):
     merge_tree: bool = True
     flush_interval: float | None = None
     sample: float | None = None
+    output_directory: str | None = None
     plan_version: int = 1  # Clients send `PLAN_VERSION`. The default applies to stored queries that lack the field.
 
     def __post_init__(self) -> None:
@@ -71,12 +74,22 @@ class QueryOptions(Struct, frozen=True):
         for name in ("fraction", "sample"):
             if (value := getattr(self, name)) is not None and value > 1:
                 raise InvalidRequestError(f"{name} must be at most 1, not {value}")
+        if self.output_directory is not None:
+            check_target_name("output_directory", self.output_directory)
         if not self.unavailable_timeout >= 0:
             raise InvalidRequestError(f"unavailable_timeout must not be negative, not {self.unavailable_timeout}")
 
+    def build_plan(self, files_by_dataset: Mapping[str, Sequence[FileRecord]]) -> ChunkPlan:
+        return ChunkPlan(
+            files_by_dataset, self.chunk_size, self.max_events, self.fraction, self.sample, self.plan_version
+        )
+
 
 class Job(Struct, frozen=True):
-    """One attempt at a query, as sites and workers see it. `resume` starts a new job for the same query."""
+    """One attempt at a query, as sites and workers see it. `resume` starts a new job for the same query.
+
+    With a `combination`, an executor does not run the analysis, but joins the friends of a chunk's file into one file.
+    """
 
     id: str
     query_id: str
@@ -85,6 +98,7 @@ class Job(Struct, frozen=True):
     options: QueryOptions
     metadata_by_dataset: dict[str, dict[str, Any]]
     chunk_count: int = 0
+    combination: tuple[Target, Encoding] | None = None
 
 
 class FailureKind(StrEnum):
@@ -130,7 +144,8 @@ class LogRecord(Struct, frozen=True):
 class QueryInfo(Struct, frozen=True):
     """A query as of commit `sequence`. Times are Unix times; `committed_at` is that of this commit.
 
-    `stored_byte_count` counts towards the owner's quota. `expires_at` is None unless a retention time applies.
+    `stored_byte_count` counts towards the owner's quota. Until the query is complete or cancelled, it includes
+    `derived_byte_count`, the size of the saved derived files. `expires_at` is None unless a retention time applies.
     """
 
     id: str
@@ -151,6 +166,7 @@ class QueryInfo(Struct, frozen=True):
     stored_byte_count: int = 0
     expires_at: float | None = None
     source: str = ""
+    derived_byte_count: int = 0
 
     def _repr_html_(self) -> str:
         properties = {

@@ -16,6 +16,7 @@ from pyroaring import BitMap
 from livehist.errors import OutputError, ProtocolError
 from livehist.model.chunks import MAX_CHUNK_COUNT
 from livehist.model.codec import Buffer, check_format_version
+from livehist.model.derived import PartsByTarget
 from livehist.outputs.array_codec import ArrayRecord, EncodedArray, Size, decode_arrays, encode_arrays
 from livehist.outputs.array_segment import SEGMENT_LENGTH, SEGMENT_TILE_COUNT, ArraySegment, count_tiles
 from livehist.outputs.exact import ExactArray, ExactScalar
@@ -43,6 +44,7 @@ class PartialFields(NamedTuple):
     root: AnyNode | None
     splits: Splits
     moments_root: AnyNode | None
+    derived: PartsByTarget
 
 
 class _Header(Struct, array_like=True):
@@ -50,6 +52,7 @@ class _Header(Struct, array_like=True):
     root: AnyNode | None
     splits: Splits = {}
     moments_root: AnyNode | None = None
+    derived: PartsByTarget = {}
 
 
 class _ScalarRecord(Struct, array_like=True):
@@ -213,7 +216,10 @@ class _FieldReader:
 
 def encode_partial(fields: PartialFields, dense: bool) -> list[Buffer]:
     root, moments_root = (node and bundle_histograms(node) for node in (fields.root, fields.moments_root))
-    writer, header_fields = _FieldWriter(), _Header(fields.coverage.serialize(), root, fields.splits, moments_root)
+    writer, header_fields = (
+        _FieldWriter(),
+        _Header(fields.coverage.serialize(), root, fields.splits, moments_root, fields.derived),
+    )
     header = msgspec.msgpack.encode(header_fields, enc_hook=writer.add_field)
     if writer.arrays_by_position:
         writer.encode_arrays(dense)
@@ -266,4 +272,4 @@ def _decode_partial(data: memoryview) -> PartialFields:
         check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
     if header.moments_root is not None:
         header.moments_root.validate(0)
-    return PartialFields(coverage, header.root, header.splits, header.moments_root)
+    return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived)

@@ -89,6 +89,7 @@ class DictNode(Node):
         "defaultdict",
         "OrderedDict",
         "Counter",
+        "StoredRows",
         "dict_accumulator",
         "defaultdict_accumulator",
         "value_accumulator",

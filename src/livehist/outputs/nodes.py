@@ -28,6 +28,7 @@ SequenceContainer = Literal[
     "list_accumulator",
     "Column",
     "column_accumulator",
+    "SelectedEntries",
     "constant",
     "class",
     "numpy_scalar",

@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from livehist.errors import LivehistError, OutputError
 from livehist.model.codec import Buffer
+from livehist.model.derived import REFERENCE_BYTES, PartsByTarget, merge_parts
 from livehist.outputs.encoding import PartialFields, Splits, decode_partial, encode_partial
 from livehist.outputs.kernels import load_kernels
 from livehist.outputs.mapping import AnyNode, DictNode
@@ -31,31 +32,33 @@ class Partial:
     outputs: Outputs = field(default_factory=Outputs)
     splits: Splits = field(default_factory=dict)  # The ascending entries at which memory forced a chunk to be split.
     moments: Outputs = field(default_factory=Outputs)  # See `chunk_moments`.
+    derived: PartsByTarget = field(default_factory=dict)  # Only a worker daemon adds to it. Views omit it.
 
     def merge(self, other: "Partial") -> None:
         """Add `other`. After an `OverlapError` or an `OutputError`, this partial is unchanged."""
         if not are_disjoint(self.coverage, other.coverage):
             overlap = self.coverage & other.coverage
             raise OverlapError(f"both partials cover {len(overlap)} chunks, of which the first is {overlap.min()}")
-        self.outputs.merge(other.outputs)
-        self.merge_moments(other)
+        self.merge_contents(other)
         self.coverage = self.coverage | other.coverage
         self.splits = self.splits | other.splits
 
-    def merge_moments(self, other: "Partial") -> None:
-        """A class with its own addition may add histograms with different axes. Those moments are left out."""
+    def merge_contents(self, other: "Partial") -> None:
+        """Add `other` without its coverage, as for another shard of the same chunks or another part of one chunk."""
+        self.outputs.merge(other.outputs)
+        self.derived = merge_parts(self.derived, other.derived)
+        # A class with its own addition may add histograms with different axes. Those moments are left out.
         with contextlib.suppress(OutputError):
             self.moments.merge(other.moments)
 
     def copy(self) -> "Partial":
-        return Partial(self.coverage.copy(), self.outputs.copy(), self.splits.copy(), self.moments.copy())
+        return Partial(self.coverage.copy(), self.outputs.copy(), self.splits.copy(), self.moments.copy(), self.derived)
 
     @property
     def byte_count(self) -> int:
         """An estimate of the encoded size."""
-        return (
-            64 + min(2 * len(self.coverage), self.coverage.max() // 8 if self.coverage else 0) + self.outputs.byte_count
-        )
+        coverage_bytes = min(2 * len(self.coverage), self.coverage.max() // 8 if self.coverage else 0)
+        return 64 + coverage_bytes + self.outputs.byte_count + REFERENCE_BYTES * sum(map(len, self.derived.values()))
 
     def count_heap_bytes(self) -> int:
         """Return the part of `byte_count` that is outside segments, and so cannot spill to disk."""
@@ -67,13 +70,15 @@ class Partial:
         `dense` makes the buffers views of long arrays, so that neither side packs or unpacks. It doubles the size, so
         set it only within a node. See journal/output-encoding.md.
         """
-        return encode_partial(PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root), dense)
+        return encode_partial(
+            PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root, self.derived), dense
+        )
 
     @classmethod
     def decode(cls, buffer: Buffer) -> "Partial":
         """Validate and decode `buffer`, or raise `ProtocolError`. The caller must not change it afterwards."""
-        coverage, root, splits, moments_root = decode_partial(buffer)
-        return cls(coverage, Outputs(root), splits, Outputs(moments_root))
+        coverage, root, splits, moments_root, derived = decode_partial(buffer)
+        return cls(coverage, Outputs(root), splits, Outputs(moments_root), derived)
 
 
 def _count_segment_bytes(node: AnyNode | None) -> int:

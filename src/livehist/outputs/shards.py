@@ -30,7 +30,7 @@ def split_partial(partial: Partial, shard_count: int) -> list[Partial]:
     root = partial.outputs.root
     roots = [None] * shard_count if root is None else _split_node(root, shard_count, 0)
     shards = [Partial(partial.coverage.copy(), Outputs(root), partial.splits.copy()) for root in roots]
-    shards[0].moments = partial.moments.copy()
+    shards[0].moments, shards[0].derived = partial.moments.copy(), partial.derived
     return shards
 
 
@@ -40,8 +40,7 @@ def join_shards(shards: Sequence[Partial]) -> Partial:
     if any(shard.coverage != total.coverage for shard in others):
         raise ProtocolError("the shards of one partial differ in their coverage")
     for shard in others:
-        total.outputs.merge(shard.outputs)
-        total.merge_moments(shard)
+        total.merge_contents(shard)
     return total
 
 

@@ -41,6 +41,7 @@ _CLASS_NAMES_BY_MODULE = {
     "collections": ("defaultdict", "OrderedDict", "Counter"),
     "numpy": ("int32", "int64", "float32", "float64"),
     "livehist.outputs.column": ("Column",),
+    "livehist.model.derived_values": ("SelectedEntries", "StoredRows"),
     "livehist.outputs.extrema": ("Min", "Max"),
     "coffea.processor.accumulator": tuple(
         f"{prefix}_accumulator" for prefix in ("value", "list", "set", "dict", "defaultdict", "column")
@@ -129,6 +130,8 @@ def _find_leaf_converter(value_class: type) -> Callable[[Any, int], AnyNode] | N
         return _convert_set
     if name in ("Column", "column_accumulator"):
         return _convert_column
+    if name == "SelectedEntries":
+        return lambda selected, rank: _convert_plain_items(name, selected.selections, rank)
     if value_class in (Min, Max):
         return lambda extremum, rank: ExtremumNode(name, value_class(extremum.value).value)
     if value_class is TopK:

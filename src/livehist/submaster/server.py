@@ -10,16 +10,18 @@ from livehist.control.commands import Merge, Send
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
-from livehist.file_service.service import FileService
+from livehist.file_service.derived_service import FileServer
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
+from livehist.model.derived_messages import LocateRoots, RelayCall
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch
+from livehist.submaster.root_relay import handle_root_request
 from livehist.submaster.rounds import Round
 from livehist.submaster.shard_gather import perform_round
 from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
@@ -41,7 +43,7 @@ class SubmasterServer:
         profile: dict[str, str],
         network: Network,
         batch_log: BlobStore,
-        file_service: FileService,
+        file_service: FileServer,
     ) -> None:
         capacity = Capacity(site, {}, {root: [address] for root in file_service.root_names})
         self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity, profile)
@@ -90,6 +92,9 @@ class SubmasterServer:
                 return Reply(Receipt(self._machine.packetizer.incarnation, is_accepted))
             case GetArtifacts(digests):
                 return Reply(payload=[encode(await self._artifacts.get_artifacts(digests))])
+            case LocateRoots() | RelayCall():
+                servers, leader_address = self._machine.list_servers_by_root(), self._machine.uplink.parent_address
+                return await handle_root_request(request, self._network, servers, leader_address)
             case ScanSite():
                 servers = self._machine.list_servers_by_root()
                 if workers := self._machine.packetizer.children.values():

@@ -14,7 +14,7 @@ from livehist.control.parent import MAX_TICK_GAP_SECONDS
 from livehist.control.relay import ArtifactCache, accept_profile
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError
-from livehist.file_service.service import FileService
+from livehist.file_service.derived_service import FileServer
 from livehist.model.control_messages import Assignment, Capacity, Directive, JobEvents, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.queries import LogRecord
@@ -45,7 +45,7 @@ class WorkerServer:
         slot_count: int,
         profile: dict[str, str],
         network: Network,
-        file_service: FileService,
+        file_service: FileServer,
         create_executors: Callable[[FetchArtifacts], Executors],
     ) -> None:
         capacity = Capacity(site, {name: slot_count}, {root: [address] for root in file_service.root_names})
@@ -63,6 +63,9 @@ class WorkerServer:
         self._unanswered_report: Report | None = None
         self._ticked_at = 0.0
         metrics.SLOTS.set(slot_count)
+
+    def get_parent_address(self) -> str:
+        return self._machine.uplink.parent_address
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)

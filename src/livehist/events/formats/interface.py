@@ -3,9 +3,7 @@
 import contextlib
 import io
 from collections.abc import Callable, Iterator, Sequence
-from typing import Protocol
-
-import awkward as ak
+from typing import TYPE_CHECKING, Protocol
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
@@ -13,8 +11,11 @@ from livehist.events.basket_keys import SerializedEntries
 from livehist.events.index import IndexBuilder
 from livehist.model.codec import Buffer
 
+if TYPE_CHECKING:  # Daemons import this module.
+    import awkward as ak
+
 ReadRanges = Callable[[Sequence[ByteRange]], list[Buffer]]
-CopyEntries = Callable[[int, int], ak.Array]  # Takes a start and a stop, relative to the decoded clusters.
+CopyEntries = Callable[[int, int], "ak.Array"]  # Takes a start and a stop, relative to the decoded clusters.
 
 
 class UnsupportedTypeError(Exception):
@@ -48,7 +49,7 @@ class ColumnReader(ParsedTree, Protocol):
 class ObjectDeserializer(ParsedTree, Protocol):
     """A format with branches of `Layout.BASKET_OBJECTS`."""
 
-    def deserialize_entries(self, path: str, parts: Sequence[SerializedEntries]) -> ak.Array: ...
+    def deserialize_entries(self, path: str, parts: Sequence[SerializedEntries]) -> "ak.Array": ...
 
 
 class SourceFile(io.RawIOBase):

@@ -8,6 +8,7 @@ from collections import Counter
 from livehist import metrics
 from livehist.errors import OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
+from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.stored_query import StoredQuery
@@ -26,13 +27,16 @@ MAX_VIEW_GAP_SECONDS = 5.0
 class Committer:
     """While it runs, it is the only writer of its query's status and outputs."""
 
-    def __init__(self, query: StoredQuery, job: ClusterJob, machine: MasterMachine, queue: CommitQueue) -> None:
+    def __init__(
+        self, query: StoredQuery, job: ClusterJob, machine: MasterMachine, queue: CommitQueue, publisher: Publisher
+    ) -> None:
         self.query = query
         self.job = job
         self.backlog_bytes = 0
         self.is_suspended = False
         self._machine = machine
         self._queue = queue
+        self._publisher = publisher
         self._batches: list[Partial] = []
         self._event_count_by_site: Counter[str] = Counter()
         self._end_command: EndQuery | None = None
@@ -67,16 +71,35 @@ class Committer:
         await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
+            is_complete = not self._batches and not self._is_ending() and await self._publish_datasets()
             async with self.query.lock:
                 if self._end_command is not None:
                     self._machine.end_job(self.job.spec.id)
                 if self._batches and not self.is_suspended:
                     await self._commit_batches()
-                elif self._end_command is not None:
-                    await self._commit_end(self._end_command)
-                else:
+                elif is_complete:
                     await self.query.commit_status(Status.COMPLETE)
+                elif self._end_command is not None and self._is_ending():
+                    await self._commit_end(self._end_command)
             self._queue.release(self._wakeup)
+
+    def _is_ending(self) -> bool:
+        """A query that has saved all its events is not incomplete, even if it has reached a quota."""
+        command, info = self._end_command, self.query.state.info
+        return command is not None and (
+            command.status is not Status.INCOMPLETE or info.event_count < info.total_event_count
+        )
+
+    async def _publish_datasets(self) -> bool:
+        try:
+            return await self._publisher.publish_datasets(self.query, self.job.spec, self._is_ending)
+        except OutputError as error:
+            if not self._is_ending():
+                self._end_command = EndQuery(self.job, Status.FAILED, str(error))
+        except (UnavailableError, ProtocolError) as error:
+            self.query.record_event(f"waiting to publish data sets: {error}")
+            await asyncio.sleep(LOAD_RETRY_SECONDS)
+        return False
 
     async def _load_total(self) -> None:
         """While no master has one of its blobs, this query alone waits. It can still be stopped or cancelled."""
@@ -137,6 +160,7 @@ class Committer:
                 batches.clear()
                 coverage = delta.coverage.copy()
                 await self.query.commit_delta(delta, event_count_by_site)
+            self._publisher.check_targets(self.query)
         except OutputError as error:
             await self.query.commit_status(Status.FAILED, str(error))
             return

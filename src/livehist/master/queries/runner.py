@@ -12,6 +12,7 @@ from pyroaring import BitMap
 from livehist.environment.profile import check_profile
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
+from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
@@ -53,6 +54,7 @@ class QueryRunner:
         self,
         table: QueryTable,
         machine: MasterMachine,
+        publisher: Publisher,
         tasks: TaskSet,
         profile: dict[str, str],
         memory_limit_bytes: int,
@@ -62,6 +64,7 @@ class QueryRunner:
         self.committers: dict[str, Committer] = {}  # By query ID.
         self._table = table
         self._machine = machine
+        self._publisher = publisher
         self._tasks = tasks
         self._profile = profile
         self._memory_limit_bytes = memory_limit_bytes
@@ -207,7 +210,9 @@ class QueryRunner:
         )
         job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
         job.saved_at = saved_at
-        committer = self.committers[query.id] = Committer(query, job, self._machine, self._commit_queue)
+        committer = self.committers[query.id] = Committer(
+            query, job, self._machine, self._commit_queue, self._publisher
+        )
         if plan := self._table.plans.find_plan(_build_plan_key(query)):
             committer.set_plan(plan)
         else:

@@ -26,6 +26,7 @@ from livehist.master.queries.records import (
 )
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import Buffer, decode, encode
+from livehist.model.derived import list_part_files
 from livehist.model.message import Done, Message
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
@@ -102,9 +103,17 @@ class StoredQuery:
 
     @functools.cached_property
     def stored_byte_count(self) -> int:
-        """The size of its outputs, and of the code artifacts that no earlier query had stored."""
+        """The size of its outputs, its unpublished derived files, and the code that no earlier query had stored."""
         blobs = (parse_blob_name(name) for name in self.list_blobs() if name.startswith(self.id))
-        return sum(blob.byte_count for blob in blobs if blob is not None)
+        derived_byte_count = self.state.info.derived_byte_count * self.holds_derived_files
+        return derived_byte_count + sum(blob.byte_count for blob in blobs if blob is not None)
+
+    @property
+    def holds_derived_files(self) -> bool:
+        """Whether it runs or can be resumed, and has written or will read derived files."""
+        return self.status not in (Status.COMPLETE, Status.CANCELLED) and bool(
+            self.state.info.derived_byte_count or any(item.list_producer_ids() for item in self.definition.datasets)
+        )
 
     @property
     def user(self) -> str:
@@ -197,7 +206,8 @@ class StoredQuery:
         info = self.state.info
         event_count = info.event_count + sum(event_count_by_site.values())
         added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
-        status = Status.COMPLETE if event_count == info.total_event_count else Status.RUNNING
+        # Derived files are published first, and another commit then completes the query.
+        status = Status.COMPLETE if event_count == info.total_event_count and not total.derived else Status.RUNNING
         with self._announce_view(total, status):
             blob = await self._blobs.put(self.id, content)
             try:
@@ -209,6 +219,7 @@ class StoredQuery:
                     total,
                     status=status,
                     event_count=event_count,
+                    derived_byte_count=sum(file.size for file in list_part_files(total.derived)),
                     event_count_by_site=info.event_count_by_site | added,
                 )
             finally:

@@ -15,6 +15,7 @@ from weakref import WeakValueDictionary
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, UnavailableError
+from livehist.master.derived.inputs import InputResolver
 from livehist.master.queries.archive import QueryArchive
 from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.records import (
@@ -31,6 +32,7 @@ from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit
 from livehist.model.codec import Buffer, encode
+from livehist.model.files import DatasetInfo
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, Status
 from livehist.storage.metadata.request_log import Commit
@@ -55,6 +57,7 @@ class QueryTable:
         self.queries: dict[str, StoredQuery] = {}  # Those that are not archived.
         self.archive = QueryArchive(storage)
         self.plans = plans
+        self.inputs = InputResolver(catalog, storage.blobs)
         self._archive_lock = asyncio.Lock()
         self._storage = storage
         self._store = storage.store
@@ -95,10 +98,20 @@ class QueryTable:
                 raise AuthenticationError(f"query {query_id} is shared with user {user!r} for reading only")
         return query
 
+    def is_running(self, query_id: str) -> bool:
+        """Return whether a job of the query may still commit."""
+        query = self.queries.get(query_id)
+        return query_id in self._submissions or (query is not None and not query.status.is_final)
+
     def find_quota_violation(self, user: str, added_query_count: int = 0) -> str | None:
         """Return the reason why `user` may store no more outputs, or not `added_query_count` more queries."""
         byte_counts = [query.stored_byte_count for query in self._queries_by_user[user].values()]
-        usage = StorageUsage(len(byte_counts) + added_query_count, sum(byte_counts))
+        dataset_byte_count = sum(
+            info.byte_count
+            for info, origin in self._catalog.list_derived_datasets()
+            if info.owner == user and not self.is_running(origin.query_id)
+        )
+        usage = StorageUsage(len(byte_counts) + added_query_count, sum(byte_counts) + dataset_byte_count)
         usage = functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
         if usage.byte_count >= self._user_quota_bytes:
             excess = f"stores {usage.byte_count:,} bytes; the quota (user_quota_bytes) is {self._user_quota_bytes:,}"
@@ -106,7 +119,8 @@ class QueryTable:
             excess = f"has reached the quota of {MAX_RETAINED_QUERIES_PER_USER:,} stored queries"
         else:
             return None
-        return f"user {user!r} {excess}; delete results with query.delete() or `livehist query delete`"
+        advice = ", and derived data with `livehist dataset delete`" if dataset_byte_count else ""
+        return f"user {user!r} {excess}; delete results with query.delete() or `livehist query delete`{advice}"
 
     async def list_queries(self, user: str, limit: int) -> Queries:
         infos = [query.info for query in self.queries.values() if user in (query.state.info.user, ADMIN_USER)]
@@ -143,20 +157,21 @@ class QueryTable:
         for digest, artifact in artifacts.items():
             if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
                 raise InvalidRequestError(f"artifact {digest[:100]!r} does not match its digest")
-        query = await self._build_query(request, user, status)
-        self._check_limits(query.id, user)
-        submission = self._submissions[query.id] = Submission(query, {})
-        try:
-            for digest in request.code.digests:
-                if blob := self._find_artifact_blob(digest):
-                    query.definition.blobs_by_digest[digest] = blob
-                elif digest in artifacts:
-                    submission.artifacts[digest] = artifacts[digest]
-                else:
-                    raise UnavailableError(f"artifact {digest[:100]!r} was deleted during the submission")
-            yield submission
-        finally:
-            del self._submissions[query.id]
+        async with self.inputs.open_inputs(request, artifacts, user) as datasets:
+            query = await self._build_query(request, datasets, user, status)
+            self._check_limits(query.id, user)
+            submission = self._submissions[query.id] = Submission(query, {})
+            try:
+                for digest in request.code.digests:
+                    if blob := self._find_artifact_blob(digest):
+                        query.definition.blobs_by_digest[digest] = blob
+                    elif digest in artifacts:
+                        submission.artifacts[digest] = artifacts[digest]
+                    else:
+                        raise UnavailableError(f"artifact {digest[:100]!r} was deleted during the submission")
+                yield submission
+            finally:
+                del self._submissions[query.id]
 
     async def save_submission(self, submission: Submission, commit: Commit) -> None:
         query = submission.query
@@ -222,7 +237,11 @@ class QueryTable:
         for queries in itertools.islice(self._group_finished_queries(), 1, None):
             async with self._archive_lock, contextlib.AsyncExitStack() as locks:
                 # A locked query is being read or resumed.
-                idle_queries = [query for query in queries if self._is_finished(query) and not query.lock.locked()]
+                idle_queries = [
+                    query
+                    for query in queries
+                    if self._is_finished(query) and not query.lock.locked() and not query.holds_derived_files
+                ]
                 for query in idle_queries:
                     await locks.enter_async_context(query.lock)
                 if idle_queries and all(map(self._is_finished, idle_queries)):
@@ -235,9 +254,13 @@ class QueryTable:
         return self.queries.get(query.id) is query and query.status.is_final
 
     def _group_finished_queries(self) -> Iterator[list[StoredQuery]]:
-        """Yield full groups, the newest first."""
+        """Yield full groups, the newest first. The collector of derived files does not search the archive."""
         queries, byte_count = [], 0
-        for query in [query for query in reversed(self.queries.values()) if query.status.is_final]:
+        for query in [
+            query
+            for query in reversed(self.queries.values())
+            if query.status.is_final and not query.holds_derived_files
+        ]:
             queries.append(query)
             byte_count += sum(map(len, query.encode_entries().values()))
             if byte_count >= SEGMENT_BYTES:
@@ -262,9 +285,10 @@ class QueryTable:
         queries = itertools.chain(saved, (submission.query for submission in self._submissions.values()))
         return next(filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries)), None)
 
-    async def _build_query(self, request: Submit, user: str, status: Status) -> StoredQuery:
+    async def _build_query(
+        self, request: Submit, datasets: list[DatasetInfo], user: str, status: Status
+    ) -> StoredQuery:
         now = time.time()
-        datasets = [self._catalog.get_dataset(name) for name in sorted(request.metadata_by_dataset)]
         plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)

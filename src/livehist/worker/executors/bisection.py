@@ -68,8 +68,7 @@ async def _run_parts(chunk: Chunk, splits: Splits, run_ranges: RunRanges, total:
             partial = result.partial
         else:
             try:
-                await run_in_thread_if_large(partial.byte_count, partial.outputs.merge, result.partial.outputs)
-                partial.merge_moments(result.partial)
+                await run_in_thread_if_large(partial.byte_count, partial.merge_contents, result.partial)
             except OutputError as error:
                 total.failures = [failures.build_user_failure(chunk, error, "")]
                 return total

@@ -20,13 +20,15 @@ from pyroaring import BitMap
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.column_cache import ColumnCache
 from livehist.executor import failures
-from livehist.executor.protocol import RunPacket, TemplateSettings
+from livehist.executor.protocol import FileRequest, ReadRemote, RunPacket, TemplateSettings
 from livehist.model.chunks import Chunk
+from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
 from livehist.outputs.encoding import Splits
 from livehist.system.memory import list_pids_by_group
 from livehist.transport.interface import Network
+from livehist.worker.derived.packet_files import DerivedStorage, PacketFiles
 from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
 from livehist.worker.executors.idle import IdleExecutors
@@ -38,7 +40,9 @@ from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.runs import Run
 from livehist.worker.executors.supervision import PacketSupervisor
 from livehist.worker.executors.transfer_limit import TransferLimit
+from livehist.worker.reads.friends import FriendReader
 from livehist.worker.reads.service import ReadService
+from livehist.worker.root_directory import RootDirectory
 
 logger = logging.getLogger(__name__)
 
@@ -81,11 +85,15 @@ class ExecutorPool:
         readable_paths: Sequence[str] = (),
         account_owner: str | None = None,
         column_cache: ColumnCache | None = None,
+        derived_storage: DerivedStorage | None = None,
+        root_directory: RootDirectory | None = None,
     ) -> None:
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
         self._reads = ReadService(self._roots, network, fetch_artifacts, slot_count, column_cache)
+        self._friend_reader = FriendReader(self._reads, self._roots, root_directory)
+        self._derived_storage = derived_storage
         code_root = Path(scratch_directory).resolve() / "code"
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
         self._memory = WorkerMemory(node_memory_limit_bytes, slot_count, self._list_executors, self._evict_idle_process)
@@ -209,6 +217,7 @@ class ExecutorPool:
                 await self._wait_for_memory(run)
             except UnavailableError as error:
                 return await _report_startup_error(ranges[0], error)
+            files = PacketFiles(self._derived_storage)
             with self._budget.hold_reservation(run.reservation):
                 started_at = time.monotonic()
                 try:
@@ -217,7 +226,7 @@ class ExecutorPool:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
                 packet = run.build_packet(part_index)
-                executor.read_handler = functools.partial(self._reads.serve_read, packet, servers)
+                executor.read_handler = functools.partial(self._serve_request, packet, servers, files)
                 supervisor = PacketSupervisor(executor, packet, self._settings, self._transfer_limit)
                 result = await self._supervise_packet(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)
@@ -225,7 +234,17 @@ class ExecutorPool:
             has_died_idle = executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0
             if not (is_evicted or has_died_idle):
                 result.usage.startup_seconds += startup_seconds
-                return result
+                return await files.complete_result(result)
+
+    async def _serve_request(
+        self, packet: RunPacket, servers: Mapping[str, str], files: PacketFiles, request: FileRequest
+    ) -> list[Buffer]:
+        if not isinstance(request, ReadRemote):
+            await files.serve_write(packet, request)
+            return []
+        if request.friend_index is not None:
+            return await self._friend_reader.serve_read(packet, request)
+        return await self._reads.serve_read(packet, servers, request)
 
     async def _wait_for_memory(self, run: Run) -> None:
         await run.wait_until_resumed()

@@ -10,6 +10,7 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -24,8 +25,9 @@ from livehist.system.memory import measure_private_bytes, measure_process_memory
 from livehist.worker.executors.templates import TemplateProcess
 
 MAX_PRINTED_BYTES = 16 << 10
+_FILE_REQUEST_TYPES: Any = protocol.FileRequest
 
-ReadHandler = Callable[[protocol.ReadRemote], Awaitable[list[Buffer]]]
+ReadHandler = Callable[[protocol.FileRequest], Awaitable[list[Buffer]]]
 
 
 class _OutputCapture:
@@ -115,10 +117,7 @@ class ExecutorProcess:
 
     async def send_packet(self, packet: protocol.RunPacket) -> None:
         """Send `packet` without the credentials in its URLs, which only reader processes receive."""
-        chunks = [
-            replace(chunk, file=replace(chunk.file, replicas=tuple(map(strip_credentials, chunk.file.replicas))))
-            for chunk in packet.chunks
-        ]
+        chunks = [replace(chunk, file=chunk.file.remove_credentials()) for chunk in packet.chunks]
         locations = [item and replace(item, location=strip_credentials(item.location)) for item in packet.locations]
         await self.channel.send(replace(packet, chunks=chunks, locations=locations))
 
@@ -199,11 +198,11 @@ class ExecutorProcess:
         try:
             with suppress(ConnectionError, ProtocolError):
                 while True:
-                    await self._serve_read(channel, (await channel.receive(protocol.ReadRemote))[0])
+                    await self._serve_read(channel, (await channel.receive(_FILE_REQUEST_TYPES))[0])
         finally:
             channel.close()
 
-    async def _serve_read(self, channel: AsyncChannel, request: protocol.ReadRemote) -> None:
+    async def _serve_read(self, channel: AsyncChannel, request: protocol.FileRequest) -> None:
         try:
             if self.read_handler is None:
                 raise ReadError("the packet has ended")

@@ -108,9 +108,7 @@ class ReadService:
             self._start_prefetch(packet.job, chunks[position], packet.locations[position], servers)
 
     async def serve_read(self, packet: RunPacket, servers: Mapping[str, str], request: ReadRemote) -> list[Buffer]:
-        if not 0 <= request.position < len(packet.chunks):
-            raise ReadError(f"the packet has no chunk at position {request.position}")
-        job, chunk = packet.job, packet.chunks[request.position]
+        job, chunk = packet.job, packet.get_chunk(request.position)
         replica = self._get_replica(job, chunk, packet.locations[request.position], servers)
         if request.ranges is not None:
             check_request_size(request.ranges)

@@ -1,0 +1,85 @@
+"""Applies `entries=` and `friends=` to the files of a query. The cluster and `run_local` share this."""
+
+import operator
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.catalog.friends import ComputedFriend
+from livehist.errors import InvalidRequestError
+from livehist.model.derived import check_target_name
+from livehist.model.derived_values import SelectedEntries
+from livehist.model.entries import MAX_ENTRY_COUNT, FileSelection, encode_entries
+from livehist.model.files import FileRecord
+from livehist.model.queries import QueryOptions
+
+FilesByDataset = dict[str, list[FileRecord]]
+
+
+def parse_friend_names(friends: str | Iterable[str]) -> list[str]:
+    names = [friends] if isinstance(friends, str) else friends
+    return list(dict.fromkeys(check_target_name("each of friends", name) for name in names))
+
+
+def parse_entries(entries: Iterable[Any]) -> list[FileSelection]:
+    if isinstance(entries, SelectedEntries):
+        return entries.selections
+    entries_by_file = defaultdict[tuple[str, str], BitMap](BitMap)
+    try:
+        for dataset, file, start, stop, *_ in [entries] if hasattr(entries, "stop") else entries:
+            if not 0 <= operator.index(start) <= operator.index(stop) <= MAX_ENTRY_COUNT:
+                raise ValueError(f"[{start}, {stop}) is not a range of entries")
+            entries_by_file[str(dataset), str(file)].add_range(start, stop)
+    except (TypeError, ValueError) as error:
+        raise InvalidRequestError(f"entries must be a view's EntryList output or EventRanges: {error}") from None
+    return [FileSelection(*key, b"", encode_entries(bitmap)) for key, bitmap in entries_by_file.items()]
+
+
+def _restrict_file(file: FileRecord, selections: Sequence[FileSelection]) -> FileRecord | None:
+    try:
+        entries = BitMap().union(*(BitMap.deserialize(item.entries) for item in selections))
+    except (ValueError, IndexError) as error:
+        raise InvalidRequestError(f"the entries of {file.name} are malformed: {error}") from None
+    if not entries:
+        return None
+    if any(item.content_key not in (b"", file.content_key) for item in selections):
+        raise InvalidRequestError(f"{file.name} has changed since its entries were selected")
+    if entries.max() >= file.entry_count:
+        raise InvalidRequestError(f"entries has entry {entries.max()}, but {file.name} has only {file.entry_count}")
+    return replace(file, entries=encode_entries(entries))
+
+
+def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSelection]) -> FilesByDataset:
+    """Keep the files that have selected entries. In a data set that `selections` do not name, match them by content."""
+    by_name = defaultdict[tuple[str, str], list[FileSelection]](list)
+    by_content = defaultdict[bytes, list[FileSelection]](list)
+    for item in selections:
+        by_name[item.dataset, item.file].append(item)
+        by_content[item.content_key].append(item)
+    named_datasets = {item.dataset for item in selections}
+    result, has_match = {}, False
+    for dataset, files in files_by_dataset.items():
+        is_named = dataset in named_datasets
+        matches = [
+            by_name.pop((dataset, file.name), []) if is_named else by_content[file.content_key] for file in files
+        ]
+        result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
+        has_match |= any(matches)
+    for dataset, name in by_name:
+        if dataset in files_by_dataset or not has_match:
+            raise InvalidRequestError(f"entries names {name} of data set {dataset!r}, which the query does not have")
+    return result
+
+
+def attach_friends(
+    files: list[FileRecord], friends: Sequence[ComputedFriend], options: QueryOptions
+) -> list[FileRecord]:
+    """Return `files` with the friends' parts for the entries that a query with `options` reads."""
+    chunks = options.build_plan({"": files}).chunks if friends else []
+    stop_by_name = {chunk.file.name: chunk.stop for chunk in sorted(chunks, key=operator.attrgetter("rank"))}
+    for friend in friends:
+        files = [friend.attach_parts(file, stop_by_name.get(file.name, 0)) for file in files]
+    return files

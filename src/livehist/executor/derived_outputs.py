@@ -1,0 +1,131 @@
+"""Sends the files of one chunk to the daemon, and replaces the outputs that stand for them by plain data."""
+
+import array
+import copy
+import functools
+import os
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import awkward as ak
+from pyroaring import BitMap
+
+from livehist.errors import OutputError
+from livehist.events.backends.interface import ByteRange
+from livehist.events.columns import ChunkColumns
+from livehist.events.composed_columns import OpenFriend
+from livehist.events.formats.interface import SourceFile
+from livehist.events.formats.parser import build_index
+from livehist.events.reader import EventReader
+from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
+from livehist.executor.row_files import Columns, encode_columns
+from livehist.executor.sources import ReadChannel
+from livehist.model.chunks import Chunk
+from livehist.model.codec import Buffer
+from livehist.model.derived import BLOCK_BYTES, Encoding, Target, split_blocks
+from livehist.model.derived_values import SelectedEntries, StoredRows
+from livehist.model.entries import encode_entries, list_entries
+from livehist.outputs.derived import EntryList, Rows
+from livehist.outputs.limits import MAX_NESTING_DEPTH
+from livehist.outputs.mapping import prefix_error
+
+_VISITED_CLASSES = (Rows, EntryList, dict)
+
+
+class DerivedOutputs:
+    """`position` is that of `chunk` in its packet."""
+
+    def __init__(self, channel: ReadChannel, position: int, chunk: Chunk) -> None:
+        self._channel = channel
+        self._position = position
+        self._chunk = chunk
+        self._friend_names: set[str] = set()
+
+    def store_outputs(self, value: Any, columns: ChunkColumns, depth: int = 0) -> Any:
+        """Return `value` with a replacement for each `Snapshot`, `Friend` and `EntryList` in its nested dicts."""
+        if isinstance(value, Rows):
+            return self._store_rows(value, columns)
+        if isinstance(value, EntryList):
+            return self._select_entries(value)
+        if not isinstance(value, dict) or depth > MAX_NESTING_DEPTH:
+            return value
+        if not any(issubclass(value_class, _VISITED_CLASSES) for value_class in set(map(type, value.values()))):
+            return value
+        result = value
+        for key, child in value.items():
+            try:
+                replacement = self.store_outputs(child, columns, depth + 1)
+            except OutputError as error:
+                raise prefix_error(error, (key,)) from None
+            if replacement is not child:
+                result = copy.copy(value) if result is value else result
+                result[key] = replacement
+        return result
+
+    def store_directory(self, directory: Path, name: str) -> None:
+        """Move the files under `directory` to the daemon, for the data set `name`."""
+        target = Target("files", name, self._chunk.dataset)
+        self._channel.call_daemon(DeclareTarget(self._position, target))
+        for path in sorted(filter(Path.is_file, directory.rglob("*"))):
+            with path.open("rb") as file:
+                blocks = iter(functools.partial(file.read, BLOCK_BYTES), b"")
+                self._send_file(blocks, SealFile(self._position, target, os.path.relpath(path, directory)))
+            path.unlink()
+
+    def combine_parts(self, target: Target, encoding: Encoding, open_part: OpenFriend) -> None:
+        """Write the rows of all friends of the chunk's file to one file."""
+        reader, parts = EventReader(), []
+        for index, part in enumerate(self._chunk.file.friends):
+            columns = reader.open_chunk(open_part(index), part.file, 0, part.file.entry_count)
+            parts.append({name: columns.read_layout(name) for name in columns.branch_names})
+        self._store_columns(
+            target, encoding, {name: ak.to_packed(ak.concatenate([part[name] for part in parts])) for name in parts[0]}
+        )
+
+    def _store_rows(self, rows: Rows, columns: ChunkColumns) -> StoredRows:
+        target, records = Target(rows.kind, rows.name, self._chunk.dataset), rows.records
+        if rows.kind == "friend":
+            self._check_friend(rows, columns)
+        if len(records):
+            self._store_columns(target, rows.encoding, {name: ak.to_packed(records[name]) for name in records.fields})
+        else:
+            self._channel.call_daemon(DeclareTarget(self._position, target))
+        return StoredRows({rows.name: len(records)})
+
+    def _check_friend(self, rows: Rows, columns: ChunkColumns) -> None:
+        if self._chunk.file.entries:
+            raise OutputError(f"Friend {rows.name!r} needs every event, so its query cannot have entries=")
+        if len(rows.records) != (event_count := self._chunk.stop - self._chunk.start):
+            raise OutputError(f"Friend {rows.name!r} needs one row per event: {event_count}, not {len(rows.records)}")
+        if shared_names := sorted(set(rows.records.fields).intersection(columns.file_schema.names)):
+            raise OutputError(f"Friend {rows.name!r} has fields that the file's branches would hide: {shared_names}")
+        if rows.name in self._friend_names:
+            raise OutputError(f"two outputs are a Friend with name={rows.name!r}")
+        self._friend_names.add(rows.name)
+
+    def _select_entries(self, entry_list: EntryList) -> SelectedEntries:
+        chunk = self._chunk
+        entries = list_entries(chunk.file.entries, chunk.start, chunk.stop)
+        if len(entry_list.mask) != len(entries):
+            raise OutputError(f"EntryList needs one boolean per event: {len(entries)}, not {len(entry_list.mask)}")
+        selected = BitMap(array.array("I", entries[entry_list.mask].astype("I").tobytes()))
+        return SelectedEntries([(chunk.dataset, chunk.file.name, chunk.file.content_key, encode_entries(selected))])
+
+    def _store_columns(self, target: Target, encoding: Encoding, columns: Columns) -> None:
+        """The executor builds the index, because no process outside its sandbox may parse its file."""
+        content = encode_columns(columns, encoding)
+
+        def read_ranges(ranges: Sequence[ByteRange]) -> list[Buffer]:
+            return [content[offset : offset + size] for offset, size in ranges]
+
+        index = build_index(SourceFile(read_ranges, len(content), target.name), encoding.tree, b"")
+        label = "part.parquet" if encoding.format == "parquet" else "part.root"
+        self._send_file(
+            read_ranges(split_blocks(len(content))), SealFile(self._position, target, label, encoding, index)
+        )
+
+    def _send_file(self, blocks: Iterable[Buffer], request: SealFile) -> None:
+        for block in blocks:
+            self._channel.call_daemon(AppendBlock(memoryview(block)))
+        self._channel.call_daemon(request)

@@ -1,0 +1,107 @@
+"""Writes records as an RNTuple, a TTree or a Parquet table, in memory."""
+
+import io
+from collections.abc import Iterator
+
+import awkward as ak
+import numpy as np
+import uproot
+
+from livehist.errors import OutputError
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE
+from livehist.model.derived import Encoding
+
+CLUSTER_ROW_COUNT = DEFAULT_CHUNK_SIZE
+
+Columns = dict[str, ak.Array]
+
+_PARQUET_CODECS = {"zstd": "zstd", "lz4": "lz4", "zlib": "gzip", "none": None}
+
+
+class _MemoryFile(io.BytesIO):
+    def close(self) -> None:
+        """uproot closes its file, which would discard the content."""
+
+
+def _flatten_records(columns: Columns) -> Iterator[tuple[str, ak.Array]]:
+    """Yield the field `pt` of the column `Muon` as `Muon_pt`."""
+    for name, column in columns.items():
+        if column.fields:
+            yield from _flatten_records({f"{name}_{field}": column[field] for field in column.fields})
+        else:
+            yield name, column
+
+
+def _assign_counters(columns: Columns) -> dict[str, str]:
+    """Return the counter branch of each list column. `Muon_pt` gets `nMuon`, unless that has other values."""
+    counts_by_name = {name: column.layout.data if column.layout.is_numpy else None for name, column in columns.items()}
+    counter_by_name = {}
+    for name, column in columns.items():
+        if isinstance(column.layout, ak.contents.ListOffsetArray) and column.ndim > 1:
+            counts = np.diff(column.layout.offsets.data)
+            for counter in (f"n{name.partition('_')[0]}", f"n{name}", f"n{name}_items"):
+                if np.array_equal(counts_by_name.setdefault(counter, counts), counts):  # type: ignore[arg-type]
+                    counter_by_name[name] = counter
+                    break
+    return counter_by_name
+
+
+def _split_clusters(columns: Columns) -> list[Columns]:
+    if (row_count := len(next(iter(columns.values())))) <= CLUSTER_ROW_COUNT:
+        return [columns]
+    return [
+        {name: column[start : start + CLUSTER_ROW_COUNT] for name, column in columns.items()}
+        for start in range(0, row_count, CLUSTER_ROW_COUNT)
+    ]
+
+
+def _write_ttree(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
+    if len(branches := dict(items := list(_flatten_records(columns)))) < len(items):
+        raise ValueError("a column has the same name as the branch of a nested field")
+    types = {name: column.type.content for name, column in branches.items()}
+    tree = directory.mktree(tree_name, types, counter_name=_assign_counters(branches).__getitem__)
+    for cluster in _split_clusters(branches):
+        tree.extend(cluster)
+
+
+def _write_rntuple(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
+    first_cluster, *other_clusters = _split_clusters(columns)
+    ntuple = directory.mkrntuple(tree_name, first_cluster)
+    for cluster in other_clusters:
+        ntuple.extend(cluster)
+
+
+def _write_root(file: _MemoryFile, columns: Columns, encoding: Encoding) -> None:
+    is_compressed = encoding.compression != "none"
+    codec = getattr(uproot, encoding.compression.upper())(encoding.compression_level) if is_compressed else None
+    with uproot.recreate(file, compression=codec) as directory:
+        (_write_ttree if encoding.format == "ttree" else _write_rntuple)(directory, encoding.tree, columns)
+
+
+def _write_parquet(file: _MemoryFile, columns: Columns, encoding: Encoding) -> None:
+    import pyarrow.parquet
+
+    if encoding.compression not in _PARQUET_CODECS:
+        raise ValueError(f"it has no compression {encoding.compression!r}")
+    codec = _PARQUET_CODECS[encoding.compression]
+    pyarrow.parquet.write_table(
+        ak.to_arrow_table(ak.Array(columns), extensionarray=False),
+        file,
+        row_group_size=CLUSTER_ROW_COUNT,
+        compression=codec,
+        compression_level=codec and encoding.compression_level,
+        use_dictionary=False,
+        write_page_checksum=True,
+    )
+
+
+def encode_columns(columns: Columns, encoding: Encoding) -> memoryview:
+    """Return the content of a file with the packed, non-empty `columns`."""
+    file = _MemoryFile()
+    try:
+        (_write_parquet if encoding.format == "parquet" else _write_root)(file, columns, encoding)
+    except (TypeError, ValueError, NotImplementedError) as error:
+        types = {str(column.type.content): name for name, column in columns.items()}
+        examples = ", ".join(f"{name}: {column_type}" for column_type, name in types.items())
+        raise OutputError(f"format={encoding.format!r} cannot store the columns ({examples:.2000}): {error}") from None
+    return file.getbuffer()

@@ -1,0 +1,83 @@
+"""Adds the replication, listing and deletion of derived files to a node's file service."""
+
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+from livehist.errors import ReadError, UnavailableError
+from livehist.events.index import FileIndex
+from livehist.events.index_store import decode_record
+from livehist.file_service.derived_store import DerivedStore
+from livehist.file_service.remote import read_remote_index, read_remote_ranges
+from livehist.model.codec import decode, encode
+from livehist.model.derived import parse_query_id, split_blocks
+from livehist.model.derived_messages import (
+    CombineParts,
+    CopyFile,
+    CountStoredFiles,
+    DeleteStoredFiles,
+    ListStoredFiles,
+)
+from livehist.model.files import ColumnPrediction, FileRecord
+from livehist.transport.interface import Network, Reply, Request
+
+_RequestTypes = CopyFile | CountStoredFiles | ListStoredFiles | DeleteStoredFiles | CombineParts
+
+
+class FileServer(Protocol):
+    root_names: list[str]
+
+    async def handle_request(self, request: Request) -> Reply: ...
+
+
+class DerivedService:
+    """`files` serves the root of `store`, among others. Only a worker has `combine_parts`."""
+
+    def __init__(
+        self,
+        files: FileServer,
+        store: DerivedStore,
+        network: Network,
+        combine_parts: Callable[[CombineParts], Awaitable[FileRecord]] | None = None,
+    ) -> None:
+        self.root_names = files.root_names
+        self._files = files
+        self._store = store
+        self._network = network
+        self._combine_parts = combine_parts
+
+    async def handle_request(self, request: Request) -> Reply:
+        if not isinstance(request.message, _RequestTypes):
+            return await self._files.handle_request(request)
+        try:
+            return await self._execute_request(request)
+        except OSError as error:
+            raise UnavailableError(f"storage root {self._store.root.name}: {error}") from error
+
+    async def _execute_request(self, request: Request) -> Reply:
+        match message := request.message:
+            case CopyFile(file, address):
+                await self._copy_file(file, address)
+            case CountStoredFiles():
+                return Reply(payload=[encode(Counter(map(parse_query_id, await self._store.list_files())))])
+            case ListStoredFiles(query_id):
+                return Reply(payload=[encode(await self._store.list_files(query_id))])
+            case DeleteStoredFiles():
+                await self._store.delete_files(decode(request.payload, list[str]))
+            case CombineParts():
+                if self._combine_parts is None:
+                    raise UnavailableError("its node has no executors")
+                return Reply(payload=[encode(await self._combine_parts(message))])
+        return Reply()
+
+    async def _copy_file(self, file: FileRecord, address: str) -> None:
+        source = self._network, address, file.replicas[0], file
+        encoded_index, *_ = await read_remote_index(*source, ColumnPrediction(frozenset(), 0, 0))
+        if (index := decode_record(encoded_index, FileIndex)) is None:
+            raise ReadError(f"{file.replicas[0]} has no index of {file.name}")
+        upload = self._store.create_upload()
+        for byte_range in split_blocks(file.size):
+            await upload.append_block(await read_remote_ranges(*source, [byte_range]))
+        if (await upload.seal_file(file.name, index)).revisions != file.revisions:
+            await self._store.delete_files([file.name])
+            raise ReadError(f"the copy of {file.name} from {file.replicas[0]} has an incorrect checksum")

@@ -1,0 +1,107 @@
+"""The directory in which a node keeps derived files. The file service serves it as a storage root."""
+
+import asyncio
+import contextlib
+import glob
+import os
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from livehist.events.files import describe_file
+from livehist.events.formats.parser import translate_errors
+from livehist.events.index import FileIndex
+from livehist.events.index_store import IndexStore
+from livehist.events.sources import join_location
+from livehist.model.codec import Buffer
+from livehist.model.derived import DERIVED_ROOT_PREFIX, parse_tree
+from livehist.model.files import FileRecord, StorageRoot
+from livehist.system.durable_files import create_directory, sync_path
+
+
+class Upload(Protocol):
+    """A file that is being written. It is deleted with this object unless it has been sealed."""
+
+    async def append_block(self, block: Buffer) -> None: ...
+
+    async def seal_file(self, name: str, index: FileIndex) -> FileRecord:
+        """Make the file durable under the logical name `name`."""
+
+
+class DerivedStore(Protocol):
+    """Immutable files on one disk. The methods raise `OSError`."""
+
+    root: StorageRoot
+
+    def create_upload(self) -> Upload: ...
+
+    async def list_files(self, query_id: str | None = None) -> list[str]: ...
+
+    async def delete_files(self, names: list[str]) -> None: ...
+
+
+class _DirectoryUpload:
+    def __init__(self, root: StorageRoot, directory: Path) -> None:
+        self._root = root
+        self._file = tempfile.NamedTemporaryFile(dir=directory)  # noqa: SIM115
+
+    def __del__(self) -> None:
+        with contextlib.suppress(OSError, AttributeError):
+            self._file.close()
+
+    async def append_block(self, block: Buffer) -> None:
+        await asyncio.to_thread(self._file.write, block)
+
+    async def seal_file(self, name: str, index: FileIndex) -> FileRecord:
+        return await asyncio.to_thread(self._seal_file, name, index)
+
+    def _seal_file(self, name: str, index: FileIndex) -> FileRecord:
+        path = Path(join_location(self._root.location, name))
+        with self._file:
+            self._file.flush()
+            os.fsync(self._file.fileno())
+            create_directory(path.parent)
+            with contextlib.suppress(FileExistsError):  # A repeated copy must not replace the first.
+                path.hardlink_to(self._file.name)
+        for directory in path.parents[:2]:  # Another thread may have created the parent, and not yet flushed it.
+            sync_path(directory)
+
+        def adopt_index(_read_ranges: object, _size: int, fingerprint: bytes) -> FileIndex:
+            """The index comes from an executor, so it must not name other files."""
+            return replace(index, fingerprint=fingerprint, external_files=())
+
+        with translate_errors(name):
+            file = describe_file(str(path), name, parse_tree(name), self._root.index_directory, indexer=adopt_index)
+        return replace(file, replicas=(self._root.name,))
+
+
+class DirectoryStore:
+    """Implements `DerivedStore`."""
+
+    def __init__(self, node_name: str, directory: Path) -> None:
+        directory = directory.resolve()
+        self._files_directory, self._upload_directory = directory / "files", directory / "uploads"
+        self.root = StorageRoot(DERIVED_ROOT_PREFIX + node_name, str(self._files_directory), str(directory / "indexes"))
+        shutil.rmtree(self._upload_directory, ignore_errors=True)
+        for path in (self._files_directory, self._upload_directory):
+            create_directory(path)
+
+    def create_upload(self) -> Upload:
+        return _DirectoryUpload(self.root, self._upload_directory)
+
+    async def list_files(self, query_id: str | None = None) -> list[str]:
+        return await asyncio.to_thread(glob.glob, f"{query_id or '*'}/*", root_dir=self._files_directory)
+
+    async def delete_files(self, names: list[str]) -> None:
+        await asyncio.to_thread(self._delete_files, names)
+
+    def _delete_files(self, names: list[str]) -> None:
+        for name in names:
+            path = Path(join_location(self.root.location, name))
+            IndexStore(str(path), parse_tree(name), self.root.index_directory).delete()
+            path.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):  # It has other files.
+                path.parent.rmdir()

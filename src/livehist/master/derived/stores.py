@@ -1,0 +1,52 @@
+"""The leader's calls to the derived stores of the sites. They pass through the sub-masters."""
+
+from collections.abc import Iterable, Mapping
+
+from livehist.control.parent import Child
+from livehist.errors import InvalidRequestError, ReadError, UnavailableError
+from livehist.file_service.remote import call_with_probes
+from livehist.model.catalog_messages import ProbeFileService, ReadRanges
+from livehist.model.codec import Buffer, encode
+from livehist.model.derived import DERIVED_ROOT_PREFIX, is_derived_root
+from livehist.model.derived_messages import DownloadBlock, RelayCall
+from livehist.model.message import Message
+from livehist.transport.interface import Network
+
+
+class SiteStores:
+    """`sites` is the state machine's live table of attached sites."""
+
+    def __init__(self, network: Network, sites: Mapping[str, Child]) -> None:
+        self._network = network
+        self._sites = sites
+
+    def list_roots(self) -> list[str]:
+        roots = {root for site in self._sites.values() for root in site.capacity.servers_by_root}
+        return sorted(filter(is_derived_root, roots))
+
+    def count_slots(self) -> dict[str, int]:
+        """Return the slot count of each worker, by the root of its derived store."""
+        workers = (item for site in self._sites.values() for item in site.capacity.slots_by_worker.items())
+        return {DERIVED_ROOT_PREFIX + name: slot_count for name, slot_count in workers}
+
+    def locate_roots(self, roots: Iterable[str]) -> dict[str, list[str]]:
+        return {root: site.capacity.servers_by_root[root] for root in roots if (site := self._find_site(root))}
+
+    async def call_store(self, root: str, message: Message, payload: Buffer = b"") -> Buffer:
+        if (site := self._find_site(root)) is None:
+            raise UnavailableError(f"storage root {root} is unreachable")
+        request = RelayCall(root, encode(message))
+        return await call_with_probes(self._network, site.report.address, request, payload, ProbeFileService())
+
+    async def download_block(self, request: DownloadBlock) -> Buffer:
+        """A client learns a file's random name and its checksums only from a data set or a query that it may read."""
+        file = request.file
+        if not file.replicas or not is_derived_root(root := file.replicas[0]):
+            raise InvalidRequestError(f"{file.name} was not written by a query, so it cannot be downloaded")
+        try:
+            return await self.call_store(root, ReadRanges(root, file), encode([request.byte_range]))
+        except UnavailableError as error:  # A client takes that class for the loss of the leader.
+            raise ReadError(str(error)) from error
+
+    def _find_site(self, root: str) -> Child | None:
+        return next((site for site in self._sites.values() if root in site.capacity.servers_by_root), None)

@@ -1,0 +1,118 @@
+"""Derived data: the files that an analysis writes, and the references to them that partials carry."""
+
+import posixpath
+import secrets
+from collections import Counter
+from collections.abc import Sequence
+from typing import Annotated, Literal
+from urllib.parse import quote, unquote
+
+from msgspec import Meta, Struct
+
+from livehist.errors import InvalidRequestError
+from livehist.model.files import DerivedKind, FileRecord
+
+DERIVED_ROOT_PREFIX = "derived@"
+MAX_NAME_LENGTH = 200
+MAX_LABEL_LENGTH = 200  # After quoting. With its prefix, it must fit in a file name.
+BLOCK_BYTES = 8 << 20  # Files are written, copied and downloaded in blocks of this size.
+REFERENCE_BYTES = 250  # The typical encoded size of a `DerivedPart`.
+
+FileFormat = Literal["rntuple", "ttree", "parquet"]
+Compression = Literal["zstd", "lz4", "zlib", "lzma", "none"]
+
+
+class Encoding(Struct, frozen=True, array_like=True):
+    format: FileFormat = "rntuple"
+    tree: Annotated[str, Meta(pattern=r"^\w{1,100}\Z")] = "Events"
+    compression: Compression = "zstd"
+    compression_level: Annotated[int, Meta(ge=1, le=9)] = 1
+
+
+class Target(Struct, frozen=True, array_like=True, order=True):
+    """What the chunks of the data set `source` write to."""
+
+    kind: DerivedKind
+    name: Annotated[str, Meta(min_length=1, max_length=MAX_NAME_LENGTH)]
+    source: str
+
+
+class DerivedPart(Struct, frozen=True, array_like=True):
+    """A file that is durable in each of its replicas. It was computed from entry `start` on of the chunk with `rank`.
+
+    `source_key` is the content key of the chunk's file. Parts with equal `encoding` and `schema_key` can be combined;
+    a file of the output directory has neither.
+    """
+
+    file: FileRecord
+    rank: int
+    start: int
+    source_key: bytes
+    encoding: Encoding | None = None
+    schema_key: bytes = b""
+
+
+# A target whose chunks have selected no rows has no parts.
+PartsByTarget = dict[Target, tuple[DerivedPart, ...]]
+
+
+def merge_parts(left: PartsByTarget, right: PartsByTarget) -> PartsByTarget:
+    return left | {target: left.get(target, ()) + parts for target, parts in right.items()}
+
+
+def list_part_files(parts_by_target: PartsByTarget) -> list[FileRecord]:
+    return [part.file for parts in parts_by_target.values() for part in parts]
+
+
+def split_blocks(size: int) -> list[tuple[int, int]]:
+    """Return the (offset, size) of each block of a file."""
+    return [(offset, min(BLOCK_BYTES, size - offset)) for offset in range(0, size, BLOCK_BYTES)]
+
+
+def is_derived_root(root: str) -> bool:
+    return root.startswith(DERIVED_ROOT_PREFIX)
+
+
+def check_target_name(parameter: str, name: object) -> str:
+    """Return `name` if it is valid as the name of a data set and as a relative path."""
+    if not isinstance(name, str) or not (len(name) <= MAX_NAME_LENGTH and name.isprintable() and _is_relative(name)):
+        raise InvalidRequestError(
+            f"{parameter} must be a name or a normalized relative path of 1 to {MAX_NAME_LENGTH} printable "
+            f"characters, not {name!r:.300}"
+        )
+    return str(name)
+
+
+def _is_relative(path: str) -> bool:
+    return {"", ".", ".."}.isdisjoint(path.split("/"))
+
+
+def build_file_name(query_id: str, position: tuple[int, int, int], tree: str, label: str) -> str:
+    """Return a new logical name that sorts by `position`: (rank, first entry, number of the file within its packet).
+
+    `label` is the relative path that a download gives the file.
+    """
+    suffix = quote(f"{tree}-{label}", safe="")
+    if len(suffix) > MAX_LABEL_LENGTH or not _is_relative(label):
+        raise InvalidRequestError(f"the path {label!r:.300} exceeds {MAX_LABEL_LENGTH} characters after URL encoding")
+    rank, start, number = position
+    return f"{query_id}/{rank:07d}-{start:012d}-{number:06d}-{secrets.token_hex(8)}-{suffix}"
+
+
+def parse_query_id(file_name: str) -> str:
+    return file_name.partition("/")[0]
+
+
+def parse_tree(file_name: str) -> str:
+    return unquote(file_name.split("-", 5)[4])
+
+
+def assign_paths(files: Sequence[FileRecord]) -> list[str]:
+    """Return a distinct relative path for each file: its label, with the file's index if others have that label."""
+    labels = [unquote(file.name.split("-", 5)[5]) for file in files]
+    while len(counts := Counter(labels)) < len(labels):
+        labels = [
+            f"-{index:05d}".join(posixpath.splitext(label)) if counts[label] > 1 else label
+            for index, label in enumerate(labels)
+        ]
+    return labels

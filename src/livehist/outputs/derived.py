@@ -1,0 +1,75 @@
+"""The outputs that become files at the sites, or selections for later queries."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from livehist.errors import InvalidRequestError
+from livehist.model.derived import Compression, Encoding, FileFormat, check_target_name
+from livehist.model.files import DerivedKind
+
+_ENCODING_FIELDS = msgspec.structs.fields(Encoding)
+
+
+def _convert_records(records: Any) -> Any:
+    import awkward as ak
+
+    array = dict(records) if isinstance(records, Mapping) else records
+    array = ak.Array(array) if isinstance(array, dict | np.ndarray) and len(array) else array
+    if not isinstance(array, ak.Array) or not array.fields:
+        raise InvalidRequestError(f"records must be an array with fields or a dict of columns, not {records!r:.200}")
+    return array
+
+
+class Rows:
+    """Records that the executor writes to a file. A view has a `StoredRows` in their place."""
+
+    def __init__(self, kind: DerivedKind, name: str, records: Any, encoding: Encoding) -> None:
+        for field in _ENCODING_FIELDS:
+            try:
+                msgspec.convert(value := getattr(encoding, field.name), field.type)
+            except msgspec.ValidationError as error:
+                raise InvalidRequestError(f"{field.name}={value!r} is not supported: {error}") from None
+        self.kind = kind
+        self.name = name
+        self.records = _convert_records(records)
+        self.encoding = encoding
+
+
+class Snapshot(Rows):
+    """Rows for the new data set `dataset`. `records` is an array with fields, or a dict of columns."""
+
+    def __init__(
+        self,
+        records: Any,
+        dataset: str,
+        format: FileFormat = "rntuple",
+        *,
+        tree: str = "Events",
+        compression: Compression = "zstd",
+        compression_level: int = 1,
+    ) -> None:
+        encoding = Encoding(format, tree, compression, compression_level)
+        super().__init__("snapshot", check_target_name("dataset", dataset), records, encoding)
+
+
+class Friend(Rows):
+    """One row per event. A later query that is submitted with `friends=[name]` reads the fields as branches."""
+
+    def __init__(self, records: Any, name: str) -> None:
+        super().__init__("friend", check_target_name("name", name), records, Encoding())
+
+
+class EntryList:
+    """The events for which `mask` is True. A view has a `SelectedEntries` in its place."""
+
+    def __init__(self, mask: Any) -> None:
+        import awkward as ak
+
+        array = ak.Array(mask)
+        self.mask: NDArray[Any] = ak.to_numpy(ak.fill_none(array, False)) if array.ndim == 1 else np.empty(0)
+        if self.mask.dtype != bool:
+            raise InvalidRequestError(f"mask must have one boolean per event, not the type {array.type!s:.200}")

@@ -1,0 +1,1 @@
+"""The derived files that executors write: their storage, replication and combination."""

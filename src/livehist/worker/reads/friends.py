@@ -1,0 +1,51 @@
+"""Reads a friend's file from its nearest working replica. The scheduler places a chunk by its main file alone."""
+
+from collections.abc import AsyncIterator, Container
+
+from msgspec.structs import replace
+
+from livehist.errors import LivehistError, ReadError
+from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket
+from livehist.model.codec import Buffer
+from livehist.model.files import FileRecord, is_url
+from livehist.worker.reads.service import ReadService
+from livehist.worker.root_directory import RootDirectory
+
+
+class FriendReader:
+    """Without a `directory`, as in `run_local`, a replica that is not one of `own_roots` is a path or a URL."""
+
+    def __init__(self, reads: ReadService, own_roots: Container[str], directory: RootDirectory | None) -> None:
+        self._reads = reads
+        self._own_roots = own_roots
+        self._directory = directory
+
+    async def serve_read(self, packet: RunPacket, request: ReadRemote) -> list[Buffer]:
+        chunk = packet.get_chunk(request.position)
+        if request.friend_index is None or not 0 <= request.friend_index < len(chunk.file.friends):
+            raise ReadError(f"{chunk.file.name} has no friend at index {request.friend_index}")
+        part = chunk.file.friends[request.friend_index]
+        reason = "no replica is reachable"
+        async for replica, servers in self._iter_replicas(part.file):
+            friend_chunk = replace(chunk, file=part.file, start=0, stop=0).restrict_replicas((replica,))
+            try:
+                is_path = self._directory is None and replica not in self._own_roots
+                location = FileLocation(replica, None) if is_path else self._reads.locate_file(friend_chunk, servers)
+                friend_packet = RunPacket(packet.job, [friend_chunk], [location])
+                return await self._reads.serve_read(friend_packet, servers, replace(request, position=0))
+            except LivehistError as error:
+                reason = str(error)
+        raise ReadError(f"cannot read {part.file.name} of friend {part.name!r}: {reason}")
+
+    async def _iter_replicas(self, file: FileRecord) -> AsyncIterator[tuple[str, dict[str, str]]]:
+        """Yield each replica with its server, if it needs one: this node's first, then the site's, then the others."""
+        remaining = [item for item in file.replicas if item not in self._own_roots and not is_url(item)]
+        for replica in file.replicas:
+            if replica not in remaining or self._directory is None:
+                yield replica, {}
+        for is_cross_site in (False, True):
+            if remaining and self._directory is not None:
+                servers_by_root = await self._directory.locate_roots(tuple(remaining) if is_cross_site else ())
+                for replica in [item for item in remaining if item in servers_by_root]:
+                    remaining.remove(replica)
+                    yield replica, {replica: servers_by_root[replica][0]}

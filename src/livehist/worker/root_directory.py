@@ -1,0 +1,29 @@
+"""A worker's look-up of the nodes that serve storage roots, for files that no assignment names."""
+
+from collections.abc import Callable
+
+from cachetools import TTLCache
+
+from livehist.file_service.remote import PROBE_TIMEOUT
+from livehist.model.derived_messages import LocateRoots, RootServers
+from livehist.tasks import get_time
+from livehist.transport.interface import Network
+
+MAX_AGE_SECONDS = 2.0
+_CACHED_RESPONSE_COUNT = 256
+
+
+class RootDirectory:
+    def __init__(self, network: Network, get_parent_address: Callable[[], str]) -> None:
+        self.get_parent_address = get_parent_address
+        self._network = network
+        self._responses: TTLCache[tuple[str, ...], dict[str, list[str]]] = TTLCache(
+            _CACHED_RESPONSE_COUNT, MAX_AGE_SECONDS, get_time
+        )
+
+    async def locate_roots(self, roots: tuple[str, ...] = ()) -> dict[str, list[str]]:
+        """Return the addresses that serve `roots` at any site or, by default, those of all roots of this site."""
+        if (servers := self._responses.get(roots)) is None:
+            response = await self._network.call(self.get_parent_address(), LocateRoots(roots), timeout=PROBE_TIMEOUT)
+            servers = self._responses[roots] = response.get_message(RootServers).servers_by_root
+        return servers
