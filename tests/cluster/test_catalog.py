@@ -233,20 +233,15 @@ def test_url_is_a_logical_name_under_a_storage_root_and_its_own_replica_elsewher
                 client.register_dataset("urls", f"{server.url}external/absent.root")
 
 
-def test_cluster_without_storage_roots_scans_urls_in_a_confined_process(tmp_path, monkeypatch, require_program):
+def test_cluster_without_storage_roots_scans_urls(tmp_path, monkeypatch, require_program):
     with start_https_server(tmp_path, monkeypatch, require_program) as server:
         write_events(server.directory / "a.root", [1])
         with LocalCluster({"cern": None}, workers_per_site=1) as cluster:
             client = cluster.connect("analyst")
             client.register_dataset("urls", f"{server.url}/a.root")
             assert list_values(client, "urls") == [1]
-        # The scan needs the server's certificate, so its failure shows that a hidden path is unreadable.
-        settings = {"submaster": {"hidden_paths": [str(tmp_path / "server.crt")]}}
-        with (
-            LocalCluster({"cern": None}, workers_per_site=0, node_settings=settings) as cluster,
-            pytest.raises(RegistrationError, match="CERTIFICATE_VERIFY_FAILED"),
-        ):
-            cluster.connect().register_dataset("urls", f"{server.url}/a.root")
+        with LocalCluster({"cern": None}, workers_per_site=0) as cluster:
+            assert cluster.connect().register_dataset("urls", f"{server.url}/a.root").event_count == 1
 
 
 def test_literal_name_excludes_its_glob_matches_under_every_root(storage, client):

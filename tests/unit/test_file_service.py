@@ -217,7 +217,7 @@ from livehist.system import isolation
 def isolate_and_report(*arguments, isolate_process=isolation.isolate_process):
     isolate_process(*arguments)
     secrets = [os.getenv("BEARER_TOKEN")]
-    for name in ("home/private", "token"):
+    for name in ("home/private", "token", "hidden"):
         with contextlib.suppress(OSError):
             secrets.append((pathlib.Path(__file__).parent / name).read_text())
     print("readable secrets:", list(filter(None, secrets)), file=sys.stderr)
@@ -229,7 +229,7 @@ isolation.isolate_process = isolate_and_report
 def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_program, capfd):
     (tmp_path / "sitecustomize.py").write_text(ACCESS_REPORT_HOOK)
     (tmp_path / "home").mkdir()
-    for name in ("home/private", "token"):
+    for name in ("home/private", "token", "hidden"):
         (tmp_path / name).write_text(name)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     monkeypatch.setenv("HOME", str(tmp_path / "home"))
@@ -238,6 +238,8 @@ def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_
     with start_https_server(tmp_path, monkeypatch, require_program) as server:
         write_file(server.directory / "a.root", seed=1, file_index=0, event_count=10)
         task = scanner_pool.DescribeTask(root=None, name=f"{server.url}/a.root", tree="Events", refresh=True)
-        [result] = asyncio.run(UrlScanner(1, [], [], UrlPolicy.REQUIRE_ISOLATION).run_tasks([task]))
+        [result] = asyncio.run(
+            UrlScanner(1, [str(tmp_path / "hidden")], [], UrlPolicy.REQUIRE_ISOLATION).run_tasks([task])
+        )
     assert result.file.entry_count == 10
     assert "readable secrets: []" in capfd.readouterr().err
