@@ -3,6 +3,7 @@
 import statistics
 import tempfile
 import time
+from contextlib import nullcontext
 from pathlib import Path
 from unittest import mock
 
@@ -25,7 +26,7 @@ ANALYSES = {
     **{query: (get_analysis(query), 100_000) for query in ("q4", "q5", "q6", "q7", "q8")},
 }
 OMITTED_PREFIXES = {
-    "none": ("",),
+    "none": None,
     "all": (),
     "without ufuncs": ("apply_ufunc",),
     "without gathers": ("carry", "project"),
@@ -37,13 +38,11 @@ OMITTED_PREFIXES = {
 
 
 def install_variant(omitted_prefixes):
-    tables = {
-        name: {
-            key: item for key, item in getattr(patches, name).items() if not item.__name__.startswith(omitted_prefixes)
-        }
-        for name in ("_FAST_PATH_BY_ATTRIBUTE", "_FAST_PATH_BY_KERNEL")
-    }
-    with mock.patch.multiple(patches, **tables):
+    if omitted_prefixes is None:
+        return nullcontext()
+    paths = patches._FAST_PATH_BY_ATTRIBUTE
+    kept_paths = {key: path for key, path in paths.items() if not path.__name__.startswith(omitted_prefixes)}
+    with mock.patch.dict(paths, kept_paths, clear=True):
         return patches.install_fast_paths()
 
 

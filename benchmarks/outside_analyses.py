@@ -16,6 +16,8 @@ from benchmarks.reference import check_outputs
 from benchmarks.timing import format_times, time_call
 from livehist.testing.nanoaod import write_nanoaod
 
+REQUIRED_FIELDS = ("pt", "eta", "phi", "mass", "charge", "x", "y", "z")
+
 
 def generate_files(directory, compression, file_count, event_count, process_count):
     paths = [directory / compression / f"nano_{event_count}_{index}.root" for index in range(file_count)]
@@ -42,10 +44,12 @@ def edit_analysis(process):
 
 
 def build_branch_filter(columns):
-    """Match the branches that were read, and those that NanoEvents requires of their collections."""
-    branches = {column.rpartition("-")[0] for column in columns} | {"run", "luminosityBlock", "event"}
-    collections = "|".join({branch.removeprefix("n").partition("_")[0] for branch in branches})
-    return f"/^({'|'.join(branches)}|n({collections})|({collections})_(pt|eta|phi|mass|charge))$/"
+    """Accept the branches that were read, and those that NanoEvents requires of their collections."""
+    branches = {"run", "luminosityBlock", "event"}
+    branches.update(column.rpartition("-")[0] for column in columns)
+    for name in {branch.removeprefix("n").partition("_")[0] for branch in branches}:
+        branches.update([f"n{name}"], (f"{name}_{field}" for field in REQUIRED_FIELDS))
+    return branches.__contains__
 
 
 def main():
@@ -78,6 +82,7 @@ def main():
             )
             times["coffea"].append(seconds)
             check_outputs(outputs, expected)
+            print(*(f"{name} {values[-1]:.2f} s" for name, values in times.items()), sep=", ", flush=True)
     for name, (first, *others) in times.items():
         print(f"{name:9} first {first:.2f} s, then {format_times(others)}")
     first, *others = np.divide(times["coffea"], times["livehist"])

@@ -1,4 +1,4 @@
-"""NanoEvents over livehist's reader. This uses coffea's private API, which is why its version is pinned.
+"""NanoEvents over livehist's reader. This uses coffea's private API, which is why its version has an upper bound.
 
 coffea applies the schema and builds a virtual array for every branch of every chunk. Here the schema is applied once
 per distinct set of branches, and a collection's virtual arrays are built when the processor first uses it.

@@ -13,10 +13,10 @@ Function = Callable[..., Any]
 SWITCH_VARIABLE = "LIVEHIST_DISABLE_FAST_PATHS"
 # The minor releases with which the differential tests pass.
 TESTED_VERSIONS = {
-    "awkward": ("2.16",),
+    "awkward": ("2.14", "2.15", "2.16"),
     "boost-histogram": ("1.8",),
     "hist": ("2.12",),
-    "vector": ("1.9",),
+    "vector": ("1.8", "1.9"),
 }
 
 

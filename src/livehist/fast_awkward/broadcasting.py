@@ -88,7 +88,7 @@ def apply_step(
 @functools.cache
 def _get_contexts(input_count: int) -> Any:
     """Return awkward's depth and lateral contexts, which stay empty without named axes."""
-    return NamedAxesWithDims.prepare_contexts([None] * input_count)
+    return ({NAMED_AXIS_KEY: NamedAxesWithDims([{}] * input_count, [None] * input_count)},) * 2
 
 
 def _apply_step(inputs: Any, action: Action, depth: int, options: Any) -> Any:

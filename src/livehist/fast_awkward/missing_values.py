@@ -43,6 +43,8 @@ def fill_missing_numbers(array: Any, value: Any, axis: Any, highlevel: bool, beh
 
 
 def _fill_layout(layout: Any, value: float) -> Any:
+    if type(layout) is NumpyArray and layout._data.ndim == 1:
+        return layout
     if type(layout) is ListOffsetArray:
         offsets, content = layouts.pack_lists(layout)
         return layouts.create_lists(offsets, _fill_layout(content, value), layout._parameters)

@@ -2,26 +2,24 @@
 
 from contextlib import ExitStack
 from typing import Any
-from unittest import mock
 
 import awkward as ak
-import numpy as np
 import vector.backends.awkward
 from awkward.contents import IndexedArray, IndexedOptionArray, ListArray, ListOffsetArray, NumpyArray
 
-from livehist.environment.library_patches import Function, add_fallback, is_patching_enabled, patch_attributes
+from livehist.environment.library_patches import Function, is_patching_enabled, patch_attributes
 from livehist.fast_awkward import (
     arrays,
     broadcasting,
     combinatorics,
     fields,
     layouts,
+    missing_values,
     records,
     reducers,
     slices,
     ufuncs,
 )
-from livehist.fast_awkward.indexes import BACKEND
 
 # Each fast path has the parameter names of the function that it replaces.
 _FAST_PATH_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
@@ -42,20 +40,14 @@ _FAST_PATH_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
     (ListOffsetArray, "_carry"): layouts.carry_lists,
     (IndexedArray, "project"): layouts.project_indexed,
     (ListArray, "to_ListOffsetArray64"): layouts.pack_scattered_lists,
+    (ak._kernels.NumpyKernel, "__call__"): reducers.reduce_booleans,
+    (ak.operations.ak_fill_none, "_impl"): missing_values.fill_missing_numbers,
+    (ak.operations.ak_is_none, "_impl"): missing_values.flag_missing_items,
     (ak.operations.ak_num, "_impl"): reducers.count_items,
     (ak.operations.ak_firsts, "_impl"): reducers.select_first_items,
     (ListArray, "_combinations"): combinatorics.build_combinations,
     (ListOffsetArray, "_combinations"): combinatorics.build_combinations,
     (ak.operations.ak_cartesian, "_impl"): combinatorics.build_cartesian_product,
-}
-_FAST_PATH_BY_VECTOR_ATTRIBUTE: dict[tuple[Any, str], Function] = {
-    (vector.backends.awkward.awkward_transform, "__call__"): ufuncs.apply_vector_formula,
-    (vector.backends.awkward, "_touch"): ufuncs.skip_tracing,
-}
-_FAST_PATH_BY_KERNEL: dict[Any, Function] = {
-    ("awkward_reduce_sum_int64_bool_64", np.int64, np.bool_, np.int64): reducers.reduce_sum,
-    ("awkward_reduce_sum_bool", np.bool_, np.bool_, np.int64): reducers.reduce_any,
-    ("awkward_reduce_prod_bool", np.bool_, np.bool_, np.int64): reducers.reduce_all,
 }
 
 
@@ -64,8 +56,10 @@ def install_fast_paths() -> ExitStack:
     restorations = ExitStack()
     if is_patching_enabled("awkward"):
         restorations.enter_context(patch_attributes(_FAST_PATH_BY_ATTRIBUTE))
-        kernels = {key: add_fallback(fast_path, BACKEND[key]) for key, fast_path in _FAST_PATH_BY_KERNEL.items()}
-        restorations.enter_context(mock.patch.dict(BACKEND._kernels, kernels))
     if is_patching_enabled("awkward", "vector"):
-        restorations.enter_context(patch_attributes(_FAST_PATH_BY_VECTOR_ATTRIBUTE))
+        vector_paths: dict[tuple[Any, str], Function] = {  # Other versions may lack these attributes.
+            (vector.backends.awkward.awkward_transform, "__call__"): ufuncs.apply_vector_formula,
+            (vector.backends.awkward, "_touch"): ufuncs.skip_tracing,
+        }
+        restorations.enter_context(patch_attributes(vector_paths))
     return restorations

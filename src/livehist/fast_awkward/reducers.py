@@ -9,6 +9,12 @@ from awkward.contents import IndexedOptionArray, NumpyArray
 from livehist.environment.library_patches import check_supported
 from livehist.fast_awkward import arrays, indexes, layouts
 
+_BOOLEAN_KERNELS = {
+    ("awkward_reduce_sum_int64_bool_64", np.int64, np.bool_, np.int64): "sum",
+    ("awkward_reduce_sum_bool", np.bool_, np.bool_, np.int64): "any",
+    ("awkward_reduce_prod_bool", np.bool_, np.bool_, np.int64): "all",
+}
+
 
 def _get_outer_lists(array: Any, axis: Any, highlevel: bool, behavior: Any, attrs: Any) -> Any:
     check_supported(type(axis) is int and axis == 1)
@@ -28,19 +34,10 @@ def select_first_items(array: Any, axis: Any, highlevel: bool, behavior: Any, at
     return arrays.wrap_result(layouts.create_indexed(IndexedOptionArray, index, lists._content), (array,))
 
 
-def _count_true(flags: Any, offsets: Any, list_count: int) -> Any:
-    flags, offsets = maybe_materialize(flags, offsets)
-    counts = indexes.count_true_before(flags, np.require(offsets[: list_count + 1], requirements="A"))
-    return counts[1:] - counts[:-1]
-
-
-def reduce_sum(result: Any, flags: Any, offsets: Any, list_count: int) -> None:
-    result[:] = _count_true(flags, offsets, list_count)
-
-
-def reduce_any(result: Any, flags: Any, offsets: Any, list_count: int) -> None:
-    np.greater(_count_true(flags, offsets, list_count), 0, out=result)
-
-
-def reduce_all(result: Any, flags: Any, offsets: Any, list_count: int) -> None:
-    np.equal(_count_true(np.logical_not(*maybe_materialize(flags)), offsets, list_count), 0, out=result)
+def reduce_booleans(self: Any, *arguments: Any) -> None:
+    """Replace a call of one of `_BOOLEAN_KERNELS` with differences of one prefix sum."""
+    check_supported(reducer := _BOOLEAN_KERNELS.get(self._key))
+    result, flags, offsets, list_count = maybe_materialize(*arguments)
+    offsets = np.require(offsets[: list_count + 1], requirements="A")
+    counts = np.diff(indexes.count_true_before(~flags if reducer == "all" else flags, offsets))
+    result[:] = counts == 0 if reducer == "all" else counts

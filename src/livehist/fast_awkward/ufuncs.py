@@ -5,11 +5,11 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+import vector.backends.awkward
 from awkward._behavior import find_custom_cast
 from awkward._broadcasting import intersection_parameters_factory
 from awkward._parameters import parameters_intersect
 from awkward.contents import Content, IndexedArray, NumpyArray
-from vector.backends.awkward import _lib
 
 from livehist.environment.library_patches import check_supported
 from livehist.fast_awkward import arrays, broadcasting, indexes, layouts
@@ -58,7 +58,7 @@ def apply_ufunc(ufunc: Any, method: str, inputs: Sequence[Any], kwargs: dict[str
 def apply_vector_formula(self: Any, *arguments: Any, **keywords: Any) -> Any:
     """Evaluate `self.func`, which takes a library of functions and coordinates, on the numbers of arrays."""
     check_supported(not keywords and getattr(self.func, "__awkward_transform_allowed__", True))
-    sources = [value for value in arguments if type(value) not in (_lib, int, float)]
+    sources = [value for value in arguments if type(value) not in (vector.backends.awkward._lib, int, float)]
     check_supported(len(sources) > 1 and all(map(arrays.is_array, sources)))
 
     def compute_numbers(items: list[Any], **_: Any) -> Any:
