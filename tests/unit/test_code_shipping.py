@@ -51,6 +51,12 @@ def test_unused_member_of_a_package_causes_no_library_to_be_preloaded(project):
     assert decode(artifacts[code.function_digest], AnalysisHeader).libraries == ["hist"]
 
 
+def test_imported_subpackage_is_listed_as_a_library(project):
+    project.write_file("tools/__init__.py", "from hist import intervals")
+    code, artifacts = build_bundle(project.load_module("import tools\ndef process(events): return 1"))
+    assert decode(artifacts[code.function_digest], AnalysisHeader).libraries == ["hist", "hist.intervals"]
+
+
 def test_edited_module_and_data_file_are_never_stale(project):
     analysis = project.load_cell("def process(events):\n import helper\n return helper.get() + int(open('t/w').read())")
     for factor, weight in [(1, 10), (2, 10), (2, 20), (1, 10)]:

@@ -225,6 +225,13 @@ def test_random_program_equals_awkward(seed):
             assert actual == expected, label
 
 
+@pytest.mark.parametrize("name", ["two masks", "sum over axis -1", "all over axis -1"])
+def test_lists_across_prefix_sum_windows(name):
+    counts = [1023, 1, 0, 1, 3000, 0, 71]
+    flags = np.random.default_rng(1).random(sum(counts)) < 0.5
+    check_calls(UNARY_OPERATIONS[name], {"booleans": [ak.unflatten(flags, counts)]})
+
+
 @pytest.mark.parametrize("length", [73, 74])
 def test_combinations_at_the_pattern_limit(length):
     check_calls(UNARY_OPERATIONS["pairs"], {length: [ak.unflatten(np.arange(length + 3), [3, length])]})

@@ -3,10 +3,12 @@
 import awkward as ak
 import numpy as np
 import pytest
+from coffea.analysis_tools import PackedSelection
 from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 
 from livehist.coffea.nanoevents import build_nanoevents
 from livehist.events.reader import get_chunk_columns
+from livehist.fast_awkward.packed_selection import install_fast_selections
 from livehist.fast_awkward.patches import install_fast_paths
 from tests.event_files import open_chunk, register_file
 
@@ -66,3 +68,19 @@ def test_assignment_reads_no_other_branch(columns):
         with pytest.raises(ak.errors.FieldNotFoundError):
             events.HLT["Missing"]
     assert {item.branch for item in access_log} == {"HLT_IsoMu24"}
+
+
+def fill_selections():
+    rng, selections = np.random.default_rng(1), PackedSelection(dtype="uint64")
+    for index in range(64):
+        flags = rng.random(20) < 0.5
+        selections.add(str(index), [flags, ak.Array(flags), ak.mask(flags, flags[::-1])][index % 3], fill_value=True)
+    with pytest.raises(RuntimeError, match="Exhausted"):
+        selections.add("excess", flags)
+    return [selections.all(name).tolist() for name in selections.names]
+
+
+def test_packed_selection_equals_coffea():
+    expected = fill_selections()
+    with install_fast_selections():
+        assert fill_selections() == expected

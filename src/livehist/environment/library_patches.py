@@ -15,6 +15,7 @@ SWITCH_VARIABLE = "LIVEHIST_DISABLE_FAST_PATHS"
 TESTED_VERSIONS = {
     "awkward": ("2.14", "2.15", "2.16"),
     "boost-histogram": ("1.8",),
+    "coffea": ("2026.5", "2026.7", "2026.9"),
     "hist": ("2.12",),
     "vector": ("1.8", "1.9"),
 }

@@ -13,6 +13,7 @@ from livehist.events import reader
 from livehist.executor.environment import QueryEnvironment
 from livehist.executor.executor import REQUEST_TYPES
 from livehist.executor.protocol import MODULES_BY_LIBRARY, AssignCode
+from livehist.fast_awkward.packed_selection import install_fast_selections
 from livehist.fast_awkward.patches import install_fast_paths
 from livehist.model.codec import get_decoder
 from livehist.outputs import partial
@@ -36,6 +37,8 @@ def preload_libraries(libraries: Iterable[str]) -> None:
         with suppress(Exception):  # The executor reports it to the user.
             for name in MODULES_BY_LIBRARY[library]:
                 importlib.import_module(name)
+            if library == "coffea":
+                install_fast_selections()
 
 
 def warm_up_libraries() -> None:

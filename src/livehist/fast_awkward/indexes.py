@@ -74,10 +74,10 @@ def gather_values(values: NDArray[Any], indexes: Indexes) -> NDArray[Any]:
 
 
 def count_true_before(flags: NDArray[np.bool_], positions: Indexes) -> Indexes:
-    """Return the number of true `flags` before each of `positions`."""
-    counts = np.empty(len(flags) + 1, np.int64)
-    kernels.count_preceding(flags.view(np.uint8), counts)
-    return gather_values(counts, positions)
+    """Return the number of true `flags` before each of the ascending `positions`."""
+    counts = np.empty(len(positions), np.int64)
+    check_supported(kernels.count_preceding(flags.view(np.uint8), positions, counts))
+    return counts
 
 
 def compute_offsets(starts: Indexes, stops: Indexes) -> Indexes:

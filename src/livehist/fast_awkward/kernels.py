@@ -13,6 +13,7 @@ Indexes = NDArray[np.int64]
 
 # The `expand` kernels write whole blocks of this many items, so their arrays need this much padding.
 BLOCK_LENGTH = 8
+_WINDOW_LENGTH = 1024  # Prefix sums of this length stay in the first-level cache.
 
 
 def _describe_input(item_type: str) -> str:
@@ -35,14 +36,20 @@ def gather_values(values: NDArray[Any], indexes: Indexes, result: NDArray[Any]) 
     return True
 
 
-@numba.njit(f"void({_describe_input('uint8')}, int64[::1])", cache=True)
-def count_preceding(flags: NDArray[Any], counts: Indexes) -> None:
-    """Set `counts[i]` to the number of non-zero items in `flags[:i]`."""
-    total = 0
-    for index in range(len(flags)):
-        counts[index] = total
-        total += flags[index] != 0
-    counts[len(flags)] = total
+@numba.njit(f"boolean({_describe_input('uint8')}, {_INDEXES}, int64[::1])", cache=True)
+def count_preceding(flags: NDArray[Any], positions: Indexes, counts: Indexes) -> bool:
+    """Set `counts[i]` to the number of non-zero `flags[: positions[i]]`. Return False for an invalid position."""
+    prefix_sums, total, index = np.empty(_WINDOW_LENGTH + 1, np.int64), 0, 0
+    for start in range(0, len(flags) + 1, _WINDOW_LENGTH):
+        window = flags[start : start + _WINDOW_LENGTH]
+        prefix_sums[0] = total
+        for position in range(len(window)):
+            total += window[position] != 0
+            prefix_sums[position + 1] = total
+        while index < len(positions) and np.uint64(positions[index] - start) <= np.uint64(len(window)):
+            counts[index] = prefix_sums[np.uint64(positions[index] - start)]
+            index += 1
+    return index == len(positions)
 
 
 @numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64[::1])", cache=True)

@@ -135,7 +135,7 @@ class ModuleCollector:
             for directory in directories:
                 self._visit_namespace_package(Path(directory), top_level, parts, is_forced=is_forced)
         elif not (is_forced or is_local_path(name, path)):
-            self._installed_names.add(top_level)
+            self._installed_names.update([top_level, ".".join([top_level, *parts[:1]])])
         elif directories:
             self._add_package(Path(path).parent, top_level)
         elif path.endswith(".py"):
