@@ -27,5 +27,8 @@ on a machine with a load average of 18 to 30 on 32 cores. Each row adds to the p
 its job is reconciled at its assignment, at each chunk's start and end, and after its delivery, for 85 microseconds each
 plus 45 for the directive. Its partial is then decoded and merged alone. After 40 s of warm-up, slots were 53% busy, with
 a p50 of 467 ms and a p99 of 977 ms. Packets of 2 s instead of 0.5 s, with ten times the grant window, gave 81% but a p99
-of 1,352 ms, and were not kept. A single query had a p99 of 106 to 112 ms at 75 to 82% CPU, so such a site is near the limit of
-one sub-master process whatever the number of queries. Smaller steps in the plans of a long job made no measurable difference.
+of 1,352 ms, and were not kept.
+
+**A single query** has a p99 of 36 ms on that site, against the release's 14 ms. Each plan blocks the loop for 10 to 25 ms, about
+four times a second. Smaller steps in the plans of a long job made no measurable difference. Refilling the grant window only once
+it was half empty was a mistake: ten consecutive grants gave a p99 of 92 to 112 ms.

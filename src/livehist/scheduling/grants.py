@@ -13,12 +13,12 @@ MAX_CHUNKS_PER_SITE = 100_000
 
 
 def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, max_count: int, job_count: int) -> BitMap:
-    """The job's window is its part of a site's limit, among `job_count` jobs. It is refilled once it is half empty."""
+    """The job's window is its part of a site's limit, among `job_count` jobs. Small refills are deferred."""
     if not (assignable := job.compute_assignable(site)):
         return assignable
     unfinished = job.compute_unfinished(site)
     free_count = min(MAX_UNFINISHED_CHUNKS, math.ceil(MAX_CHUNKS_PER_SITE / job_count)) - len(unfinished)
-    if free_count < min(len(unfinished), len(assignable)):
+    if free_count < min(len(unfinished), len(assignable), max_count):
         return BitMap()
     max_count = min(max_count, free_count)
     if remote := (assignable & job.non_local & readable) - local:
