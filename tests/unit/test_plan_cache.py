@@ -2,13 +2,14 @@ import asyncio
 
 from livehist.errors import UnavailableError
 from livehist.master.queries.plans import PlanCache, PlanPreloader
+from livehist.model.chunks import PLAN_VERSION
 from livehist.model.codec import encode
 from livehist.model.files import FileRecord, Manifest
 from livehist.model.plans import PlanKey
 from tests.unit.storage_fakes import run_with_virtual_clock
 
 MANIFEST = Manifest([FileRecord("a.root", "Events", 1, 12, b"", (0, 12), ("disk",))])
-KEYS = [PlanKey(("data",), ("manifest",), chunk_size, None, None) for chunk_size in (1, 2, 3)]
+KEYS = [PlanKey(("data",), ("manifest",), chunk_size, None, None, None, PLAN_VERSION) for chunk_size in (1, 2, 3)]
 
 
 class ManifestStore:
