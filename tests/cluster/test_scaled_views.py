@@ -38,7 +38,8 @@ def root(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def client(root):
-    with livehist.LocalCluster({"site": root}) as cluster:
+    """With one slot, every live view covers a prefix of the same order, whatever the timing."""
+    with livehist.LocalCluster({"site": root}, workers_per_site=1) as cluster:
         client = cluster.connect()
         for name in FILE_COUNTS:
             client.register_dataset(name, f"{name}/*.root")
@@ -91,5 +92,5 @@ def test_live_view_at_a_tenth_is_representative_although_cost_follows_content(cl
     view = next(view for view in query.iter_views() if view.event_count >= view.total_event_count / 10)
     query.cancel()
     data_fraction, ttbar_fraction = (count / total for count, total in view.event_counts_by_dataset.values())
-    assert data_fraction == pytest.approx(ttbar_fraction, rel=0.35)
+    assert data_fraction == pytest.approx(ttbar_fraction, rel=0.2)
     check_estimates(view, result)

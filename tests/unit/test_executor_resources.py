@@ -1,4 +1,5 @@
 import asyncio
+import glob
 import mmap
 import os
 import signal
@@ -136,7 +137,7 @@ def test_suspended_run_uses_no_time_and_resumes_only_under_a_lease(node):
         pool, job = node.pool, node.build_job(analysis, job_id="suspended", chunk_timeout=2)
         started_at = time.monotonic()
         task = asyncio.create_task(pool.run_packet(job, node.build_chunks(), {}, run_id=7))
-        while not (links := list(node.directory.glob("state/scratch/**/work/suspended-pid*"))):
+        while not (links := glob.glob(f"{node.directory}/state/scratch/**/work/suspended-pid*", recursive=True)):
             assert not task.done()
             await asyncio.sleep(0.01)
         process = psutil.Process(int(os.readlink(links[0])))
