@@ -1,12 +1,15 @@
 """The fast paths against unpatched awkward: equal types, classes, attributes, bits and errors."""
 
+import gc
 import itertools
 import operator
 import os
 import pickle
 import random
+import weakref
 
 import awkward as ak
+import numba
 import numpy as np
 import pytest
 import vector
@@ -264,6 +267,25 @@ def test_results_follow_modified_buffers():
         assert ((array + 0).to_list(), (selected + 0).to_list()) == ([[4, 5], [0, 1]], [[4, 5]])
         values[5], starts[1] = 9, 1
         assert ((array + 0).to_list(), (selected + 0).to_list()) == ([[4, 9], [1]], [[4, 9]])
+
+
+def test_cached_indexes_are_not_pickled_and_need_no_garbage_collection(request):
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    with install_fast_paths():
+        array = ak.firsts(ak.Array([[1], [], [2]]))
+        size = len(pickle.dumps(array.layout.index))
+        assert (array + 1).to_list() == [2, None, 3]
+        assert len(pickle.dumps(array.layout.index)) == size
+        reference = weakref.ref(array.layout.index)
+        del array
+        assert reference() is None
+
+
+def test_result_is_accepted_by_numba():
+    with install_fast_paths():
+        array = ak.Array([[{"x": 1}, {"x": 2}], []])
+        assert numba.njit(lambda lists: lists[0][0].x)(array[array.x > 1]) == 2
 
 
 def test_descending_offsets_are_an_error():

@@ -14,6 +14,9 @@ from awkward.contents import Content, NumpyArray
 from livehist.environment.library_patches import check_supported
 from livehist.fast_awkward.indexes import BACKEND, get_buffer
 
+# awkward 2.14 has no class-level defaults for these attributes.
+_EMPTY_VIEWS = dict.fromkeys(["_numbaview", "_cpp_type", "_generator", "_lookup"])
+
 
 class _BehaviorOverlay(ChainMap[Any, Any]):
     def get(self, key: Any, default: Any = None) -> Any:
@@ -42,7 +45,7 @@ def _create_attrs(data: dict[str, Any]) -> Attrs:
 
 
 def _set_state(array: Any, layout: Any, behavior: Any, attrs: Attrs | None) -> None:
-    array.__dict__.update(_layout=layout, _behavior=behavior, _attrs=attrs)
+    array.__dict__.update(_EMPTY_VIEWS, _layout=layout, _behavior=behavior, _attrs=attrs)
     if isinstance(docstring := layout.purelist_parameters("__doc__"), str):
         array.__dict__["__doc__"] = docstring
     if layout.purelist_parameters("__record__", "__list__") is not None:

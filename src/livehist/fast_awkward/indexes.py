@@ -5,6 +5,7 @@ Values are never cached, because numpy views can modify them.
 """
 
 import functools
+import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -25,6 +26,11 @@ Result = TypeVar("Result")
 _UNSIGNED_TYPES = {size: np.dtype(f"u{size}") for size in (1, 2, 4, 8)}
 
 
+class _DerivedIndexes(dict[Any, Any]):
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _DerivedIndexes, ()
+
+
 def get_buffer(owner: Any, dtype: Any = None) -> NDArray[Any]:
     """Return the data of an `Index` or a `NumpyArray` as an array that the kernels accept."""
     buffer: NDArray[Any] = owner._data.materialize() if type(owner._data) is VirtualNDArray else owner._data
@@ -40,7 +46,7 @@ def get_indexes(index: Any) -> Indexes:
 def create_index(data: Indexes) -> Index:
     """Wrap a new contiguous array that nothing else refers to."""
     index = object.__new__(Index64)
-    index.__dict__ = {"_data": data, "_nplike": BACKEND.nplike, "_metadata": None, "_derived": {}}
+    index.__dict__ = {"_data": data, "_nplike": BACKEND.nplike, "_metadata": None, "_derived": _DerivedIndexes()}
     return index
 
 
@@ -54,7 +60,7 @@ def _cache_in_first_index(function: Callable[..., Result]) -> Callable[..., Resu
     @functools.wraps(function)
     def get_result(first: Any, *others: Any) -> Result:
         cache: dict[Any, Result] | None = first.__dict__.get("_derived")
-        key = (function.__name__, *others)
+        key = (function.__name__, *map(weakref.ref, others))  # Strong references would form cycles.
         if cache is not None and key in cache:
             return cache[key]
         result = function(first, *others)

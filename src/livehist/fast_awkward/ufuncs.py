@@ -61,18 +61,19 @@ def apply_vector_formula(self: Any, *arguments: Any, **keywords: Any) -> Any:
     sources = [value for value in arguments if type(value) not in (vector.backends.awkward._lib, int, float)]
     check_supported(len(sources) > 1 and all(map(arrays.is_array, sources)))
 
-    def compute_numbers(items: list[Any], **_: Any) -> Any:
-        if _have_repeated_items(items):
-            distinct, inverse = indexes.find_distinct(items[0]._index)
-            results = compute_numbers([layouts.carry_numbers(item._content, distinct, False) for item in items])
-            return tuple(layouts.select_items(result, inverse) for result in results)
-        if any(type(item) is not NumpyArray for item in items):
-            return None
+    def evaluate_formula(items: list[Any]) -> Any:
         buffers = (item.data for item in items)
         outputs = self.func(*[next(buffers) if arrays.is_array(value) else value for value in arguments])
         outputs = outputs if isinstance(outputs, tuple) else (outputs,)
         (parameters,) = intersection_parameters_factory([item._parameters for item in items], 1)
         return tuple(NumpyArray(output, parameters=parameters, backend=BACKEND) for output in outputs)
+
+    def compute_numbers(items: list[Any], **_: Any) -> Any:
+        if _have_repeated_items(items):
+            distinct, inverse = indexes.find_distinct(items[0]._index)
+            results = evaluate_formula([layouts.carry_numbers(item._content, distinct, False) for item in items])
+            return tuple(layouts.select_items(result, inverse) for result in results)
+        return evaluate_formula(items) if all(type(item) is NumpyArray for item in items) else None
 
     operands = list(map(_get_numeric_layout, sources))
     results = broadcasting.broadcast_layouts(operands, compute_numbers, broadcasting.DEFAULT_OPTIONS)

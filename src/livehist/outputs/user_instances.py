@@ -141,7 +141,8 @@ def _find_class(module_name: str, name: str) -> type | None:
 
 def _add_instances(total: Any, instance: Any) -> Any:
     is_addable = hasattr(total, "__add__") or hasattr(total, "__iadd__")
-    return (operator.iadd if is_addable else operator.ior)(total, instance)
+    result = (operator.iadd if is_addable else operator.ior)(total, instance)
+    return total if result is None else result  # `WeightStatistics.__iadd__` returns None before coffea 2026.9.
 
 
 def sum_instances(class_names: list[ClassName], states: list[Any]) -> Any:
