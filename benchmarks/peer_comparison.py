@@ -8,7 +8,7 @@ import sys
 
 import numpy as np
 
-from benchmarks.datasets import load_page_cache
+from benchmarks.datasets import evict_page_cache, load_page_cache
 from benchmarks.engines.launcher import run_engine
 from benchmarks.engines.queries import COFFEA_FAN_INS, get_analysis
 from benchmarks.reference import add_outputs, check_outputs, compute_reference
@@ -51,14 +51,16 @@ def _check_histograms(engine, query, outputs, expected):
     return difference
 
 
-def _measure_engines(engines, queries, dataset, options, pass_count_by_query=None):
+def _measure_engines(engines, queries, dataset, options, pass_count_by_query=None, is_cold=False):
     """Return, by engine and query, a list with the measurements of each round."""
     load_page_cache(dataset)
     expected = compute_reference(
         functools.partial(_run_queries, queries), dataset.roots.values(), dataset.ranges, options.core_count
     )
     rounds = {engine: {query: [] for query in queries} for engine in engines}
-    for engine in engines * options.rounds:
+    for engine in engines * (options.rounds + is_cold):
+        for path in dataset.list_paths() if is_cold else ():
+            evict_page_cache(path)
         settings = {query: earlier[0]["setting"] for query, earlier in rounds[engine].items() if earlier}
         results = run_engine(
             engine,
@@ -130,6 +132,17 @@ def compare_adl_queries(dataset, options):
         rows[engine] = [f"{seconds:.3f} s" for seconds in (registration, per_file, registration + first)]
     _print_table("New files", ["registration", "per file and core", f"with a first {options.queries[0]}"], rows)
     _print_ratios(rounds, options.queries)
+    return rounds
+
+
+def compare_cold_start(dataset, options):
+    """Time registration plus a first query on evicted files. An extra first round chooses each engine's setting."""
+    engines, query = [engine for engine in options.engines if not engine.startswith("loop")], options.queries[0]
+    rounds, rows = _measure_engines(engines, [query], dataset, options, is_cold=True), {}
+    for engine in engines:
+        times = [(result["registration_seconds"], result["first_seconds"]) for result in rounds[engine][query][1:]]
+        rows[engine] = map(format_times, [*zip(*times, strict=True), list(map(sum, times))])
+    _print_table("New files, evicted from the page cache", ["registration", f"first {query}", "sum"], rows)
     return rounds
 
 

@@ -22,6 +22,7 @@ SHAPES = {
 # The function and the shapes of each section.
 SECTIONS = {
     "adl": (peer_comparison.compare_adl_queries, ["wide", "narrow"]),
+    "cold": (peer_comparison.compare_cold_start, ["wide", "narrow"]),
     "typical": (peer_comparison.compare_typical_query, ["wide"]),
     "memory": (peer_comparison.compare_memory, ["wide"]),
     "latency": (latency.measure_latency, ["wide"]),

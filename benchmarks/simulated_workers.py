@@ -112,7 +112,7 @@ class SyntheticFileService:
             [dataset] = decode(request.payload, list[str])
             indexes = self._settings.list_file_indexes(dataset)[self._own_files]
             matches = [(0, format_file_name(dataset, index)) for index in indexes]
-            return Reply(payload=[encode(Listing(matches, process_count=8))])
+            return Reply(payload=[encode(Listing(matches, batch_size=128))])
         if isinstance(request.message, DescribeFiles):
             files = [
                 FileRecord(name, tree, 2 << 30, EVENTS_PER_FILE, digest[:16], CLUSTER_BOUNDARIES, (), (digest[8:],))

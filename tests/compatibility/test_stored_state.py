@@ -2,12 +2,16 @@
 
 import json
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 import livehist
 from livehist.deploy.config import load_config
+from livehist.deploy.files import get_index_directory
+from livehist.events.index import FileIndex
+from livehist.events.index_store import IndexStore, decode_record
 from tests.compatibility.create_archive import CHUNK_SIZE, METADATA
 from tests.compatibility.stored_analysis import fill_every_output_kind
 from tests.compatibility.stored_values import replace_library_versions
@@ -51,20 +55,35 @@ def expected_outputs(directory):
 
 
 @pytest.fixture(scope="module")
-def client(directory, expected):
+def cluster(directory):
     settings = {"master": {"retention_seconds": 1e12}}
-    with (
-        livehist.LocalCluster(
-            {"cern": directory / "data"}, 1, 1, directory / "state", node_settings=settings
-        ) as cluster,
-        livehist.connect(cluster.url, token=expected["token"]) as client,
-    ):
+    with livehist.LocalCluster(
+        {"cern": directory / "data"}, 1, 1, directory / "state", node_settings=settings
+    ) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster, expected):
+    with livehist.connect(cluster.url, token=expected["token"]) as client:
         yield client
 
 
 def test_node_configurations_load(directory):
     configs = [load_config(path) for path in (directory / "nodes").iterdir()]
     assert sorted(config.role for config in configs) == [*["master"] * 3, "submaster", "worker", "worker"]
+
+
+def test_stale_indexes_are_rebuilt_without_a_request(directory, cluster, client):
+    def has_valid_index(file):
+        stored = IndexStore(str(directory / "data" / file.name), file.tree, index_directory).load()
+        return stored is not None and decode_record(stored.index, FileIndex) is not None
+
+    index_directory = get_index_directory(directory / "state", "cern")
+    deadline = time.monotonic() + 120
+    while not all(map(has_valid_index, client.list_files("dy"))):
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
 
 
 def test_catalog_serves_a_new_query(client, expected_outputs):

@@ -96,7 +96,7 @@ class SimulatedCluster:
             content = b"".join(reply.payload)
         elif isinstance(message, ListFiles):
             names = self.names_by_root[message.root] if decode(payload, list[str]) else []
-            content = encode(Listing([(0, name) for name in names], 1))
+            content = encode(Listing([(0, name) for name in names], 16))
         elif isinstance(message, DescribeFiles):
             files = [build_record(name) for name, *_ in decode(payload, list[FileRequest])]
             async with self.server_locks[address]:

@@ -16,7 +16,7 @@ from livehist.file_service import read_queue, remote, scanner, scanner_pool
 from livehist.file_service.patterns import make_relative
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
-from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges
+from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, Hashing, ReadRanges
 from livehist.model.codec import encode
 from livehist.model.files import ColumnPrediction, StorageRoot
 from livehist.testing.generator import write_file
@@ -156,7 +156,7 @@ def test_killed_or_hung_scanner_fails_only_its_running_task(file, tmp_path, monk
         if expected_error is None:
             process.kill()
         elif expected_error == "no result within":
-            result = await pool.run_task(scanner_pool.DescribeTask(task.root, "a.root", "Events", False))
+            result = await pool.run_task(scanner_pool.DescribeTask(task.root, "a.root", "Events", Hashing.DEFERRED))
             assert expected_error in result.error
         else:
             asyncio.get_running_loop().call_later(0.05, process.kill)
@@ -237,7 +237,9 @@ def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_
     monkeypatch.setenv("BEARER_TOKEN", "variable")
     with start_https_server(tmp_path, monkeypatch, require_program) as server:
         write_file(server.directory / "a.root", seed=1, file_index=0, event_count=10)
-        task = scanner_pool.DescribeTask(root=None, name=f"{server.url}/a.root", tree="Events", refresh=True)
+        task = scanner_pool.DescribeTask(
+            root=None, name=f"{server.url}/a.root", tree="Events", hashing=Hashing.REPEATED
+        )
         [result] = asyncio.run(
             UrlScanner(1, [str(tmp_path / "hidden")], [], UrlPolicy.REQUIRE_ISOLATION).run_tasks([task])
         )

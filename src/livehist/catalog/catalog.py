@@ -6,14 +6,15 @@ import difflib
 import functools
 import itertools
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any
 from weakref import WeakValueDictionary
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 from msgspec import Struct
+from msgspec.structs import replace
 
-from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation, UrlCache
+from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
 from livehist.catalog.friends import find_files_with_friends, list_with_friends
 from livehist.catalog.manifest_codec import LoadedManifest, build_loaded_manifest, decode_manifest
 from livehist.catalog.manifests import (
@@ -24,7 +25,7 @@ from livehist.catalog.manifests import (
     truncate_problems,
 )
 from livehist.catalog.scan_table import RunScan, ScanTable
-from livehist.catalog.url_indexes import UrlIndexes
+from livehist.catalog.url_indexes import RETENTION_SECONDS, UrlCache, UrlIndexes
 from livehist.errors import (
     AuthenticationError,
     InvalidRequestError,
@@ -33,8 +34,10 @@ from livehist.errors import (
     RegistrationError,
     UnavailableError,
 )
+from livehist.events.identity import awaits_hashing
+from livehist.events.index import INTERPRETATION_VERSION
 from livehist.file_service.patterns import normalize_pattern
-from livehist.model.catalog_messages import AwaitScan
+from livehist.model.catalog_messages import AwaitScan, Hashing
 from livehist.model.client_messages import (
     CheckedFiles,
     CheckFiles,
@@ -45,6 +48,7 @@ from livehist.model.client_messages import (
     ListDatasets,
     RefreshDataset,
     RegisterDataset,
+    ResolveFiles,
     Verification,
     VerifyDataset,
 )
@@ -58,10 +62,11 @@ from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.tasks import run_gil_bound
 from livehist.transport.interface import Network, Reply, Request
 
-__all__ = ["REQUEST_TYPES", "Catalog", "SiteLocation"]
+__all__ = ["REQUEST_TYPES", "Catalog", "CatalogEntry", "SiteLocation"]
 
 REQUEST_TYPES = (
     RegisterDataset,
+    ResolveFiles,
     RefreshDataset,
     VerifyDataset,
     DeleteDataset,
@@ -79,6 +84,7 @@ ENTRY_FORMAT_VERSION = 2
 MAX_NAME_LENGTH = 512
 MAX_METADATA_BYTES = 64 << 10
 MAX_VERIFICATION_PROBLEMS = 1000
+MAX_UNREGISTERED_COUNT = 10_000
 ROOTS_PER_COMMIT = 50
 # Counts encoded bytes; a decoded manifest takes about five times as many.
 MANIFEST_CACHE_BYTES = 96 << 20
@@ -86,14 +92,18 @@ MANIFEST_CACHE_BYTES = 96 << 20
 SUPERSEDED_RETENTION_SECONDS = 120.0
 
 
-class _Entry(Struct, frozen=True):
-    """`patterns_blob` holds the encoded `list[FilePattern]` that a refresh repeats. See also `UrlIndexes`."""
+class CatalogEntry(Struct, frozen=True):
+    """`patterns_blob` holds the encoded `list[FilePattern]` that a refresh repeats. See also `UrlIndexes`.
+
+    `index_version` is the `INTERPRETATION_VERSION` of the files' stored indexes.
+    """
 
     info: DatasetInfo
     patterns_blob: str
     allow_duplicates: bool
     index_table_blob: str = ""
     format_version: int = ENTRY_FORMAT_VERSION
+    index_version: int = 0
 
 
 def _check_registration(message: RegisterDataset) -> None:
@@ -128,9 +138,11 @@ class Catalog:
     ) -> None:
         self._store = store
         self._blobs = blobs
-        self._scans = ScanTable(store.term, requests, lambda: ClusterScan(network, get_sites))
+        self.create_scan = functools.partial(ClusterScan, network, get_sites)
+        self._scans = ScanTable(store.term, requests, self.create_scan)
         self.url_indexes = UrlIndexes(blobs)
-        self._entries: dict[str, _Entry] = {}
+        self._entries: dict[str, CatalogEntry] = {}
+        self._unregistered_by_blob = TTLCache[str, DatasetInfo](MAX_UNREGISTERED_COUNT, RETENTION_SECONDS)
         self._requests = requests
         self._known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
@@ -140,7 +152,7 @@ class Catalog:
     async def load(self) -> None:
         datasets, roots = await asyncio.gather(*map(self._store.get_prefix, (DATASET_PREFIX, ROOT_PREFIX)))
         for key, value in datasets.items():
-            entry = decode(value, _Entry)
+            entry = decode(value, CatalogEntry)
             self._entries[entry.info.name] = entry
             if entry.format_version == 1:
                 with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
@@ -177,6 +189,23 @@ class Catalog:
     def get_dataset(self, name: str) -> DatasetInfo:
         return self._get_entry(name).info
 
+    def get_unregistered_dataset(self, name: str, manifest_blob: str, user: str) -> DatasetInfo:
+        """Return a result of `user`'s `ResolveFiles`."""
+        info = self._unregistered_by_blob.get(manifest_blob)
+        if info is None or (info.name, info.owner) != (name, user):
+            raise NotFoundError(
+                f"the file list of data set {name[:MAX_NAME_LENGTH]!r} has expired; submit the query again"
+            )
+        return info
+
+    def list_entries(self) -> list[CatalogEntry]:
+        return list(self._entries.values())
+
+    def is_current(self, entry: CatalogEntry) -> bool:
+        """Return whether the registration of `entry` has been neither deleted nor replaced."""
+        current = self._entries.get(entry.info.name)
+        return current is not None and current.patterns_blob == entry.patterns_blob
+
     async def get_manifest(self, blob: str) -> Manifest:
         return (await self._load_manifest(blob)).manifest
 
@@ -193,27 +222,56 @@ class Catalog:
         origin: Origin | None = None,
     ) -> DatasetInfo:
         """Store a data set durably, replacing any other called `name`."""
+        patterns_blob = await self._blobs.put("catalog", [encode(patterns)])
+        try:
+            async with self._store_manifest(name, owner, files) as info:
+                info = replace(info, metadata=dict(metadata or {}), origin=origin)
+                entry = CatalogEntry(
+                    info, patterns_blob, allow_duplicates, index_table_blob, index_version=INTERPRETATION_VERSION
+                )
+                await self._commit_entry(entry, commit)
+        finally:
+            self._blobs.release(patterns_blob)
+        return info
+
+    async def update_dataset(
+        self, entry: CatalogEntry, files: Sequence[FileRecord], url_cache: UrlCache, index_version: int
+    ) -> None:
+        """Give `entry`, if it is current, other records of the same files."""
+        previous = entry.info
+        async with self._get_lock(DATASET_PREFIX + previous.name):
+            if self.is_current(entry):
+                table_blob = await self.url_indexes.store_table(url_cache, files)
+                async with self._store_manifest(previous.name, previous.owner, files) as info:
+                    info = replace(
+                        previous, manifest_blob=info.manifest_blob, unhashed_file_count=info.unhashed_file_count
+                    )
+                    await self._commit_entry(
+                        replace(entry, info=info, index_table_blob=table_blob, index_version=index_version)
+                    )
+
+    @contextlib.asynccontextmanager
+    async def _store_manifest(self, name: str, owner: str, files: Sequence[FileRecord]) -> AsyncIterator[DatasetInfo]:
+        """The manifest's blob is not collected inside the context."""
         manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
         content = await run_gil_bound(encode, manifest)
         loaded = await run_gil_bound(build_loaded_manifest, manifest, content)
-        event_count, byte_count = sum(file.entry_count for file in files), sum(file.size for file in files)
-        blobs: list[str] = []
+        counts = len(files), sum(file.entry_count for file in files), sum(file.size for file in files)
+        unhashed_count = await run_gil_bound(
+            lambda: sum(awaits_hashing(file.revisions) for file in list_with_friends(files))
+        )
+        blob = await self._blobs.put("catalog", [content])
         try:
-            blobs.append(await self._blobs.put("catalog", [content]))
-            blobs.append(await self._blobs.put("catalog", [encode(patterns)]))
-            info = DatasetInfo(
-                name, owner, blobs[0], len(files), event_count, byte_count, time.time(), dict(metadata or {}), origin
-            )
-            entry = _Entry(info, blobs[1], allow_duplicates, index_table_blob)
-            writes = {DATASET_PREFIX + name: encode(entry)}
-            await (commit(writes, Datasets([info])) if commit else self._store.commit(writes))
-            self._remove_entry(name)
-            self._entries[name] = entry
-            self._cache_manifest(info.manifest_blob, loaded)
+            self._cache_manifest(blob, loaded)
+            yield DatasetInfo(name, owner, blob, *counts, time.time(), unhashed_file_count=unhashed_count)
         finally:
-            for blob in blobs:
-                self._blobs.release(blob)
-        return info
+            self._blobs.release(blob)
+
+    async def _commit_entry(self, entry: CatalogEntry, commit: Commit | None = None) -> None:
+        writes = {DATASET_PREFIX + entry.info.name: encode(entry)}
+        await (commit(writes, Datasets([entry.info])) if commit else self._store.commit(writes))
+        self._remove_entry(entry.info.name)
+        self._entries[entry.info.name] = entry
 
     def list_derived_datasets(self) -> list[tuple[DatasetInfo, Origin]]:
         return [(entry.info, entry.info.origin) for entry in self._entries.values() if entry.info.origin]
@@ -244,18 +302,23 @@ class Catalog:
     def list_blobs(self) -> set[str]:
         entry_blobs = ((entry.info.manifest_blob, entry.patterns_blob) for entry in self._entries.values())
         source_blobs = (origin.sources.values() for _, origin in self.list_derived_datasets())
-        return self._superseded_blobs.union(self.url_indexes.list_blobs(), *entry_blobs, *source_blobs)
+        return self._superseded_blobs.union(
+            self.url_indexes.list_blobs(), self._unregistered_by_blob, *entry_blobs, *source_blobs
+        )
 
-    async def _migrate_entry(self, entry: _Entry) -> None:
+    async def _migrate_entry(self, entry: CatalogEntry) -> None:
         """Replace an entry of format 1 if its files' names have credentials. Existing queries keep their manifest."""
         if b"://" not in (content := bytes(await self._blobs.get(entry.patterns_blob))):
             return
         info, patterns = entry.info, await run_gil_bound(decode, content, list[FilePattern])
         if any(strip_credentials(item.pattern) != item.pattern for item in patterns):
             files = await run_gil_bound(assign_public_names, (await self.get_manifest(info.manifest_blob)).files)
-            await self.add_dataset(info.name, info.owner, files, info.metadata, patterns, entry.allow_duplicates)
+            with self.url_indexes.open_cache() as url_cache:
+                await self.update_dataset(
+                    replace(entry, format_version=ENTRY_FORMAT_VERSION), files, url_cache, entry.index_version
+                )
 
-    def _get_entry(self, name: str) -> _Entry:
+    def _get_entry(self, name: str) -> CatalogEntry:
         if name not in self._entries:
             name_by_key = {known_name.lower(): known_name for known_name in self._entries}
             matches = [
@@ -267,7 +330,7 @@ class Catalog:
 
     def _remove_entry(self, name: str) -> None:
         if previous := self._entries.pop(name, None):
-            self.url_indexes.drop_table(previous.index_table_blob)
+            self.url_indexes.expire_table(previous.index_table_blob)
             blob = previous.info.manifest_blob
             self._superseded_blobs.add(blob)
             asyncio.get_running_loop().call_later(SUPERSEDED_RETENTION_SECONDS, self._superseded_blobs.discard, blob)
@@ -313,6 +376,8 @@ class Catalog:
                 return functools.partial(self._register_dataset, message, request.payload, request.user, None)
             case RefreshDataset() as refresh:
                 return functools.partial(self._refresh_dataset, refresh, request.user)
+            case ResolveFiles(name):
+                return functools.partial(self._resolve_files, name, request.payload, str(request.user))
             case CheckFiles():
                 return functools.partial(self._check_files, request.payload)
             case VerifyDataset(name):
@@ -324,7 +389,7 @@ class Catalog:
         message: RegisterDataset,
         payload: Buffer,
         user: str | None,
-        expected: _Entry | None,
+        expected: CatalogEntry | None,
         scan: ClusterScan,
         commit: Commit,
         allow_missing: bool = False,
@@ -336,28 +401,27 @@ class Catalog:
         patterns = await run_gil_bound(_decode_patterns, payload)
         previous = self._entries.get(name)
         previous_files = [] if previous is None else await self._load_previous_files(previous, patterns)
-        with self.url_indexes.open_table(previous.index_table_blob if previous else "") as table:
-            known_files = {(file.replicas[0], file.tree): file for file in previous_files if file.index_digest in table}
-            url_cache = UrlCache(known_files, functools.partial(self.url_indexes.add_index, table))
+        hashing = Hashing.IMMEDIATE if message.wait_for_hashes else Hashing.DEFERRED
+        with self.url_indexes.open_cache(previous.index_table_blob if previous else "", previous_files) as url_cache:
             files = await find_files_with_friends(
                 patterns,
                 lambda items: scan.find_files(
-                    items, self._known_roots, allow_duplicates or bool(items[0].friend), url_cache
+                    items, self._known_roots, allow_duplicates or bool(items[0].friend), url_cache, hashing
                 ),
             )
             if not allow_missing:
                 raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files, scan.list_roots()))
             async with self._get_lock(DATASET_PREFIX + name):
-                if expected is not None and self._entries.get(name) is not expected:
+                if expected is not None and not self.is_current(expected):
                     raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
                 owner = self._authorize_change(name, user)
-                table_blob = await self.url_indexes.store_table(table, list_with_friends(files))
+                table_blob = await self.url_indexes.store_table(url_cache, files)
                 info = await self.add_dataset(
                     name, owner, files, message.metadata, patterns, allow_duplicates, commit, table_blob
                 )
         return Datasets([info])
 
-    async def _load_previous_files(self, entry: _Entry, patterns: list[FilePattern]) -> list[FileRecord]:
+    async def _load_previous_files(self, entry: CatalogEntry, patterns: list[FilePattern]) -> list[FileRecord]:
         """Return the files of `entry` if `patterns` repeat its registration, and otherwise none."""
         try:
             if await self._blobs.get(entry.patterns_blob) != await run_gil_bound(encode, patterns):
@@ -377,6 +441,16 @@ class Catalog:
         message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
         patterns = await self._blobs.get(entry.patterns_blob)
         return await self._register_dataset(message, patterns, user, entry, scan, commit, request.allow_missing)
+
+    async def _resolve_files(self, name: str, payload: Buffer, user: str, scan: ClusterScan) -> Datasets:
+        _check_registration(RegisterDataset(name))
+        patterns = await run_gil_bound(_decode_patterns, payload)
+        with self.url_indexes.open_cache() as url_cache:
+            files = await scan.find_files(patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache)
+            self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
+        async with self._store_manifest(name, user, files) as info:
+            self._unregistered_by_blob[info.manifest_blob] = info
+        return Datasets([info])
 
     async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:
         return await scan.check_files(await run_gil_bound(_decode_patterns, payload), self._known_roots)

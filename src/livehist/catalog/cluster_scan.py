@@ -3,7 +3,7 @@
 import asyncio
 import glob
 from collections import defaultdict
-from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,14 +14,16 @@ from livehist.catalog.manifests import (
     find_changes,
     list_read_problems,
     list_replicas,
+    list_uncompared_files,
     list_unmatched_patterns,
     raise_problems,
     select_readable_files,
 )
+from livehist.catalog.url_indexes import UrlCache
 from livehist.errors import RegistrationError, UnavailableError
 from livehist.file_service.patterns import is_absolute, prefer_literal_names
 from livehist.file_service.remote import call_with_probes
-from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanSite
+from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Hashing, Listing, ScanSite
 from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
@@ -32,7 +34,7 @@ from livehist.transport.interface import Network
 # Long enough for a node to restart, or for the sites to find a new leader.
 UNREACHABLE_TIMEOUT = 8.0
 RETRY_INTERVAL = 0.2
-FILES_PER_PROCESS = 16
+BACKGROUND_FILES_PER_SERVER = 4
 BATCHES_IN_FLIGHT = 2
 
 _PROBE = ScanSite("probe", [])
@@ -48,13 +50,6 @@ class SiteLocation(NamedTuple):
         """Patterns must not match derived files, which are deleted with their own data sets."""
         roots = [root for root in self.root_names if root in required_roots or not is_derived_root(root)]
         return SiteLocation(self.address, roots)
-
-
-class UrlCache(NamedTuple):
-    """The records, by (URL, tree), whose indexes are stored, and the function that stores an index by its digest."""
-
-    known_files: Mapping[tuple[str, str], FileRecord]
-    add_index: Callable[[str, bytes], Coroutine[None, None, None]]
 
 
 GetSites = Callable[[], Mapping[str, SiteLocation | None]]
@@ -107,13 +102,19 @@ class ClusterScan:
         known_roots: Collection[str],
         allow_duplicates: bool,
         url_cache: UrlCache | None = None,
+        hashing: Hashing = Hashing.DEFERRED,
     ) -> list[FileRecord]:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
         listings = await self._match_patterns(patterns)
         raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
-        descriptions = await self._describe_files(files_by_root, listings, refresh=False, url_cache=url_cache)
+        descriptions = await self._describe_files(files_by_root, listings, hashing, url_cache)
+        uncompared = await run_gil_bound(list_uncompared_files, descriptions)
+        for root, hashed in (await self._describe_files(uncompared, listings, Hashing.IMMEDIATE, url_cache)).items():
+            names = {name for name, _ in uncompared[root]}
+            descriptions[root].files = [file for file in descriptions[root].files if file.name not in names]
+            descriptions[root].extend(hashed)
         return await run_gil_bound(combine_replicas, descriptions, allow_duplicates)
 
     async def check_files(self, patterns: Sequence[FilePattern], known_roots: Collection[str]) -> CheckedFiles:
@@ -122,20 +123,26 @@ class ClusterScan:
         listings = await self._match_patterns(patterns)
         problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
-        descriptions = await self._describe_files(files_by_root, listings, refresh=False)
+        descriptions = await self._describe_files(files_by_root, listings, Hashing.DEFERRED)
         readable_patterns = await run_gil_bound(select_readable_files, files_by_root, descriptions)
         return CheckedFiles(readable_patterns, problems + sorted(list_read_problems(descriptions)))
 
     async def verify_files(self, files: Sequence[FileRecord]) -> list[str]:
         """Return a message for each replica of `files` that is unreachable, unreadable or changed."""
+        problems, descriptions = await self.describe_replicas(files, Hashing.REPEATED)
+        return problems + await run_gil_bound(find_changes, files, descriptions)
+
+    async def describe_replicas(
+        self, files: Sequence[FileRecord], hashing: Hashing, url_cache: UrlCache | None = None
+    ) -> tuple[list[str], dict[str, Descriptions]]:
+        """Return a message for each storage root of `files` that is unreachable, and the descriptions of the others."""
         files_by_root: FilesByRoot = defaultdict(list)
         for file in files:
             for root, name in list_replicas(file):
                 files_by_root[root].append((name, file.tree))
         problems = await self._locate_roots(files_by_root.keys() - {EXTERNAL_ROOT}, require_all_sites=False)
         listings = await self._list_files([], [root for root in files_by_root if root in self._site_by_root])
-        descriptions = await self._describe_files(files_by_root, listings, refresh=True)
-        return problems + await run_gil_bound(find_changes, files, descriptions)
+        return problems, await self._describe_files(files_by_root, listings, hashing, url_cache)
 
     async def _locate_roots(self, required_roots: Collection[str], require_all_sites: bool) -> list[str]:
         """Assign each storage root to a site. Return a message for each site and root that stays unreachable."""
@@ -199,7 +206,7 @@ class ClusterScan:
             return
         for root, listing in (await self._list_files([pattern for _, pattern in derived], roots)).items():
             matches = [(derived[index][0], name) for index, name in listing.matches]
-            listings.setdefault(root, Listing([], listing.process_count)).matches.extend(matches)
+            listings.setdefault(root, replace(listing, matches=[])).matches.extend(matches)
 
     def _group_by_site(self, roots: Collection[str]) -> dict[str, list[str]]:
         roots_by_site = defaultdict(list)
@@ -216,17 +223,19 @@ class ClusterScan:
         return {root: listing for payload in payloads for root, listing in decode(payload, dict[str, Listing]).items()}
 
     async def _describe_files(
-        self, files: FilesByRoot, listings: Mapping[str, Listing], refresh: bool, url_cache: UrlCache | None = None
+        self, files: FilesByRoot, listings: Mapping[str, Listing], hashing: Hashing, url_cache: UrlCache | None = None
     ) -> dict[str, Descriptions]:
-        """Describe `files` under the roots of `listings`, in batches sized by each root's process count."""
+        """Describe `files` under the roots of `listings`, in batches."""
         descriptions = {root: Descriptions() for root in listings}
         known_files = url_cache.known_files if url_cache else {}
-        self.total_count = sum(len(files[root]) for root in listings)
+        self.total_count += sum(len(files[root]) for root in listings)
 
         def build_batches(roots: list[str]) -> Iterator[FilesByRoot]:
             batches: dict[int, FilesByRoot] = defaultdict(dict)
             for root in roots:
-                size = listings[root].process_count * FILES_PER_PROCESS
+                size = listings[root].batch_size
+                if hashing is Hashing.BACKGROUND:
+                    size = listings[root].server_count * BACKGROUND_FILES_PER_SERVER
                 for start in range(0, len(files[root]), size):
                     batches[start // size][root] = files[root][start : start + size]
             return iter(batches.values())
@@ -234,7 +243,7 @@ class ClusterScan:
         async def describe_batches(site: str, batches: Iterator[FilesByRoot]) -> None:
             for batch in batches:
                 requests = {root: [FileRequest(*file, known_files.get(file)) for file in batch[root]] for root in batch}
-                payload = await self._call_site(site, ScanSite("describe", list(batch), refresh), encode(requests))
+                payload = await self._call_site(site, ScanSite("describe", list(batch), hashing), encode(requests))
                 for root, result in decode(payload, dict[str, Descriptions]).items():
                     if url_cache is not None:
                         await run_all(url_cache.add_index(*item) for item in result.indexes.items())

@@ -1,5 +1,6 @@
 """Aligns the files of friends with those of a data set, and refuses a friend that does not fit."""
 
+import itertools
 import posixpath
 import re
 from collections import defaultdict
@@ -87,8 +88,8 @@ class ComputedFriend:
         """Return `file` with the parts for its first `entry_count` entries, all from one version."""
         if any(part.name == self._name for part in file.friends):
             raise InvalidRequestError(f"{file.name} was registered with another friend called {self._name!r}")
-        for version in self._versions:
-            parts, stop, file_by_start = [], 0, version.get(file.content_key, {})
+        for version, content_key in itertools.product(self._versions, file.list_content_keys()):
+            parts, stop, file_by_start = [], 0, version.get(content_key, {})
             while stop < entry_count and stop in file_by_start and file_by_start[stop].entry_count:
                 parts.append(FriendPart(self._name, file_by_start[stop], stop))
                 stop = parts[-1].stop

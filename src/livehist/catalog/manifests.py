@@ -8,7 +8,7 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import RegistrationError
-from livehist.events.identity import have_conflict
+from livehist.events.identity import awaits_hashing, drop_stamp_revision, have_conflict
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
@@ -81,6 +81,19 @@ def select_readable_files(
     return [FilePattern(name if is_url(name) else glob.escape(name), tree) for name, tree in sorted(files)]
 
 
+def list_uncompared_files(descriptions_by_root: Mapping[str, Descriptions]) -> dict[str, list[tuple[str, str]]]:
+    """Return, by root, each unhashed (logical name, tree) that may be a replica or a duplicate of another file."""
+    counts = Counter(file.fingerprint for item in descriptions_by_root.values() for file in item.files)
+    return {
+        root: [
+            (file.name, file.tree)
+            for file in item.files
+            if counts[file.fingerprint] > 1 and awaits_hashing(file.revisions)
+        ]
+        for root, item in descriptions_by_root.items()
+    }
+
+
 def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
     problems = []
     originals_by_fingerprint: dict[bytes, list[FileRecord]] = {}
@@ -114,8 +127,7 @@ def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_dup
             if first is None:
                 file_by_name[file.name] = replace(file, replicas=(file.name if root == EXTERNAL_ROOT else root,))
             elif _have_equal_content(first, file):
-                revisions = tuple(dict.fromkeys(first.revisions + file.revisions))
-                file_by_name[file.name] = replace(first, replicas=(*first.replicas, root), revisions=revisions)
+                file_by_name[file.name] = replace(drop_stamp_revision(first), replicas=(*first.replicas, root))
             else:
                 problems.append(
                     f"the content of {file.name} differs between storage roots {first.replicas[0]} "

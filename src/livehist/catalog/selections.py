@@ -13,7 +13,7 @@ from livehist.errors import InvalidRequestError
 from livehist.model.derived import check_target_name
 from livehist.model.derived_values import SelectedEntries
 from livehist.model.entries import MAX_ENTRY_COUNT, FileSelection, encode_entries
-from livehist.model.files import FileRecord
+from livehist.model.files import FileRecord, get_fingerprint
 from livehist.model.queries import QueryOptions
 
 FilesByDataset = dict[str, list[FileRecord]]
@@ -45,26 +45,36 @@ def _restrict_file(file: FileRecord, selections: Sequence[FileSelection]) -> Fil
         raise InvalidRequestError(f"the entries of {file.name} are malformed: {error}") from None
     if not entries:
         return None
-    if any(item.content_key not in (b"", file.content_key) for item in selections):
-        raise InvalidRequestError(f"{file.name} has changed since its entries were selected")
+    if any(item.content_key not in (b"", *file.list_content_keys()) for item in selections):
+        raise InvalidRequestError(
+            f"{file.name} has changed since its entries were selected, or is a copy that was not compared"
+        )
     if entries.max() >= file.entry_count:
         raise InvalidRequestError(f"entries has entry {entries.max()}, but {file.name} has only {file.entry_count}")
     return replace(file, entries=encode_entries(entries))
 
 
+def _match_content(file: FileRecord, candidates: list[FileSelection]) -> list[FileSelection]:
+    """Without a certain match, `candidates` may be of a copy. Return them to be refused, not omitted."""
+    return [item for item in candidates if item.content_key in file.list_content_keys()] or candidates
+
+
 def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSelection]) -> FilesByDataset:
     """Keep the files that have selected entries. In a data set that `selections` do not name, match them by content."""
     by_name = defaultdict[tuple[str, str], list[FileSelection]](list)
-    by_content = defaultdict[bytes, list[FileSelection]](list)
+    by_fingerprint = defaultdict[bytes, list[FileSelection]](list)
     for item in selections:
         by_name[item.dataset, item.file].append(item)
-        by_content[item.content_key].append(item)
+        by_fingerprint[get_fingerprint(item.content_key)].append(item)
     named_datasets = {item.dataset for item in selections}
     result, has_match = {}, False
     for dataset, files in files_by_dataset.items():
         is_named = dataset in named_datasets
         matches = [
-            by_name.pop((dataset, file.name), []) if is_named else by_content[file.content_key] for file in files
+            by_name.pop((dataset, file.name), [])
+            if is_named
+            else _match_content(file, by_fingerprint[file.fingerprint])
+            for file in files
         ]
         result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
         has_match |= any(matches)

@@ -37,7 +37,7 @@ async def _list_root(network: Network, root: str, servers: list[str], encoded_pa
         listing = decode(await _call_any_server(network, servers, ListFiles(root), encoded_patterns), Listing)
     except ReadError as error:
         raise RegistrationError(f"cannot list storage root {root}: {error}" if root else str(error)) from error
-    return Listing(listing.matches, listing.process_count * len(servers), listing.supports_globs)
+    return Listing(listing.matches, listing.batch_size * len(servers), listing.supports_globs, len(servers))
 
 
 async def _describe_root(
@@ -72,10 +72,10 @@ async def handle_site_request(request: Request, network: Network, servers_by_roo
         case ScanSite("list", roots):
             listings = await run_all(_list_root(network, root, get_servers(root), request.payload) for root in roots)
             return Reply(payload=[encode(dict(zip(roots, listings, strict=True)))])
-        case ScanSite("describe", roots, refresh):
+        case ScanSite("describe", roots, hashing):
             files = decode(request.payload, dict[str, list[FileRequest]])
             results = await run_all(
-                _describe_root(network, DescribeFiles(root, refresh), get_servers(root), files[root]) for root in roots
+                _describe_root(network, DescribeFiles(root, hashing), get_servers(root), files[root]) for root in roots
             )
             return Reply(payload=[encode(dict(zip(roots, results, strict=True)))])
     raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")

@@ -1,21 +1,33 @@
 """The basket indexes of URLs that are under no storage root, and so have no index directory.
 
 The masters store each as a blob, and workers fetch it by its digest like a code artifact. As everywhere, an index is a
-cache: an executor that lacks it hashes the whole file.
+cache: an executor that lacks it parses the file and, if its record has a content revision, hashes it.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Sequence
+import functools
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
+from livehist.catalog.friends import list_with_friends
 from livehist.errors import UnavailableError
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.files import FileRecord
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 
 MAX_CONCURRENT_WRITES = 32  # Each needs a connection to every other master.
+RETENTION_SECONDS = 3600.0  # Of a table that no catalog entry has, for the queries that still read its files.
 
 IndexTable = dict[str, str]  # The name of the blob for each digest.
+
+
+class UrlCache(NamedTuple):
+    """The records, by (URL, tree), whose indexes are stored, and the function that adds an index to `table`."""
+
+    known_files: Mapping[tuple[str, str], FileRecord]
+    add_index: Callable[[str, bytes], Coroutine[None, None, None]]
+    table: IndexTable
 
 
 class UrlIndexes:
@@ -32,27 +44,30 @@ class UrlIndexes:
         with contextlib.suppress(UnavailableError):
             self._stored_tables[table_blob] = decode(await self._blobs.get(table_blob), IndexTable)
 
-    def drop_table(self, table_blob: str) -> None:
-        self._stored_tables.pop(table_blob, None)
+    def expire_table(self, table_blob: str) -> None:
+        if table_blob:
+            asyncio.get_running_loop().call_later(RETENTION_SECONDS, self._stored_tables.pop, table_blob, None)
 
     @contextlib.contextmanager
-    def open_table(self, previous_table_blob: str) -> Iterator[IndexTable]:
-        """Yield a copy of a stored table, or an empty one. Its blobs are not collected until the context exits."""
-        table = dict(self._stored_tables.get(previous_table_blob, {}))
+    def open_cache(self, table_blob: str = "", files: Sequence[FileRecord] = ()) -> Iterator[UrlCache]:
+        """Start from a copy of the stored table of `files`, if any. No blob is collected until the context exits."""
+        table = dict(self._stored_tables.get(table_blob, {}))
+        known_files = {(file.replicas[0], file.tree): file for file in files if file.index_digest in table}
         self._open_tables[id(table)] = table
         try:
-            yield table
+            yield UrlCache(known_files, functools.partial(self._add_index, table), table)
         finally:
             del self._open_tables[id(table)]
 
-    async def add_index(self, table: IndexTable, digest: str, content: bytes) -> None:
+    async def _add_index(self, table: IndexTable, digest: str, content: bytes) -> None:
         async with self._write_permits:
             blob = table[digest] = await self._blobs.put("catalog", [content])
         self._blobs.release(blob)
 
-    async def store_table(self, table: IndexTable, files: Sequence[FileRecord]) -> str:
-        """Store the items of `table` that `files` name. Return the name of the blob, or "" if there are none."""
-        if not (used_table := {file.index_digest: table[file.index_digest] for file in files if file.index_digest}):
+    async def store_table(self, cache: UrlCache, files: Sequence[FileRecord]) -> str:
+        """Store the items of `cache` that `files` name. Return the name of the blob, or "" if there are none."""
+        digests = (file.index_digest for file in list_with_friends(files))
+        if not (used_table := {digest: cache.table[digest] for digest in digests if digest in cache.table}):
             return ""
         table_blob = await self._blobs.put("catalog", [encode(used_table)])
         self._stored_tables[table_blob] = used_table

@@ -80,7 +80,8 @@ def run_analysis(
     client: "Client",
     analysis: Annotated[str, Argument(help="A Python file that defines process(events), or FILE:FUNCTION.")],
     datasets: Annotated[
-        list[str], Option("--dataset", "-d", metavar="NAME", help="A registered data set. Repeatable.")
+        list[str],
+        Option("--dataset", "-d", metavar="NAME", help="A data set, or a quoted glob, URL or file list. Repeatable."),
     ],
     output_paths: options.OutputPaths = None,
     max_events: options.MaxEvents = None,

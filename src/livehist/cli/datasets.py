@@ -64,6 +64,9 @@ def register_dataset(
     allow_duplicates: Annotated[
         bool, Option("--allow-duplicates", help="Count a file that was copied under a second name twice.")
     ] = False,
+    wait_for_hashes: Annotated[
+        bool, Option("--wait-for-hashes", help="Hash every file now, rather than large ones in the background.")
+    ] = False,
 ) -> None:
     """Find files and their replicas at every site, and store them as a data set."""
     from livehist.catalog.file_lists import parse_dataset, parse_fileset
@@ -88,6 +91,7 @@ def register_dataset(
                 metadata=specification.metadata | overrides,
                 allow_duplicates=allow_duplicates,
                 friends=friends,
+                wait_for_hashes=wait_for_hashes,
                 report_progress=report_progress,
             )
         print_line(f"Registered {summarize_dataset(info)}")

@@ -9,6 +9,7 @@ import secrets
 import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from types import ModuleType
@@ -18,16 +19,17 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from livehist.catalog.file_lists import add_local_path, check_metadata, parse_dataset
+from livehist.catalog.file_lists import DatasetSpec, add_local_path, check_metadata, parse_dataset
 from livehist.catalog.friends import parse_friend_patterns
 from livehist.catalog.selections import parse_entries, parse_friend_names
 from livehist.client.connection import LeaderConnection
 from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
+from livehist.client.query_inputs import DatasetNames, parse_inputs
 from livehist.client.settings import ClientSettings, resolve_settings
 from livehist.client.sources import describe_source
-from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
+from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
 from livehist.model.chunks import PLAN_VERSION
@@ -45,10 +47,10 @@ DEFAULT_RECONNECT_TIMEOUT = 300.0
 # Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
 INLINE_ARTIFACT_BYTES = 256 << 10
 MAX_SCAN_ATTEMPTS = 10
+MAX_CONCURRENT_SCANS = 8
 DISPLAY_TIMEOUT = 2.0
 
 ReportProgress = Callable[[int, int], None]
-DatasetNames = str | DatasetInfo | Iterable[str | DatasetInfo] | Mapping[str, Mapping[str, Any] | None]
 
 
 def _warn_if_unreadable(query_count: int, action: str) -> None:
@@ -59,15 +61,6 @@ def _warn_if_unreadable(query_count: int, action: str) -> None:
 
 def _encode_patterns(patterns: Iterable[FilePattern]) -> bytes:
     return encode(list(map(add_local_path, patterns)))
-
-
-def _build_metadata_by_dataset(datasets: DatasetNames) -> dict[str, dict[str, Any]]:
-    if not isinstance(datasets, Mapping):
-        items = datasets if isinstance(datasets, Iterable) and not isinstance(datasets, str) else [datasets]
-        datasets = dict.fromkeys(item.name if isinstance(item, DatasetInfo) else item for item in items)
-    if not datasets:
-        raise InvalidRequestError("datasets must name at least one data set")
-    return {str(name): check_metadata(name, metadata) for name, metadata in datasets.items()}
 
 
 def _build_options(options: Mapping[str, Any]) -> QueryOptions:
@@ -120,6 +113,7 @@ class Client:
         metadata: Mapping[str, Any] | None = None,
         allow_duplicates: bool = False,
         friends: Mapping[str, Any] | None = None,
+        wait_for_hashes: bool = False,
         report_progress: ReportProgress | None = None,
     ) -> DatasetInfo:
         """Scan the storage roots and store the matching files as data set `name`, replacing any of that name.
@@ -127,10 +121,11 @@ class Client:
         `patterns` is a glob, path or URL; a list of them; {path: tree}; the path of a text file list; or a coffea
         fileset or the path of its JSON file. `report_progress` receives (replicas scanned, total replicas).
         `friends` is {name: patterns} of files that have further branches for the same events.
+        With `wait_for_hashes`, no file is left to be hashed in the background.
         """
         specification = parse_dataset(name, patterns, tree)
         metadata = check_metadata(name, specification.metadata) | check_metadata(name, metadata)
-        request = messages.RegisterDataset(name, metadata, bool(allow_duplicates))
+        request = messages.RegisterDataset(name, metadata, bool(allow_duplicates), bool(wait_for_hashes))
         payload = _encode_patterns([*specification.patterns, *parse_friend_patterns(friends or {}, tree)])
         response = self._run_scan(request, [payload], report_progress)
         return response.get_message(messages.Datasets).datasets[0]
@@ -220,6 +215,7 @@ class Client:
     ) -> Query:
         """Start `analysis(events)` on every chunk of `datasets`: one name, several, or {name: metadata}.
 
+        `datasets` may also name unregistered files: as globs, paths, URLs, file lists, {path: tree} or a fileset.
         `files`, `modules` and the variables in `environment` are shipped with the code.
         `friends` names `Friend` outputs of earlier queries. `entries` restricts the query as in `read_events`.
         `options` are the fields of `QueryOptions`.
@@ -229,7 +225,9 @@ class Client:
         from livehist.executor.environment import attach_environment
         from livehist.shipping.bundle import build_bundle
 
-        metadata_by_dataset, query_options = _build_metadata_by_dataset(datasets), _build_options(options)
+        list_names = functools.cache(lambda: {info.name for info in self.list_datasets()})
+        metadata_by_dataset, unregistered = parse_inputs(datasets, list_names)
+        query_options = _build_options(options)
         code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
@@ -239,6 +237,17 @@ class Client:
         if entries is not None:
             request.entries_digest = hashlib.sha256(content := encode(parse_entries(entries))).hexdigest()
             attached[request.entries_digest] = content
+        if unregistered:
+            request.manifest_by_dataset = self._resolve_files(unregistered)
+            with contextlib.suppress(NotFoundError):  # A new leader does not know the previous one's file lists.
+                return self._send_submission(request, attached, artifacts)
+            request.request_id = secrets.token_hex(16)  # The previous ID would get the stored refusal.
+            request.manifest_by_dataset = self._resolve_files(unregistered)
+        return self._send_submission(request, attached, artifacts)
+
+    def _send_submission(
+        self, request: messages.Submit, attached: dict[str, bytes], artifacts: Mapping[str, bytes]
+    ) -> Query:
         while True:
             response = self._connection.call(request, [encode(attached)])
             missing = response.message.digests if isinstance(response.message, messages.MissingArtifacts) else []
@@ -320,6 +329,19 @@ class Client:
         return format_properties("Client", self.url, slots) + format_table(
             ["Data set", "Files", "Events", "Owner"], datasets
         )
+
+    def _resolve_files(self, datasets: Mapping[str, DatasetSpec]) -> dict[str, str]:
+        """Scan the files of unregistered `datasets`, and return the manifest blob of each."""
+
+        def resolve_dataset(name: str) -> str:
+            response = self._run_scan(messages.ResolveFiles(name), [_encode_patterns(datasets[name].patterns)], None)
+            return response.get_message(messages.Datasets).datasets[0].manifest_blob
+
+        pool = ThreadPoolExecutor(MAX_CONCURRENT_SCANS)
+        try:
+            return dict(zip(datasets, pool.map(resolve_dataset, datasets), strict=True))
+        finally:
+            pool.shutdown(wait=False)  # An interrupt or error must not wait for the other scans.
 
     def _run_scan(self, request: Message, payload: list[Buffer], report_progress: ReportProgress | None) -> Response:
         """Poll for the outcome of `request`, and repeat it if the leader that ran the scan is lost."""

@@ -8,8 +8,9 @@ import awkward as ak
 import hist
 import numpy as np
 
-from livehist.client.client import Client, DatasetNames
+from livehist.client.client import Client
 from livehist.client.expressions import compile_expression, select_values
+from livehist.client.query_inputs import DatasetNames
 from livehist.errors import IncompleteResultError, InvalidRequestError
 
 DEFAULT_BIN_COUNT = 100

@@ -1,6 +1,5 @@
 """Finding files under a storage root, and describing them for the catalog."""
 
-import contextlib
 import fnmatch
 import functools
 import glob
@@ -13,9 +12,11 @@ from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import DirectoryEntry, get_backend
 from livehist.events.formats.interface import ReadRanges, SourceFile
 from livehist.events.formats.parser import build_index
+from livehist.events.identity import drop_stamp_revision
 from livehist.events.index import FileIndex
-from livehist.events.index_store import decode_record
+from livehist.events.index_store import StoredIndex, decode_record
 from livehist.events.sources import BuildIndex, FileSource, join_location
+from livehist.model.catalog_messages import Hashing
 from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import has_wildcards, is_http_url, is_xrootd_url, split_parameters, strip_credentials
 
@@ -95,37 +96,37 @@ def expand_url(url: str) -> list[str]:
     return [f"{directory}/{name}{parameters}" for name in names]
 
 
-def describe_file(
+def scan_file(
     location: str,
     name: str,
     tree: str,
     index_directory: str | None,
-    *,
-    refresh: bool = False,
+    hashing: Hashing,
     indexer: BuildIndex | None = None,
-) -> FileRecord:
-    """Identify the file at `location` and store its basket index. With `refresh`, ignore the index already stored.
-
-    `indexer` supplies the index, so that the file is not parsed.
-    """
+) -> tuple[FileRecord, StoredIndex]:
+    """Identify the file at `location` and store its basket index. With `indexer`, the file is not parsed."""
 
     def index_file(read_ranges: ReadRanges, size: int, fingerprint: bytes) -> FileIndex:
         return build_index(SourceFile(read_ranges, size, strip_credentials(location)), tree, fingerprint)
 
-    indexer = indexer or index_file
-    source = FileSource(location, tree, index_directory, refresh=refresh, build_index=indexer)
-    with contextlib.closing(source):
-        identity, size = source.identity, source.handle.size
-        index = decode_record(identity.index, FileIndex)
-        if index is None:
-            index = indexer(source.read_ranges, size, identity.fingerprint)
-            source.write_index(index)
-    return FileRecord(
+    source = FileSource(location, tree, index_directory, hashing=hashing, build_index=indexer or index_file)
+    source.close()
+    index = decode_record(source.identity.index, FileIndex)
+    assert index is not None
+    file = FileRecord(
         name=name,
         tree=tree,
-        size=size,
+        size=source.handle.size,
         entry_count=index.cluster_boundaries[-1],
-        fingerprint=identity.fingerprint,
+        fingerprint=source.identity.fingerprint,
         cluster_boundaries=tuple(dict.fromkeys(index.cluster_boundaries)),
-        revisions=(identity.revision,),
+        revisions=source.list_revisions(),
     )
+    return file, source.identity
+
+
+def describe_file(
+    location: str, name: str, tree: str, index_directory: str | None, *, indexer: BuildIndex | None = None
+) -> FileRecord:
+    """Scan and hash the file at `location`. Return a record that is equal for all of its copies."""
+    return drop_stamp_revision(scan_file(location, name, tree, index_directory, Hashing.IMMEDIATE, indexer)[0])

@@ -4,18 +4,23 @@ A fingerprint hashes the size, both ends (where ROOT and Parquet keep their meta
 It is equal for all copies, whatever the protocol, and computing it does not download the file.
 
 A revision changes with every modification. It is a scope followed by a digest, and is comparable only within its scope.
-Registration records content revisions, which hash every byte and share one scope across all protocols. Older manifests
-have a stamp revision for each URL: the URL is the scope, and the digest is of the server's stamp.
+
+| Revision | Digest of                     | Recorded for                                                  |
+| content  | every byte                    | every file, once it has been hashed                           |
+| stamp    | the stamp of the only replica | a large file with one replica, which is registered unhashed   |
+| URL      | the server's full stamp       | each URL in the oldest manifests,      with that URL as scope |
 """
 
 import os
 from collections.abc import Iterable, Sequence
 
 import xxhash
+from msgspec.structs import replace
 
 from livehist.events.backends.interface import ByteRange, FileHandle
 from livehist.events.segments import align_range, compute_segment_checksums
 from livehist.model.codec import Buffer
+from livehist.model.files import FileRecord
 
 END_BYTES = 512 << 10
 SAMPLE_COUNT = 32
@@ -25,9 +30,10 @@ _HASH_BLOCK_BYTES = 1 << 20
 _READ_BLOCK_BYTES = 8 << 20
 _SCOPE_BYTES = 8
 _CONTENT_SCOPE = bytes(_SCOPE_BYTES)
+_STAMP_SCOPE = b"stamp".ljust(_SCOPE_BYTES)
 
 
-def _list_sampled_ranges(size: int) -> list[ByteRange]:
+def list_sampled_ranges(size: int) -> list[ByteRange]:
     stride = (size - 2 * END_BYTES) // SAMPLE_COUNT
     if stride <= SAMPLE_BYTES:
         return [(0, size)]
@@ -36,7 +42,7 @@ def _list_sampled_ranges(size: int) -> list[ByteRange]:
 
 
 def compute_fingerprint(handle: FileHandle) -> bytes:
-    return xxhash.xxh3_128_digest(b"".join(handle.read_ranges(_list_sampled_ranges(handle.size))), seed=handle.size)
+    return xxhash.xxh3_128_digest(b"".join(handle.read_ranges(list_sampled_ranges(handle.size))), seed=handle.size)
 
 
 class ContentHasher:
@@ -91,16 +97,32 @@ def is_content_revision(revision: bytes) -> bool:
     return revision.startswith(_CONTENT_SCOPE)
 
 
-def compute_stamp_revision(url: str, handle: FileHandle) -> bytes:
+def has_content_revision(revisions: Iterable[bytes]) -> bool:
+    return any(map(is_content_revision, revisions))
+
+
+def awaits_hashing(revisions: Sequence[bytes]) -> bool:
+    """Return whether only a stamp revision identifies the file."""
+    return len(revisions) == 1 and revisions[0].startswith(_STAMP_SCOPE)
+
+
+def compute_stamp_revision(stamp: bytes) -> bytes:
+    return _STAMP_SCOPE + xxhash.xxh3_128_digest(stamp)
+
+
+def drop_stamp_revision(file: FileRecord) -> FileRecord:
+    assert has_content_revision(file.revisions)
+    return replace(file, revisions=tuple(filter(is_content_revision, file.revisions)))
+
+
+def compute_url_revision(url: str, handle: FileHandle) -> bytes:
     return xxhash.xxh3_64_digest(os.fsencode(url)) + xxhash.xxh3_128_digest(handle.full_stamp)
 
 
-def has_stamp_revision(revisions: Iterable[bytes], url: str) -> bool:
-    return any(revision.startswith(xxhash.xxh3_64_digest(os.fsencode(url))) for revision in revisions)
-
-
-def have_conflict(revisions: Iterable[bytes], other_revisions: Sequence[bytes]) -> bool:
-    """Return whether the two sides have different revisions in one scope."""
+def have_conflict(revisions: Sequence[bytes], other_revisions: Sequence[bytes]) -> bool:
+    """Return whether the content revisions differ or, if a side has none, the revisions of another scope."""
+    if has_content_revision(revisions) and has_content_revision(other_revisions):
+        revisions = list(filter(is_content_revision, revisions))
     return any(
         revision != other and revision[:_SCOPE_BYTES] == other[:_SCOPE_BYTES]
         for revision in revisions

@@ -149,16 +149,22 @@ class IndexBuilder:
         self.cluster_boundaries = [0]
         self.cluster_offsets: dict[int, list[int]] = {}
         self.metadata_stream: Stream | None = None
-        self._rows: list[tuple[int, int, int]] = []
+        self._tables: list[memoryview] = []
         self._first_rows = [0]
         self._embedded_baskets = bytearray()
         self._external_files: dict[str, int] = {}
 
     def add_stream(self, rows: Iterable[tuple[int, int, int]]) -> int:
         """Add the (offset, size, stop) of consecutive blocks, and return their stream's ID."""
-        self._rows += rows
-        self._first_rows.append(len(self._rows))
-        return len(self._first_rows) - 2
+        table = _encode_integers(itertools.chain.from_iterable(rows))
+        return self.add_streams(table, [len(table) // (3 * _INTEGER.itemsize)])
+
+    def add_streams(self, table: memoryview, row_counts: Iterable[int]) -> int:
+        """Add a part of `FileIndex.block_table` with the rows of several streams, and return the ID of the first."""
+        first_id = len(self._first_rows) - 1
+        self._first_rows[-1:] = itertools.accumulate(row_counts, initial=self._first_rows[-1])
+        self._tables.append(table)
+        return first_id
 
     def add_external_file(self, name: str) -> int:
         """Return the offset that addresses the first byte of another file with baskets."""
@@ -178,7 +184,7 @@ class IndexBuilder:
             schema_key=xxhash.xxh3_128_digest(encoded_branches),
             compressed_branches=memoryview(zstandard.compress(encoded_branches)),
             first_rows=_encode_integers(self._first_rows),
-            block_table=_encode_integers(itertools.chain.from_iterable(self._rows)),
+            block_table=memoryview(b"".join(self._tables)),
             embedded_baskets=memoryview(self._embedded_baskets),
             cluster_offsets=self.cluster_offsets,
             external_files=tuple(self._external_files),

@@ -23,12 +23,17 @@ logger = logging.getLogger(__name__)
 
 
 class StoredIndex(msgspec.Struct, frozen=True, array_like=True):
-    """What is known about one location as of `stamp`. `index` is an encoded `FileIndex`, or empty."""
+    """What is known about one location as of `stamp`. `index` is an encoded `FileIndex`, or empty.
+
+    `revision` is a content revision once the file has been hashed, and only then does `index` have checksums.
+    `first_stamp` is the stamp that this content had before it was touched or restored, if that has happened.
+    """
 
     stamp: bytes
     fingerprint: bytes
     revision: bytes
     index: memoryview
+    first_stamp: bytes = b""
 
 
 # Indexes that have no index directory, or an unwritable one.

@@ -14,19 +14,24 @@ import msgspec
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
 from livehist.events.backends.local import LocalFile
+from livehist.events.backends.preloaded import PreloadedFile
 from livehist.events.external_files import read_across_files
 from livehist.events.identity import (
     ContentHasher,
+    awaits_hashing,
     compute_fingerprint,
     compute_stamp_revision,
-    has_stamp_revision,
+    compute_url_revision,
+    has_content_revision,
     have_conflict,
     is_content_revision,
+    list_sampled_ranges,
 )
 from livehist.events.index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.events.runs import BlockRun, RunRequest, list_ranges
 from livehist.events.schema import Layout
+from livehist.model.catalog_messages import Hashing
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import is_http_url, split_parameters, strip_credentials
@@ -35,6 +40,10 @@ ReadCachedRuns = Callable[[RunRequest], list[Buffer]]  # Returns one entry of th
 # Takes a function that reads the file, the file's size and its fingerprint.
 BuildIndex = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int, bytes], FileIndex]
 
+# Reading this much takes about as long as the seeks or round trips for a file's metadata, so it is hashed at once.
+SMALL_FILE_BYTES = 16 << 20
+
+_MIRROR_OPEN_COUNT = 16
 _URL_READAHEAD_BYTES = 32 << 20
 _KERNEL_TICK_SECONDS = 0.02
 _MAX_STAMP_DELAY_SECONDS = 2.0
@@ -61,11 +70,19 @@ def _wait_until_stamp_is_valid(handle: FileHandle) -> None:
         time.sleep(delay)
 
 
+def _decode_index(stored: StoredIndex) -> FileIndex | None:
+    return decode_record(stored.index, FileIndex)
+
+
+def _encode_index(index: FileIndex | None) -> memoryview:
+    return memoryview(b"" if index is None else encode_record(index))
+
+
 class FileSource:
     """A `Source` for a path or URL. Every read returns bytes of the revision that was opened, or raises.
 
-    With `build_index`, a new file is hashed and indexed in one pass. `stored_index` is an encoded `StoredIndex` for a
-    location that has no `index_directory`.
+    With `build_index`, a file without a valid index is indexed. It is hashed as `hashing` or `expected` requires.
+    `stored_index` is an encoded `StoredIndex` for a location that has no `index_directory`.
     """
 
     read_cached_runs: ReadCachedRuns | None = None
@@ -77,26 +94,23 @@ class FileSource:
         index_directory: str | None,
         *,
         expected: FileRecord | None = None,
-        refresh: bool = False,
+        hashing: Hashing = Hashing.DEFERRED,
         build_index: BuildIndex | None = None,
         stored_index: Buffer = b"",
     ) -> None:
         self.location = location if is_url(location) else os.path.abspath(location)
         self._public_location = strip_credentials(self.location)
-        self._uses_stamp_revision = expected is not None and has_stamp_revision(expected.revisions, self.location)
         self._store = IndexStore(self.location, tree, index_directory)
-        self.handle = get_backend(location).open_file(self.location)
+        revisions = expected.revisions if expected else ()
+        self.handle = self._open_handle(revisions)
         try:
             if expected is not None and expected.size != self.handle.size:
                 raise self._build_change_error(f"its size is {self.handle.size} bytes, expected {expected.size}")
-            stored = None if refresh else self._load_identity(stored_index)
-            self.identity = self._identify_file(stored, build_index)
-            if expected is not None and (
-                expected.fingerprint != self.identity.fingerprint
-                or have_conflict([self.identity.revision], expected.revisions)
-            ):
-                difference = "modification time or content" if self._uses_stamp_revision else "content"
-                raise self._build_change_error(f"its {difference} differs")
+            stored = None if hashing is Hashing.REPEATED else self._load_identity(stored_index)
+            needs_hash = has_content_revision(revisions) if expected else not self._can_defer_hashing()
+            self.identity = self._identify_file(stored, build_index, needs_hash or hashing is not Hashing.DEFERRED)
+            if expected is not None:
+                self._check_identity(expected)
         except BaseException:
             self.close()
             raise
@@ -106,56 +120,90 @@ class FileSource:
             f"{self._public_location} changed after registration ({reason}); restore it or refresh the data set"
         )
 
+    def _open_handle(self, revisions: Sequence[bytes]) -> FileHandle:
+        """The mirrors behind a URL may differ in their stamps, and a stamp revision identifies only one of them."""
+        backend = get_backend(self.location)
+        for _ in range(_MIRROR_OPEN_COUNT if is_url(self.location) and awaits_hashing(revisions) else 0):
+            if compute_stamp_revision((handle := backend.open_file(self.location)).stamp) in revisions:
+                return handle
+            handle.close()
+        return backend.open_file(self.location)
+
+    def _can_defer_hashing(self) -> bool:
+        return self.handle.size > SMALL_FILE_BYTES and self.handle.stamp_valid_from < math.inf
+
+    def _compute_stamp_revision(self) -> bytes:
+        return compute_stamp_revision(self.identity.first_stamp or self.identity.stamp)
+
+    def list_revisions(self) -> tuple[bytes, ...]:
+        """Return the revisions for a `FileRecord`. The stamp revision links it to the records from before hashing."""
+        stamp_revisions = (self._compute_stamp_revision(),) if self._can_defer_hashing() else ()
+        return (*stamp_revisions, *filter(is_content_revision, [self.identity.revision]))
+
+    def _check_identity(self, expected: FileRecord) -> None:
+        if has_content_revision(expected.revisions):
+            revisions, difference = [self.identity.revision], "content"
+        else:
+            revisions = [self._compute_stamp_revision(), compute_url_revision(self.location, self.handle)]
+            difference = "timestamp or content"
+        if expected.fingerprint != self.identity.fingerprint or have_conflict(revisions, expected.revisions):
+            raise self._build_change_error(f"its {difference} differs")
+
     def _load_identity(self, stored_index: Buffer) -> StoredIndex | None:
-        """Return a stored identity with the required kind of revision, preferably one with the current stamp."""
-        candidates = [
-            stored
-            for stored in (decode_record(stored_index, StoredIndex), self._store.load())
-            if stored is not None and is_content_revision(stored.revision) != self._uses_stamp_revision
-        ]
+        """Return a stored identity, preferably one with the current stamp."""
+        candidates = filter(None, (decode_record(stored_index, StoredIndex), self._store.load()))
         return max(candidates, key=lambda stored: stored.stamp == self.handle.stamp, default=None)
 
     def _create_hasher(self, handle: FileHandle, hashes_segments: bool = False) -> ContentHasher:
         return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0, hashes_segments)
 
-    def _compute_revision(self, handle: FileHandle) -> bytes:
-        if self._uses_stamp_revision:
-            return compute_stamp_revision(self.location, handle)
-        return self._create_hasher(handle).finish_revision()
-
-    def _is_current(self, stored: StoredIndex) -> bool:
+    def _is_current(self, stored: StoredIndex, is_registration: bool) -> bool:
         if stored.stamp != self.handle.stamp:
             return False
-        return self.handle.stamp_valid_from < math.inf or stored.fingerprint == compute_fingerprint(self.handle)
+        if self.handle.stamp_valid_from < math.inf:
+            return True
+        return not is_registration and stored.fingerprint == compute_fingerprint(self.handle)
 
-    def _identify_file(self, stored: StoredIndex | None, build_index: BuildIndex | None) -> StoredIndex:
-        """Return `stored` if it is current. Otherwise hash the file, and keep the index if it still applies."""
-        can_trust_stamp = build_index is None or self.handle.stamp_valid_from < math.inf
-        if stored is not None and can_trust_stamp and self._is_current(stored):
+    def _identify_file(
+        self, stored: StoredIndex | None, build_index: BuildIndex | None, needs_hash: bool
+    ) -> StoredIndex:
+        """Return `stored` if it is current and sufficient. Otherwise read what is needed, and store the result."""
+        is_current = stored is not None and self._is_current(stored, build_index is not None)
+        is_hashed = stored is not None and is_content_revision(stored.revision)
+        if stored and is_current and (is_hashed or not needs_hash) and (not build_index or _decode_index(stored)):
             return stored
         _wait_until_stamp_is_valid(self.handle)
-        fingerprint, index = compute_fingerprint(self.handle), memoryview(b"")
-        if stored is not None and (stored.fingerprint != fingerprint or not stored.index):
+        size = self.handle.size
+        is_downloaded = needs_hash and is_url(self.location) and size <= SMALL_FILE_BYTES
+        handle = PreloadedFile(self.handle, [(0, size)] if is_downloaded else list_sampled_ranges(size))
+        fingerprint, revision = compute_fingerprint(handle), b""
+        if stored is None or stored.fingerprint != fingerprint:
             stored = None
-        if stored is None and build_index is not None:
-            new_index = build_index(
-                lambda ranges: self.handle.read_ranges(self._check_ranges(ranges)), self.handle.size, fingerprint
-            )
-            revision, new_index = self._hash_content(new_index)
-            index = memoryview(encode_record(new_index))
-        else:
-            revision = self._compute_revision(self.handle)
-            if stored is not None and stored.revision == revision:
-                index = stored.index
-        identity = StoredIndex(self.handle.stamp, fingerprint, revision, index)
+        elif is_hashed:
+            needs_hash = True
+            if not is_current:
+                revision = self._create_hasher(handle).finish_revision()
+                is_current = revision == stored.revision
+        index = _decode_index(stored) if stored and is_current else None
+        if index is None and build_index is not None:
+            index = build_index(lambda ranges: handle.read_ranges(self._check_ranges(ranges)), size, fingerprint)
+            revision = b""  # The new index lacks checksums.
+            needs_hash |= bool(index.external_files)  # The stamp does not cover those.
+        if needs_hash and not revision:
+            revision, index = self._hash_content(handle, index)
+        is_same_content = stored is not None and is_hashed and revision == stored.revision
+        first_stamp = (stored.first_stamp or stored.stamp) if stored and is_same_content else b""
+        identity = StoredIndex(handle.stamp, fingerprint, revision, _encode_index(index), first_stamp)
         self._store.save(identity)
         return identity
 
-    def _hash_content(self, index: FileIndex) -> tuple[bytes, FileIndex]:
+    def _hash_content(self, handle: FileHandle, index: FileIndex | None) -> tuple[bytes, FileIndex | None]:
         """Return the revision, and `index` with checksums. Every read checks the stamp, so both are of one content."""
+        if index is None:
+            return self._create_hasher(handle).finish_revision(), None
         schema = index.get_schema()
         layouts = {schema[name].layout for name in schema.names if not schema[name].refusal}
-        hasher = self._create_hasher(self.handle, hashes_segments=Layout.UNINDEXED in layouts)
+        hasher = self._create_hasher(handle, hashes_segments=Layout.UNINDEXED in layouts)
         read_blocks = functools.partial(
             read_across_files, self.location, index, lambda ranges: hasher.read_ranges(self._check_ranges(ranges))
         )
@@ -163,11 +211,13 @@ class FileSource:
         return revision, msgspec.structs.replace(index, segment_checksums=memoryview(hasher.segment_checksums))
 
     def _reopen_file(self) -> None:
-        """Replace a stale handle, unless the content has changed. `touch` and `chmod` change only the stamp."""
+        """Replace a stale handle if the content is provably unchanged. `touch` and `chmod` change only the stamp."""
+        if not is_content_revision(self.identity.revision):
+            raise self._build_change_error("its timestamp changed while it was open")
         handle = get_backend(self.location).open_file(self.location)
         try:
             _wait_until_stamp_is_valid(handle)
-            if self._compute_revision(handle) != self.identity.revision:
+            if self._create_hasher(handle).finish_revision() != self.identity.revision:
                 raise self._build_change_error("it was modified while open")
             self.handle, handle = handle, self.handle
         finally:
@@ -184,8 +234,7 @@ class FileSource:
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         if any(offset >= FILE_ADDRESS_SPAN for offset, _ in ranges):
-            index = decode_record(self.identity.index, FileIndex)
-            return read_across_files(self.location, index, self._read_own_ranges, ranges)
+            return read_across_files(self.location, _decode_index(self.identity), self._read_own_ranges, ranges)
         return self._read_own_ranges(ranges)
 
     def _read_own_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
@@ -208,10 +257,13 @@ class FileSource:
         return [b"".join(itertools.islice(blocks, len(run.sizes))) for run in runs]
 
     def write_index(self, index: FileIndex) -> FileIndex:
-        """Store and return `index`; with checksums, unless its registration did not hash the content."""
-        if not self._uses_stamp_revision:
-            _, index = self._hash_content(index)
-        self.identity = msgspec.structs.replace(self.identity, index=memoryview(encode_record(index)))
+        """Store and return `index`; with checksums if the file has been hashed."""
+        if is_content_revision(self.identity.revision):
+            revision, hashed_index = self._hash_content(self.handle, index)
+            if revision != self.identity.revision:
+                raise self._build_change_error("its content differs")
+            index = hashed_index or index
+        self.identity = msgspec.structs.replace(self.identity, index=_encode_index(index))
         self._store.save(self.identity)
         return index
 

@@ -18,17 +18,18 @@ import msgspec
 
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
-from livehist.events.files import describe_file, expand_url, list_files
+from livehist.events.files import expand_url, list_files, scan_file
+from livehist.events.identity import has_content_revision
 from livehist.events.index import INTERPRETATION_VERSION
-from livehist.events.index_store import IndexStore, encode_record
+from livehist.events.index_store import encode_record
 from livehist.events.sources import join_location
 from livehist.file_service.patterns import is_absolute, make_relative
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result
-from livehist.model.files import FileRecord, StorageRoot, is_url
+from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
+from livehist.model.files import StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
 
-MAX_CONCURRENT_URL_LOOKUPS = 8
-
+_BACKGROUND_NICE_INCREMENT = 19
 _STAMP_PREFIX = b"%d " % INTERPRETATION_VERSION  # A refresh replaces an index of another version.
 
 
@@ -54,35 +55,40 @@ def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple
             name for item in translate_pattern(pattern) for name in list_files(location, item, root.data_server_count)
         ]
 
-    with ThreadPoolExecutor(MAX_CONCURRENT_URL_LOOKUPS) as pool:
+    with ThreadPoolExecutor(MAX_CONCURRENT_URL_SCANS) as pool:
         matches = map(match_pattern, patterns) if is_local else pool.map(match_pattern, patterns)
         return [(index, name) for index, names in enumerate(matches) for name in names]
 
 
-def _describe_url(url: str, tree: str, known_file: FileRecord | None) -> TaskResult:
+def _describe_url(task: DescribeTask) -> TaskResult:
     """A URL under no storage root has no index directory, so the catalog stores its stamp and its index."""
-    if known_file is not None:
+    url, known_file = task.name, task.known_file
+    if known_file is not None and (task.hashing is Hashing.DEFERRED or has_content_revision(known_file.revisions)):
         with contextlib.closing(get_backend(url).open_file(url)) as handle:
             if _STAMP_PREFIX + handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
                 return TaskResult(file=known_file)
-    file = describe_file(url, url, tree, None, refresh=True)
-    if (stored := IndexStore(url, tree, None).load()) is None:
-        return TaskResult(file=file)
+    file, stored = scan_file(url, url, task.tree, None, task.hashing)
     return TaskResult(
         file=msgspec.structs.replace(file, stamp=_STAMP_PREFIX + stored.stamp), stored_index=encode_record(stored)
     )
+
+
+def _describe_file(task: DescribeTask) -> TaskResult:
+    if task.root is None:
+        return _describe_url(task)
+    location = join_location(task.root.location, task.name)
+    return TaskResult(file=scan_file(location, task.name, task.tree, task.root.index_directory, task.hashing)[0])
 
 
 def run_task(task: ListTask | DescribeTask) -> TaskResult:
     try:
         if isinstance(task, ListTask):
             return TaskResult(matches=_match_patterns(task.root, task.patterns))
-        if task.root is None:
-            return _describe_url(task.name, task.tree, task.known_file)
-        location = join_location(task.root.location, task.name)
-        return TaskResult(
-            file=describe_file(location, task.name, task.tree, task.root.index_directory, refresh=task.refresh)
-        )
+        if task.hashing is not Hashing.BACKGROUND:
+            return _describe_file(task)
+        # On Linux the nice value, which also sets the I/O priority, belongs to a thread. It cannot be lowered again.
+        with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_BACKGROUND_NICE_INCREMENT,)) as pool:
+            return pool.submit(_describe_file, task).result()
     except (LivehistError, OSError) as error:
         return TaskResult(error=str(error), is_internal_error=isinstance(error, InternalReadError))
 

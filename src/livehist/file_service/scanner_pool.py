@@ -13,7 +13,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from livehist.model.files import FileRecord, StorageRoot
+from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
+from livehist.model.files import FileRecord, StorageRoot, is_url
 
 SCANNER_IDLE_TIMEOUT = 0.5
 LIST_TIMEOUT = 1800.0
@@ -33,7 +34,7 @@ class DescribeTask(Struct, tag=True):
     root: StorageRoot | None
     name: str
     tree: str
-    refresh: bool
+    hashing: Hashing
     known_file: FileRecord | None = None
 
 
@@ -44,6 +45,22 @@ class TaskResult(Struct):
     is_internal_error: bool = False
     has_process_ended: bool = False
     stored_index: bytes = b""
+
+
+class ScannerSlots:
+    """Limits the number of scanner processes. Background hashing has a slot of its own, and so delays no scan."""
+
+    def __init__(self, process_count: int) -> None:
+        self._default_slots = asyncio.Semaphore(process_count)
+        self._url_root_slots = asyncio.Semaphore(max(process_count, MAX_CONCURRENT_URL_SCANS))
+        self._background_slots = asyncio.Semaphore(1)
+
+    def select_slots(self, task: ListTask | DescribeTask) -> asyncio.Semaphore:
+        if isinstance(task, ListTask):
+            return self._default_slots
+        if task.hashing is Hashing.DEFERRED and task.root is not None and is_url(task.root.location):
+            return self._url_root_slots
+        return self._background_slots if task.hashing is Hashing.BACKGROUND else self._default_slots
 
 
 def build_exit_result(exit_code: int | None) -> TaskResult:
@@ -76,10 +93,10 @@ class _Scanner(NamedTuple):
 
 
 class ScannerPool:
-    """Runs each task in one of at most `process_count` processes. A crash or timeout fails only its own task."""
+    """Runs each task in a process, within the limits of `ScannerSlots`. A crash or timeout fails only its own task."""
 
     def __init__(self, process_count: int) -> None:
-        self._free_slots = asyncio.Semaphore(process_count)
+        self._slots = ScannerSlots(process_count)
         self._scanners: set[_Scanner] = set()
         self._idle_timers: dict[_Scanner, asyncio.TimerHandle] = {}
         self._start_lock = asyncio.Lock()
@@ -92,7 +109,7 @@ class ScannerPool:
 
     async def run_task(self, task: ListTask | DescribeTask) -> TaskResult:
         timeout = LIST_TIMEOUT if isinstance(task, ListTask) else DESCRIBE_TIMEOUT
-        async with self._free_slots:
+        async with self._slots.select_slots(task):
             scanner = await self._acquire_scanner()
             try:
                 scanner.writer.write(msgspec.json.encode(task) + b"\n")

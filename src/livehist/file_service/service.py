@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -19,9 +20,11 @@ from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPo
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
+    MAX_CONCURRENT_URL_SCANS,
     DescribeFiles,
     Descriptions,
     FileRequest,
+    Hashing,
     ListFiles,
     Listing,
     ProbeFileService,
@@ -35,6 +38,10 @@ from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_u
 from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
+
+# Starting a confined scanner takes about as much CPU time as scanning this many URLs.
+URLS_PER_PROCESS = 64
+FILES_PER_PROCESS = 16
 
 
 class FileService:
@@ -74,9 +81,9 @@ class FileService:
                 return Reply()
             case ListFiles(root):
                 return Reply(payload=[encode(await self._list_files(root, decode(request.payload, list[str])))])
-            case DescribeFiles(root, refresh):
+            case DescribeFiles(root, hashing):
                 files = decode(request.payload, list[FileRequest])
-                return Reply(payload=[encode(await self._describe_files(root, files, refresh))])
+                return Reply(payload=[encode(await self._describe_files(root, files, hashing))])
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
@@ -108,6 +115,9 @@ class FileService:
             return None
         return self._get_root(root_name)
 
+    def _count_scanners(self, root: StorageRoot | None) -> int:
+        return max(self._process_count, MAX_CONCURRENT_URL_SCANS if root and is_url(root.location) else 1)
+
     async def _list_files(self, root_name: str, patterns: list[str]) -> Listing:
         task = ListTask(self._get_scan_root(root_name, patterns), patterns)
         if task.root is not None:
@@ -118,13 +128,14 @@ class FileService:
             result = TaskResult(matches=list(enumerate(patterns)))
         if result.error is not None:
             raise ReadError(result.error)
-        return Listing(result.matches, self._process_count, task.root is None or not is_http_url(task.root.location))
+        batch_size = self._count_scanners(task.root) * (FILES_PER_PROCESS if task.root else URLS_PER_PROCESS)
+        return Listing(result.matches, batch_size, task.root is None or not is_http_url(task.root.location))
 
-    async def _describe_files(self, root_name: str, files: list[FileRequest], refresh: bool) -> Descriptions:
+    async def _describe_files(self, root_name: str, files: list[FileRequest], hashing: Hashing) -> Descriptions:
         root = self._get_scan_root(root_name, [file.name for file in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions = Descriptions()
-        tasks = [DescribeTask(root, name, tree, refresh, known_file) for name, tree, known_file in files]
+        tasks = [DescribeTask(root, name, tree, hashing, known_file) for name, tree, known_file in files]
         remaining_tasks = iter(tasks)
 
         def add_result(task: DescribeTask, result: TaskResult) -> None:
@@ -149,7 +160,9 @@ class FileService:
             for task, result in zip(shard, await self._url_scanner.run_tasks(shard), strict=True):
                 add_result(task, result)
 
-        count = self._process_count
+        count = min(self._count_scanners(root), len(tasks))
+        if root is None and hashing in (Hashing.DEFERRED, Hashing.BACKGROUND):
+            count = min(count, math.ceil(len(tasks) / URLS_PER_PROCESS))
         await run_all(
             describe_remaining_files() if root else describe_urls(tasks[index::count]) for index in range(count)
         )

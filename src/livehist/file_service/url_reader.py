@@ -1,12 +1,14 @@
 """The reader process of a URL scanner, which has the node's storage credentials and parses no file.
 
-It serves the backend calls that arrive on its standard input, a socket. It refuses local paths.
+It serves the backend calls that arrive on the sockets that its standard input lists. It refuses local paths.
 """
 
 import itertools
+import json
+import queue
 import sys
-import threading
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Literal
 
@@ -38,17 +40,21 @@ class _Reply(Struct):
 
 
 class ReaderBackend:
-    """The scanner's `Backend`, which forwards each call to the reader process at the socket `descriptor`."""
+    """The scanner's `Backend`, which forwards each call to the reader process on an idle one of `descriptors`."""
 
-    def __init__(self, descriptor: int) -> None:
-        self._channel = BlockingChannel(descriptor)
-        self._lock = threading.Lock()
+    def __init__(self, descriptors: Sequence[int]) -> None:
+        self._idle_channels = queue.SimpleQueue[BlockingChannel]()
+        for descriptor in descriptors:
+            self._idle_channels.put(BlockingChannel(descriptor))
         self._handle_ids = itertools.count()
 
     def call_reader(self, request: _Request) -> tuple[_Reply, memoryview]:
-        with self._lock:
-            self._channel.send(request)
-            reply, payload = self._channel.receive(_Reply)
+        channel = self._idle_channels.get()
+        try:
+            channel.send(request)
+            reply, payload = channel.receive(_Reply)
+        finally:
+            self._idle_channels.put(channel)
         if reply.error is not None:
             raise (StaleHandleError if reply.is_stale else ReadError)(reply.error)
         return reply, payload
@@ -99,10 +105,8 @@ def _execute_request(request: _Request, handle_by_id: dict[int, FileHandle]) -> 
             return _Reply(), ()
 
 
-def main() -> None:
-    channel = BlockingChannel(sys.stdin.fileno())
-    handle_by_id: dict[int, FileHandle] = {}
-    with suppress(ConnectionError):
+def _serve_requests(channel: BlockingChannel, handle_by_id: dict[int, FileHandle]) -> None:
+    with channel.socket, suppress(ConnectionError):
         while True:
             request = channel.receive(_Request)[0]
             try:
@@ -110,6 +114,13 @@ def main() -> None:
             except (LivehistError, OSError) as error:
                 reply, payload = _Reply(str(error), isinstance(error, StaleHandleError)), ()
             channel.send(reply, payload)
+
+
+def main() -> None:
+    handle_by_id: dict[int, FileHandle] = {}
+    channels = list(map(BlockingChannel, json.load(sys.stdin)))
+    with ThreadPoolExecutor(len(channels)) as pool:
+        list(pool.map(lambda channel: _serve_requests(channel, handle_by_id), channels))
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
@@ -29,9 +30,10 @@ def main() -> None:
     from livehist.file_service.scanner import run_task
     from livehist.file_service.url_reader import ReaderBackend
 
-    set_url_backend(ReaderBackend(scan.reader_descriptor))
-    for task in scan.tasks:
-        result = _REFUSAL if scan.requires_isolation and not mechanisms else run_task(task)
+    set_url_backend(ReaderBackend(scan.reader_descriptors))
+    is_refused = scan.requires_isolation and not mechanisms
+    pool = ThreadPoolExecutor(len(scan.reader_descriptors))
+    for result in pool.map(lambda task: _REFUSAL if is_refused else run_task(task), scan.tasks):
         results.write(msgspec.json.encode(result) + b"\n")
         results.flush()
 

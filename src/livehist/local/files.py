@@ -3,15 +3,16 @@
 import glob
 import os
 from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, parse_fileset
-from livehist.catalog.manifests import assign_trees, combine_replicas
+from livehist.catalog.manifests import assign_trees, combine_replicas, list_uncompared_files
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
-from livehist.events.files import describe_file, expand_url, list_files
+from livehist.events.files import expand_url, list_files, scan_file
 from livehist.events.sources import join_location
 from livehist.file_service.patterns import make_relative, prefer_literal_names
-from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions
+from livehist.model.catalog_messages import EXTERNAL_ROOT, MAX_CONCURRENT_URL_SCANS, Descriptions, Hashing
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
 
@@ -73,6 +74,17 @@ def parse_paths(paths: Patterns | Mapping[str, Any], tree: str) -> dict[str, Dat
     return {DEFAULT_DATASET: parse_dataset(DEFAULT_DATASET, paths, tree)}
 
 
+def _describe_files(trees: Mapping[str, str], root: str | None, index_directory: str) -> dict[str, Descriptions]:
+    def describe_file(name: str, hashing: Hashing = Hashing.DEFERRED) -> FileRecord:
+        return scan_file(locate_file(name, root), name, trees[name], index_directory, hashing)[0]
+
+    with ThreadPoolExecutor(MAX_CONCURRENT_URL_SCANS) as pool:
+        files = list(pool.map(describe_file, trees))
+        names = [name for name, _ in list_uncompared_files({EXTERNAL_ROOT: Descriptions(files)})[EXTERNAL_ROOT]]
+        files += pool.map(lambda name: describe_file(name, Hashing.IMMEDIATE), names)
+    return {EXTERNAL_ROOT: Descriptions(list({file.name: file for file in files}.values()))}
+
+
 def describe_datasets(
     datasets: Mapping[str, DatasetSpec], root: str | None, index_directory: str, allow_duplicates: bool
 ) -> dict[str, list[FileRecord]]:
@@ -80,11 +92,8 @@ def describe_datasets(
     files_by_dataset = {}
     for dataset, specification in datasets.items():
         try:
-            trees = _find_files(specification.patterns, root)
-            files = [
-                describe_file(locate_file(name, root), name, tree, index_directory) for name, tree in trees.items()
-            ]
+            descriptions = _describe_files(_find_files(specification.patterns, root), root, index_directory)
         except ReadError as error:
             raise RegistrationError(str(error)) from error
-        files_by_dataset[dataset] = combine_replicas({EXTERNAL_ROOT: Descriptions(files, [])}, allow_duplicates)
+        files_by_dataset[dataset] = combine_replicas(descriptions, allow_duplicates)
     return files_by_dataset

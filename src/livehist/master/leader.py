@@ -7,6 +7,7 @@ from collections import Counter
 
 from livehist import metrics
 from livehist.catalog import catalog
+from livehist.catalog.background_scans import run_background_scans
 from livehist.control.commands import Send
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
@@ -102,6 +103,7 @@ class Leader:
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
+        self.tasks.spawn(run_background_scans(self.catalog))
         self.tasks.spawn(Collector(self._store, self.catalog, self._table, self._stores).run())
 
     def receive_report(self, report: Report) -> None:

@@ -1,5 +1,6 @@
 """Calls that scan storage roots and read their files."""
 
+import enum
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -9,6 +10,17 @@ from livehist.model.message import Message
 
 # Stands in for the name of a storage root in calls about URLs that are under no storage root.
 EXTERNAL_ROOT = ""
+# The scan of a URL mostly waits for round trips.
+MAX_CONCURRENT_URL_SCANS = 16
+
+
+class Hashing(enum.Enum):
+    """Whether a scan reads every byte of a file."""
+
+    DEFERRED = "deferred"  # Only if the file is small, or its stamp cannot identify it.
+    IMMEDIATE = "immediate"  # Unless it has been hashed at its current stamp.
+    BACKGROUND = "background"  # The same, one file at a time per node, at the lowest priority.
+    REPEATED = "repeated"  # Always.
 
 
 class ListFiles(Message):
@@ -18,11 +30,12 @@ class ListFiles(Message):
 
 
 class Listing(Struct):
-    """`matches` has (index of the pattern, logical name). `process_count` processes can describe these files."""
+    """`matches` has (index of the pattern, logical name). A request for `batch_size` files occupies all scanners."""
 
     matches: list[tuple[int, str]]
-    process_count: int
+    batch_size: int
     supports_globs: bool = True
+    server_count: int = 1
 
 
 class FileRequest(NamedTuple):
@@ -34,13 +47,10 @@ class FileRequest(NamedTuple):
 
 
 class DescribeFiles(Message):
-    """To a file service. The payload is an encoded `list[FileRequest]`; the response's is `Descriptions`.
-
-    With `refresh`, each file is read again even if its stored basket index seems valid.
-    """
+    """To a file service. The payload is an encoded `list[FileRequest]`; the response's is `Descriptions`."""
 
     root: str
-    refresh: bool = False
+    hashing: Hashing = Hashing.DEFERRED
 
 
 class Descriptions(Struct):
@@ -95,7 +105,7 @@ class ScanSite(Message):
 
     step: Literal["probe", "list", "describe"]
     roots: list[str]
-    refresh: bool = False
+    hashing: Hashing = Hashing.DEFERRED
     submaster_address: str = ""
 
 

@@ -32,6 +32,7 @@ class RegisterDataset(Mutation):
     name: str
     metadata: dict[str, Any] = {}
     allow_duplicates: bool = False
+    wait_for_hashes: bool = False
 
 
 class RefreshDataset(Mutation):
@@ -42,6 +43,12 @@ class RefreshDataset(Mutation):
 
 
 class DeleteDataset(Mutation):
+    name: str
+
+
+class ResolveFiles(Message):
+    """Scan like `RegisterDataset`, with the same payload and answer, but only for use in a `Submit` to this leader."""
+
     name: str
 
 
@@ -88,7 +95,7 @@ class Submit(Mutation):
     Answered with `Queries`, or with `MissingArtifacts` if the master lacks some that the payload omits.
     The client chooses `query_id`: 16 random hexadecimal digits. `metadata_by_dataset` names the data sets, each with
     metadata that overrides the registered keys. `entries_digest` names an artifact in the payload that has an encoded
-    `list[FileSelection]`.
+    `list[FileSelection]`. `manifest_by_dataset` has the manifest blob of each data set that is from `ResolveFiles`.
     """
 
     query_id: str
@@ -100,6 +107,7 @@ class Submit(Mutation):
     source: str = ""
     friends: list[str] = []
     entries_digest: str | None = None
+    manifest_by_dataset: dict[str, str] = {}
 
 
 class MissingArtifacts(Message):

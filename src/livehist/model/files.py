@@ -56,8 +56,13 @@ class FileRecord(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def content_key(self) -> bytes:
-        """Equal for the same events under any name."""
-        return xxhash.xxh3_128_digest(b"".join([self.fingerprint, *self.revisions, self.tree.encode()]))
+        """Equal for the same events under any name, once the file has been hashed."""
+        return self.list_content_keys()[0]
+
+    def list_content_keys(self) -> list[bytes]:
+        """Return `content_key` and, if it differs, the file's key before it was hashed. See `get_fingerprint`."""
+        revisions = reversed(self.revisions or (b"",))
+        return [self.fingerprint + xxhash.xxh3_128_digest(revision + self.tree.encode()) for revision in revisions]
 
     def remove_credentials(self) -> "FileRecord":
         replicas = tuple(map(strip_credentials, self.replicas))
@@ -127,6 +132,7 @@ class DatasetInfo(Struct, frozen=True):
     """The catalog entry of a data set. `manifest_blob` names the blob that holds its `Manifest`.
 
     In a query that has `friends=`, `friend_query_ids` are the queries that computed them.
+    `unhashed_file_count` files are identified only by their stamps until a background scan has hashed them.
     """
 
     name: str
@@ -139,6 +145,7 @@ class DatasetInfo(Struct, frozen=True):
     metadata: dict[str, Any] = {}
     origin: Origin | None = None
     friend_query_ids: tuple[str, ...] = ()
+    unhashed_file_count: int = 0
 
     def list_producer_ids(self) -> tuple[str, ...]:
         """Return the queries that wrote files of the manifest."""
@@ -147,6 +154,10 @@ class DatasetInfo(Struct, frozen=True):
     def _repr_html_(self) -> str:
         sizes = {"Files": self.file_count, "Events": self.event_count, "Bytes": self.byte_count}
         return format_properties("Data set", self.name, {"Owner": self.owner, **sizes, "Metadata": self.metadata})
+
+
+def get_fingerprint(content_key: bytes) -> bytes:
+    return content_key[: -xxhash.xxh3_128().digest_size]
 
 
 def is_url(replica: str) -> bool:

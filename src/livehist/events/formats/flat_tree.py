@@ -4,10 +4,11 @@ It knows the layout that ROOT has written since 6.12: version 20 of TTree and ve
 every other tree, including those with aliases or friends, and reports corrupt ones.
 """
 
-import functools
 import re
 import struct
 from typing import Any, NamedTuple
+
+import numpy as np
 
 _WORD = struct.Struct(">I")
 _POINTER = struct.Struct(">II")  # byte count, class tag
@@ -66,17 +67,29 @@ _LEAF_FIELDS = _compile_layout(">i9x?I", rb".{18}")  # fLen, fIsUnsigned, the ta
 
 
 class FlatBranch(NamedTuple):
-    """`counter` is set for lists. `baskets` has the (offset, size, stop entry) of each basket."""
+    """`counter` is set for lists. The other buffers are the big-endian offset, size and stop entry of each basket."""
 
     name: str
     dtype: str
     counter: str | None
-    baskets: list[tuple[int, int, int]]
+    offsets: bytes
+    sizes: bytes
+    stops: bytes
+
+    @property
+    def basket_count(self) -> int:
+        return len(self.sizes) // 4
 
 
 class FlatTree(NamedTuple):
+    """`block_table` has the baskets of all `branches`, in the format of `FileIndex.block_table`."""
+
     entry_count: int
     branches: list[FlatBranch]
+    block_table: memoryview
+
+    def list_distinct_stops(self) -> list[list[int]]:
+        return [np.frombuffer(stops, ">i8").tolist() for stops in {branch.stops for branch in self.branches}]
 
 
 def _require(condition: object) -> None:
@@ -84,11 +97,13 @@ def _require(condition: object) -> None:
         raise ValueError("the tree record has an unexpected layout")
 
 
-@functools.lru_cache(maxsize=256)
-def _compile_basket_arrays(count: int, capacity: int) -> struct.Struct:
-    """Return the used items of fBasketBytes, fBasketEntry and fBasketSeek. Each array follows a one-byte marker."""
-    unused = capacity - count
-    return struct.Struct(f">x{count}i{4 * unused}x x{count + 1}q{8 * unused - 8}x x{count}q{8 * unused}x")
+def _build_block_table(branches: list[FlatBranch]) -> memoryview:
+    table = np.empty((sum(branch.basket_count for branch in branches), 3), "<i8")
+    table[:, 0] = np.frombuffer(b"".join(branch.offsets for branch in branches), ">i8")
+    table[:, 1] = np.frombuffer(b"".join(branch.sizes for branch in branches), ">i4")
+    table[:, 2] = np.frombuffer(b"".join(branch.stops for branch in branches), ">i8")
+    _require(table[:, 0].all())  # No basket is embedded.
+    return table.ravel().view(np.uint8).data
 
 
 class _RecordReader:
@@ -117,6 +132,18 @@ class _RecordReader:
     def read_numbers(self, layout: struct.Struct) -> tuple[int, ...]:
         self.position += layout.size
         return layout.unpack_from(self._record, self.position - layout.size)
+
+    def read_basket_arrays(self, count: int, capacity: int) -> tuple[bytes, bytes, bytes]:
+        """Return the used items of fBasketBytes, fBasketEntry and fBasketSeek. Each array follows a one-byte marker."""
+        record, sizes = self._record, self.position + 1
+        entries = sizes + 4 * capacity + 1
+        seeks = entries + 8 * capacity + 1
+        self.position = seeks + 8 * capacity
+        return (
+            record[sizes : sizes + 4 * count],
+            record[entries : entries + 8 * count + 8],
+            record[seeks : seeks + 8 * count],
+        )
 
     def enter_object(self, layout: _Layout) -> int:
         """Read the start of an object, whose only field is its byte count, and return the position of its end."""
@@ -159,12 +186,10 @@ def _read_branch(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch
     _require(0 <= count < capacity and entry_count >= tree_entry_count)
     leaf_tag, dtype, counter = _read_leaf(reader, branch_by_leaf_tag)
     reader.skip_object()  # fBaskets
-    numbers = reader.read_numbers(_compile_basket_arrays(count, capacity))
-    sizes, boundaries, offsets = numbers[:count], numbers[count : 2 * count + 1], numbers[2 * count + 1 :]
-    _require(boundaries[0] == 0 and boundaries[-1] == entry_count and all(offsets))  # No basket is embedded.
+    sizes, boundaries, offsets = reader.read_basket_arrays(count, capacity)
+    _require(boundaries[:8] == bytes(8) and int.from_bytes(boundaries[-8:], signed=True) == entry_count)
     _require(reader.read_string() == "" and reader.position == end)  # fFileName
-    baskets = list(zip(offsets, sizes, boundaries[1:], strict=True))
-    branch_by_leaf_tag[leaf_tag] = FlatBranch(name, dtype, counter, baskets)
+    branch_by_leaf_tag[leaf_tag] = FlatBranch(name, dtype, counter, offsets, sizes, boundaries[8:])
 
 
 def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
@@ -182,7 +207,8 @@ def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
             _read_branch(reader, branch_by_leaf_tag, entry_count)
         reader.skip_object()  # fLeaves
         reader.read_fields(_NO_RELATIONS)
+        branches = list(branch_by_leaf_tag.values())
+        _require(len({branch.name for branch in branches}) == len(branches))
+        return FlatTree(entry_count, branches, _build_block_table(branches))
     except (ValueError, LookupError, struct.error):
         return None
-    branches = list(branch_by_leaf_tag.values())
-    return FlatTree(entry_count, branches) if len({branch.name for branch in branches}) == len(branches) else None

@@ -50,23 +50,20 @@ def _list_baskets(branch: Any, builder: IndexBuilder) -> Iterator[tuple[int, int
             yield builder.embed_basket(content), len(content), stop
 
 
-def _find_cluster_boundaries(entry_count: int, baskets_by_branch: Iterable[list[tuple[int, int, int]]]) -> list[int]:
+def _find_cluster_boundaries(entry_count: int, stops_by_branch: Iterable[list[int]]) -> list[int]:
     """Return the entries at which every branch that has baskets starts one."""
-    distinct_stops = {tuple(stop for _, _, stop in baskets) for baskets in baskets_by_branch if baskets}
-    start_sets = [{0, *stops[:-1]} for stops in distinct_stops]
+    start_sets = [{0, *stops[:-1]} for stops in set(map(tuple, stops_by_branch)) if stops]
     common_starts = set.intersection(*start_sets) if start_sets else set()
     return sorted({0, entry_count, *(entry for entry in common_starts if 0 < entry < entry_count)})
 
 
 def _index_flat_tree(tree: FlatTree, builder: IndexBuilder) -> None:
-    for name, dtype, counter, baskets in tree.branches:
+    first_id = builder.add_streams(tree.block_table, (branch.basket_count for branch in tree.branches))
+    for stream_id, (name, dtype, counter, *_) in enumerate(tree.branches, first_id):
         form = _encode_numeric_form(dtype, (), counter is not None)
         layout = Layout.BASKET_FLAT if counter is None else Layout.BASKET_LIST
-        values = Stream(builder.add_stream(baskets), dtype)
-        builder.branches.append(Branch(name, name, form, layout, values, counter=counter))
-    builder.cluster_boundaries = _find_cluster_boundaries(
-        tree.entry_count, (branch.baskets for branch in tree.branches)
-    )
+        builder.branches.append(Branch(name, name, form, layout, Stream(stream_id, dtype), counter=counter))
+    builder.cluster_boundaries = _find_cluster_boundaries(tree.entry_count, tree.list_distinct_stops())
 
 
 def _map_branches(tree: Any, prefix: str) -> dict[str, Any]:
@@ -96,7 +93,8 @@ class _TreeIndexer:
         self._described: dict[str, Branch] = {}
 
     def find_cluster_boundaries(self) -> list[int]:
-        return _find_cluster_boundaries(self._entry_count, self._baskets.values())
+        stops_by_branch = ([stop for _, _, stop in baskets] for baskets in self._baskets.values())
+        return _find_cluster_boundaries(self._entry_count, stops_by_branch)
 
     def list_branches(self) -> list[Branch]:
         """Return the tree's branches in order, followed by the unlisted size branches of split collections."""

@@ -34,7 +34,7 @@ class InputResolver:
         self, request: Submit, artifacts: Mapping[str, bytes], user: str
     ) -> AsyncIterator[list[DatasetInfo]]:
         """Yield the query's data sets. Neither their manifests nor their files are collected inside the context."""
-        datasets = [self._catalog.get_dataset(name) for name in sorted(request.metadata_by_dataset)]
+        datasets = [self._get_dataset(name, request, user) for name in sorted(request.metadata_by_dataset)]
         for info in datasets:
             if info.origin is not None and info.origin.kind == "files":
                 raise InvalidRequestError(
@@ -55,6 +55,11 @@ class InputResolver:
                     resources.callback(self._blobs.release, blob)
                     datasets[index] = replace(info, manifest_blob=blob, friend_query_ids=_list_producers(manifest))
             yield datasets
+
+    def _get_dataset(self, name: str, request: Submit, user: str) -> DatasetInfo:
+        if name in request.manifest_by_dataset:
+            return self._catalog.get_unregistered_dataset(name, request.manifest_by_dataset[name], user)
+        return self._catalog.get_dataset(name)
 
     def _list_versions(self, name: str, user: str) -> list[DatasetInfo]:
         friends = [item for item in self._catalog.list_derived_datasets() if item[1].kind == "friend"]
