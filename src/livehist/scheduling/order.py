@@ -25,8 +25,8 @@ def compute_priority(cluster_seconds: float) -> float:
 
     It is rounded, because every change is sent to all nodes that run the job.
     """
-    priority = constants.MAX_PRIORITY_SECONDS / (1 + cluster_seconds / constants.HALF_PRIORITY_SECONDS)
-    return math.ceil(5 * priority) / 5
+    length = 2 ** (round(4 * math.log2(max(cluster_seconds / constants.HALF_PRIORITY_SECONDS, 1e-4))) / 4)
+    return float(constants.MAX_PRIORITY_SECONDS / (1 + length))
 
 
 class FairQueue(Generic[M]):
@@ -48,7 +48,11 @@ class FairQueue(Generic[M]):
         return self._clock - self.get_tag(member)
 
     def add_member(self, member: M) -> None:
-        self._virtual_times[member] = max(self._clock, self._virtual_times.get(member, 0.0))
+        """A new member starts at the median, since one member with slots to itself can advance the clock."""
+        median = self.get_tag(self.members[len(self.members) // 2]) if self.members else self._clock
+        self._virtual_times[member] = max(
+            median, self._compute_min_time(member), self._virtual_times.get(member, median)
+        )
         bisect.insort(self.members, member, key=self.get_tag)
 
     def remove_member(self, member: M, may_return: bool) -> None:
@@ -68,10 +72,11 @@ class FairQueue(Generic[M]):
         """Limit every member's lag, and apply changes of priority."""
         times = self._virtual_times
         self._virtual_times = {member: time for member, time in times.items() if time > self._clock}
-        for member in self.members:
-            max_lag = max(0.0, constants.MAX_LAG_SECONDS - self._get_priority(member))
-            self._virtual_times[member] = max(times[member], self._clock - max_lag)
+        self._virtual_times.update((item, max(times[item], self._compute_min_time(item))) for item in self.members)
         self.members.sort(key=self.get_tag)
+
+    def _compute_min_time(self, member: M) -> float:
+        return self._clock - max(0.0, constants.MAX_LAG_SECONDS - self._get_priority(member))
 
 
 class JobOrder(Generic[J]):
@@ -105,9 +110,9 @@ class JobOrder(Generic[J]):
         self._users.charge_member(job.spec.user, seconds_per_slot * self.crowding)
 
     def get_priority(self, job: J) -> float:
-        """Return the result of `compute_priority` for the length of `job` in this node's unit of virtual time."""
+        """Scale the length in `compute_priority`, so that priorities distort the shares of many users only briefly."""
         relative_length = constants.MAX_PRIORITY_SECONDS - job.priority
-        return job.priority * constants.MAX_PRIORITY_SECONDS / (job.priority + relative_length * self.crowding)
+        return job.priority * constants.MAX_PRIORITY_SECONDS / (job.priority + relative_length * self.crowding**2)
 
     def set_priority(self, job: J, priority: float) -> None:
         job.priority = priority

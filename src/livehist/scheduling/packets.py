@@ -86,7 +86,8 @@ class PacketScheduler(Generic[J]):
         weight = job.estimator.packet_seconds * worker.slot_count / rate
         if not job.estimator.estimate.is_measured:  # With many users, an underestimate would cost several shares.
             weight /= self.order.crowding**2
-        return job.table.take_prefix(job.table.sort_by_weight(chunks, min_weight), weight)
+        min_count = worker.slot_count - len(job.compute_unfinished(worker.name)) if self.order.crowding > 1 else 1
+        return job.table.take_prefix(job.table.sort_by_weight(chunks, min_weight), weight, min_count)
 
     def _iter_offers(self, worker: str) -> Iterator[J]:
         offers = self._offers[worker]
