@@ -50,6 +50,7 @@ def test_repeated_grants_do_not_starve_the_chunks_of_a_busy_worker():
     grant_chunks(machine, workers, spec, plan.chunks[:2], now=0.0)
     for index in (2, 3, 4):
         grant_chunks(machine, workers, spec, [plan.chunks[index]], now=0.1 * index)
+        machine.tick(0.1 * index)
     assert workers[1].assigned
 
 

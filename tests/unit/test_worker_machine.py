@@ -86,7 +86,7 @@ def test_slots_share_a_packet_in_shrinking_runs():
 def test_runs_share_a_report_while_the_queue_is_long():
     machine, runs = start_worker(build_packet(range(100), chunk_seconds=0.01), slot_count=4)
     assert finish_packet(machine, runs[0], 1) == finish_packet(machine, runs[1], 1) == []
-    machine.tick(0.0, is_stalled=False)
+    machine.tick(0.2, is_stalled=False)
     assert [job_report.finished for job_report in take_job_reports(machine)] == [runs[0].indexes | runs[1].indexes]
 
 

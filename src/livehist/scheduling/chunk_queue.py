@@ -21,6 +21,7 @@ class Packet:
 
     assignment: Assignment
     chunks: deque[Chunk]
+    assumed_seconds_per_weight: float
     is_ready: bool = True
 
     def compute_cost(self, chunk: Chunk) -> float:
@@ -87,8 +88,13 @@ class ChunkQueue:
     def estimate_queued_seconds(self) -> float:
         return self._queued_cost * self.estimator.estimate.seconds_per_weight
 
+    def has_underestimated_packet(self) -> bool:
+        return any(
+            self.estimator.estimate.seconds_per_weight > 2 * item.assumed_seconds_per_weight for item in self.packets
+        )
+
     def add_packet(self, assignment: Assignment) -> Packet:
-        self.packets.append(packet := Packet(assignment, deque()))
+        self.packets.append(packet := Packet(assignment, deque(), self.estimator.prior.seconds_per_weight))
         working = self.compute_working_chunks()
         self._prepend_chunks(packet, [chunk for chunk in assignment.chunks if chunk.index not in working])
         return packet

@@ -24,6 +24,8 @@ PREEMPTION_LEAD_SECONDS = 0.25
 # Sizes, in seconds per slot.
 RUN_SECONDS = 0.25
 PACKET_SECONDS = 0.5
+MAX_PACKETS_PER_SECOND = 50  # Of a site. A large site's packets are longer, since each costs its sub-master 3 ms.
+REFILL_SECONDS = 0.4  # A worker gets a packet that would start within this time.
 MAX_RUN_SECONDS = 2.0
 PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the time to transfer its partial.
 
@@ -35,4 +37,4 @@ MIN_COMPUTE_TO_TRANSFER_RATIO = 1.5  # Below it, serving a chunk saves its node 
 MAX_READERS_PER_STALLED_SLOT = 6  # Limits non-local reads from a slow node, whose disk may be the cause.
 REMOTE_WINDOW_SECONDS = 1.0  # A site's unfinished cross-site chunks occupy its link for this long, plus one chunk.
 PLANS_PER_FINISH_TIME = 8
-MAX_PLAN_INTERVAL_SECONDS = 0.4
+MAX_PLAN_INTERVAL_SECONDS = 0.4  # It grows with the cost of a plan at a large site.

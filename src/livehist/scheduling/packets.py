@@ -51,17 +51,18 @@ class PacketScheduler(Generic[J]):
         charged_seconds, seconds = unfinished.pop(job, _Unfinished(0, 0.0)).slot_seconds, 0.0
         if chunk_count := len(job.compute_unfinished(worker.name)):
             seconds = job.table.sum_weights(job.compute_queued(worker.name)) * job.estimator.estimate_rate(worker.name)
-            seconds += job.get_backlog(worker.name).started_seconds
+            # Only the first of the started runs has to end before another chunk can start.
+            seconds += job.get_backlog(worker.name).started_seconds * 2 / (worker.slot_count + 1)
             # The lower bounds limit the number of jobs at a worker, whatever their estimates.
             min_seconds = constants.RUN_SECONDS / (2 if job.estimator.estimate.is_measured else 1)
             slot_count = min(chunk_count, worker.slot_count)
-            seconds = min(max(seconds, min_seconds * slot_count), constants.PACKET_SECONDS * slot_count)
+            seconds = min(max(seconds, min_seconds * slot_count), self._compute_packet_seconds() * slot_count)
             unfinished[job] = _Unfinished(chunk_count, seconds)
         if seconds != charged_seconds:
             self.order.charge_job(job, (seconds - charged_seconds) / max(1, site_slot_count))
 
     def select_job(self, worker: Child) -> J | None:
-        """Return the first job whose chunks for `worker` would start within about one run."""
+        """Return the first job whose chunks for `worker` would start within `REFILL_SECONDS`."""
         max_priority = -1.0
         for job in itertools.islice(self._iter_offers(worker.name), MAX_EXAMINED_JOBS):
             if job.priority > max_priority:  # Otherwise it would wait at least as long as an earlier job.
@@ -83,11 +84,17 @@ class PacketScheduler(Generic[J]):
                 chunks = max(
                     chunks & group, chunks - group, key=lambda part: job.table.find_max_weight(part, min_weight)
                 )
-        weight = job.estimator.packet_seconds * worker.slot_count / rate
-        if not job.estimator.estimate.is_measured:  # With many users, an underestimate would cost several shares.
-            weight /= self.order.crowding**2
+        if job.estimator.estimate.is_measured:
+            seconds = max(job.estimator.packet_seconds, self._compute_packet_seconds())
+        else:  # With many users, an underestimate would cost several shares.
+            seconds = constants.PACKET_SECONDS / self.order.crowding**2
+        weight = seconds * worker.slot_count / rate
         min_count = worker.slot_count - len(job.compute_unfinished(worker.name)) if self.order.crowding > 1 else 1
         return job.table.take_prefix(job.table.sort_by_weight(chunks, min_weight), weight, min_count)
+
+    def _compute_packet_seconds(self) -> float:
+        worker_count = len(self._offers)
+        return max(constants.PACKET_SECONDS, worker_count / constants.MAX_PACKETS_PER_SECOND)
 
     def _iter_offers(self, worker: str) -> Iterator[J]:
         offers = self._offers[worker]
@@ -117,5 +124,5 @@ class PacketScheduler(Generic[J]):
             if self.order.get_priority(other) >= min_priority and self.order.compute_lead(job, other) <= min_lead
         ]
         has_free_slot = sum(item.chunk_count for item in ahead) < worker.slot_count
-        max_seconds = (constants.RUN_SECONDS + constants.PACKET_SECONDS) / 2 * worker.slot_count
+        max_seconds = constants.REFILL_SECONDS * worker.slot_count
         return has_free_slot or sum(item.slot_seconds for item in ahead) < max_seconds

@@ -15,6 +15,7 @@ from livehist.scheduling.placement import Candidate, Placement
 BUDGET_PER_TICK = 200
 COST_PER_PLAN = 6
 COST_PER_STEP = 3
+CHILDREN_PER_INTERVAL = 25
 
 J = TypeVar("J", bound=PlannedJob)
 
@@ -63,7 +64,9 @@ class Planner(Generic[J]):
         for job in sorted(urgencies, key=urgencies.__getitem__, reverse=True):
             if self._budget <= 0:
                 break
-            self._due_times[job] = now + interval
+            self._due_times[job] = now + interval * max(
+                1.0, len(self._loads_by_job.get(job, ())) / CHILDREN_PER_INTERVAL
+            )
             yield job
 
     def plan_job(

@@ -1,8 +1,10 @@
 """Decides which runs occupy a worker's slots, and which are suspended."""
 
 import itertools
+import math
 from collections import defaultdict
 from dataclasses import dataclass
+from enum import IntEnum
 
 from pyroaring import BitMap
 
@@ -54,6 +56,14 @@ class PrefetchChunks:
 SlotCommand = StartRun | CancelRun | SuspendRun | ResumeRun | TruncateRun | PrefetchChunks
 
 
+class Demand(IntEnum):
+    """How soon a worker needs its next packet."""
+
+    NONE = 0
+    SHORT_QUEUE = 1
+    IDLE_SLOT = 2
+
+
 class SlotScheduler:
     def __init__(self, slot_count: int) -> None:
         self.active_runs: list[Run] = []
@@ -77,9 +87,16 @@ class SlotScheduler:
 
     def trim_queue(self, queue: ChunkQueue) -> None:
         """Give up most of a packet that was underestimated, so that the sub-master's order applies to its chunks."""
-        if queue.estimate_queued_seconds() > 2 * queue.estimator.packet_seconds * self._slot_count:
-            chunks = itertools.chain.from_iterable(packet.chunks for packet in queue.packets)
-            queue.remove_queued_chunks(BitMap([chunk.index for chunk in chunks][self._slot_count :]))
+        seconds = queue.estimate_queued_seconds() / self._slot_count
+        if seconds > queue.estimator.packet_seconds + constants.REFILL_SECONDS and queue.has_underestimated_packet():
+            indexes = [chunk.index for packet in queue.packets for chunk in packet.chunks]
+            queue.remove_queued_chunks(BitMap(indexes[math.ceil(len(indexes) * constants.RUN_SECONDS / seconds) :]))
+
+    def estimate_demand(self) -> Demand:
+        if len(self.active_runs) < self._slot_count:
+            return Demand.IDLE_SLOT
+        seconds = sum(queue.estimate_queued_seconds() for queue in self._order) / self._slot_count
+        return Demand.SHORT_QUEUE if seconds < constants.REFILL_SECONDS - constants.RUN_SECONDS else Demand.NONE
 
     def discard_chunks(self, queue: ChunkQueue, indexes: BitMap) -> bool:
         """Drop `indexes`, and cancel every run that overlaps them. Return whether `queue` had any."""

@@ -44,8 +44,10 @@ class Packetizer(OutputCollector):
         for grant in job_directive.assignments:
             self._plan_exclusive_roots(job, job.add_grant(grant))
         if job_directive.assignments:
-            self._planner.request_plan(job, now)
-            if self._planner.may_borrow:
+            is_planned = job.ledger.pending.issubset(BitMap().union(*job.planned.values()))
+            if not (is_planned and job.ledger.holders):
+                self._planner.request_plan(job, now)
+            if not is_planned and self._planner.may_borrow:
                 self._plan_job(job, now)
             else:
                 self._offer_job(job, now)
@@ -106,12 +108,16 @@ class Packetizer(OutputCollector):
         self._packets.update_unfinished(job, child, self.slot_count)
         if len(job.ledger.pending) > pending_count:
             self._requeued_jobs.append(job)
+        if job.get_backlog(child.name).overdue:
+            self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
 
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
         self.locality.remove_worker(child)
         super()._set_capacity(child, capacity)
         self.locality.add_worker(child)
         self.capacity_version += 1
+        for job in self.jobs.values():
+            self._planner.request_plan(job, child.last_received_at)
 
     def _remove_child(self, child: Child) -> None:
         super()._remove_child(child)

@@ -20,10 +20,11 @@ from livehist.model.control_messages import (
 )
 from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
-from livehist.scheduling.slots import SlotCommand, SlotScheduler
+from livehist.scheduling.slots import Demand, SlotCommand, SlotScheduler
 from livehist.worker.output_machine import OutputCommand, OutputMachine
 
 HEARTBEAT_SECONDS = 0.6
+MAX_REPORT_DELAY_SECONDS = 0.2
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
 DRAIN_TIMEOUT_SECONDS = 10.0
@@ -47,7 +48,7 @@ class WorkerMachine:
         self._attach_deadline: float | None = None
         self._drain_deadline = math.inf  # Finite while the worker prepares to return to its own sub-master.
         self._queues: dict[str, ChunkQueue] = {}  # By job ID.
-        self._known_queue_lengths: dict[str, int] = {}  # By job ID: what the sub-master knows.
+        self._reported_demand = Demand.NONE  # Since the last packet.
         self._commands: list[Command] = []
         self._is_report_due = False
         self._has_deferred_report = False
@@ -90,10 +91,10 @@ class WorkerMachine:
             if events.startup_error:
                 self.slots.remove_queued_chunks(queue, queue.queued)
         self.uplink.add_events(events)
-        # While the queue is long, the runs of one tick share a report.
+        # Runs share a report until the worker needs a packet.
         self._has_deferred_report = True
-        is_draining = 2 * len(queue.queued) < self._known_queue_lengths.get(job_id, 0) or not queue.has_chunks
-        self._is_report_due |= is_draining or not is_complete or queue.estimator.partial_bytes >= SMALL_PARTIAL_BYTES
+        is_large = queue.estimator.partial_bytes >= SMALL_PARTIAL_BYTES
+        self._is_report_due |= is_large or not (is_complete and queue.has_chunks)
 
     def finish_truncation(self, run: Run, unstarted: BitMap) -> None:
         if unstarted and run in run.queue.runs:
@@ -111,7 +112,7 @@ class WorkerMachine:
         elif now >= self._attach_deadline:
             self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
         self._is_report_due |= self._is_heartbeat_due(now)
-        self._is_report_due |= self._has_deferred_report
+        self._is_report_due |= self._has_deferred_report and now - self.uplink.reported_at >= MAX_REPORT_DELAY_SECONDS
         self.slots.tick(now)
         if self._submaster_index != 0 and now - self._probed_at >= HEARTBEAT_SECONDS:
             self._probed_at = now
@@ -121,6 +122,7 @@ class WorkerMachine:
         commands, self._commands = self._commands, []
         address = self._submaster_addresses[self._submaster_index]
         commands += self.slots.take_commands(now < self.uplink.lease_deadline, now)
+        self._is_report_due |= self._has_deferred_report and self.slots.estimate_demand() > self._reported_demand
         commands += self.outputs.take_commands(address)
         # With one report in flight per worker, a busy sub-master gets fewer and larger reports instead of a backlog.
         may_report = self.uplink.is_acknowledged or self.uplink.needs_snapshot or self._is_heartbeat_due(now)
@@ -138,7 +140,7 @@ class WorkerMachine:
         for job_id, seconds in self.slots.take_active_seconds().items():
             self.uplink.add_events(JobEvents(job_id, active_seconds=seconds))
         self._queues = {job_id: self._queues[job_id] for job_id in job_reports}
-        self._known_queue_lengths = {job_id: len(queue.queued) for job_id, queue in busy_queues.items()}
+        self._reported_demand = self.slots.estimate_demand()
         aged_job_ids = self._select_aged_jobs(job_reports, now)
         covered = {job_id: item for job_id, item in job_reports.items() if job_id not in aged_job_ids}
         report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
@@ -183,6 +185,5 @@ class WorkerMachine:
             self._is_report_due |= self.slots.remove_queued_chunks(queue, job_directive.recalled)
         for assignment in job_directive.assignments:
             self.slots.add_packet(queue, assignment)
-            self._known_queue_lengths[queue.spec.id] = len(queue.queued)
-            self._has_deferred_report = True
+            self._reported_demand = Demand.NONE
         self.outputs.apply_job_directive(queue.spec.id, job_directive, queue.has_chunks)
