@@ -117,7 +117,7 @@ def test_few_megabytes_are_delivered_directly():
 
 @pytest.mark.parametrize(
     ("finished_count", "chunk_seconds", "age", "expects_sweep"),
-    [(1, 10, 5, False), (1, 10, 7, True), (1, 1, 7, False), (6, 0.3, 2, True), (9, 0.3, 2, False)],
+    [(1, 10, 5, False), (1, 10, 7, True), (1, 1, 7, False), (6, 1, 2, True), (9, 1, 2, False)],
     ids=["recent", "old", "little work", "midpoint of a short job", "near the end"],
 )
 def test_sweep_schedule(finished_count, chunk_seconds, age, expects_sweep):

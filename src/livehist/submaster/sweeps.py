@@ -8,7 +8,6 @@ from livehist.submaster.site_job import SiteJob
 MAX_AGE_SECONDS = 6.0  # Leaves 4 s of a 10 s lag for the transfers and the commit.
 MAX_BYTES_PER_SLOT_SECOND = 6e6  # Under a tenth of what one core can send.
 MAX_SITE_BYTES_PER_SECOND = 15e6  # Each sweep also sends one batch to the master.
-FIRST_SWEEP_COST_FACTOR = 4
 # The fractions of a site's unflushed work that are finished when a short job has its only sweep. Beyond the second,
 # a sweep would delay the final flush.
 MIN_EARLY_FRACTION, MAX_FRACTION = 0.55, 0.7
@@ -24,9 +23,10 @@ def is_sweep_due(job: SiteJob, partials: Mapping[str, ReadyPartial], now: float)
         return False
     finished_weight = job.table.sum_weights(ledger.claimed)
     fraction = finished_weight / max(1.0, job.table.sum_weights(ledger.owned - ledger.received))
-    max_byte_count = finished_weight * job.estimator.estimate.seconds_per_weight * MAX_BYTES_PER_SLOT_SECOND
-    if not job.swept and MIN_EARLY_FRACTION <= fraction <= MAX_FRACTION:
-        max_byte_count *= FIRST_SWEEP_COST_FACTOR
-    elif age < MAX_AGE_SECONDS / (MAX_FRACTION if fraction > MAX_FRACTION else 1):
-        return False
-    return sum(partial.byte_count for partial in partials.values()) <= max_byte_count
+    if fraction > MAX_FRACTION:
+        is_needed = age >= MAX_AGE_SECONDS / MAX_FRACTION
+    else:
+        is_needed = age >= MAX_AGE_SECONDS or (not job.swept and fraction >= MIN_EARLY_FRACTION)
+    slot_seconds = finished_weight * job.estimator.estimate.seconds_per_weight
+    byte_counts = (partial.byte_count for partial in partials.values())
+    return is_needed and sum(byte_counts) <= slot_seconds * MAX_BYTES_PER_SLOT_SECOND
