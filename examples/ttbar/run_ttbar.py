@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import ttbar_analysis
+import ttbar_loop
 
 import livehist
 from livehist.testing.generator import write_file
@@ -36,7 +37,7 @@ def generate_samples(directory, file_count, event_count):
     return roots
 
 
-def submit_analysis(client):
+def submit_analysis(client, process):
     """Register the data sets, normalize the simulated ones with a first query, and start the analysis."""
     client.register_dataset("data", "data/*.root", metadata={"is_data": True})
     for name, sample in SAMPLES.items():
@@ -44,7 +45,7 @@ def submit_analysis(client):
     weight_sums = client.submit(ttbar_analysis.sum_generator_weights, list(SAMPLES)).result().outputs
     datasets = {"data": {}} | {name: {"generator_weight_sum": weight_sums[name]} for name in SAMPLES}
     files = [ttbar_analysis.CORRECTIONS_PATH]
-    return client.submit(ttbar_analysis.process, datasets, name="ttbar lepton + jets", files=files)
+    return client.submit(process, datasets, name="ttbar lepton + jets", files=files)
 
 
 def print_yields(outputs):
@@ -59,13 +60,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--file-count", type=int, default=20, help="files per simulated sample")
     parser.add_argument("--event-count", type=int, default=30_000, help="events per simulated file")
+    parser.add_argument("--loop", action="store_true", help="run the analysis as a compiled loop")
     arguments = parser.parse_args()
     if arguments.file_count < len(SITES) or arguments.event_count < 1:
         parser.error(f"--file-count must be at least {len(SITES)}, and --event-count at least 1")
     with tempfile.TemporaryDirectory() as directory:
         roots = generate_samples(Path(directory), arguments.file_count, arguments.event_count)
         with livehist.LocalCluster(sites=roots) as cluster, cluster.connect() as client, WebServer(client) as server:
-            query = submit_analysis(client)
+            query = submit_analysis(client, ttbar_loop.process if arguments.loop else ttbar_analysis.process)
             print(f"Live plots: {server.get_url(query.id)}", flush=True)
             print_yields(query.result().outputs)
             if sys.stdin.isatty():

@@ -136,9 +136,11 @@ def test_error_in_the_histogram_reaches_the_caller(monkeypatch, size):
         fill_values(np.ones(size), hist.Hist.new.Reg(1, 0, 1, growth=True).Double())
 
 
-def test_label_limit_is_an_error():
-    with pytest.raises(ValueError, match="labels filled into one histogram exceed"):
-        fill_values(("a" * 5000, "b" * 5000), hist.Hist.new.StrCat([], growth=True).Double())
+def test_labels_may_be_long_and_many():
+    labels = ("a" * 5000, "b" * 5000, *map(str, range(50)))
+    histogram = hist.Hist.new.StrCat([], growth=True).Double()
+    fill_values(labels * 2, histogram)
+    assert dict(zip(histogram.axes[0], histogram.values(), strict=True)) == dict.fromkeys(labels, 2)
 
 
 def test_histograms_may_be_returned():

@@ -12,11 +12,14 @@ import cachetools
 import numba
 import numpy as np
 
+from livehist.compiled.address_types import AddressDictType
 from livehist.compiled.array_types import ListType
 from livehist.compiled.buffers import BufferTable
+from livehist.compiled.corrections import CorrectionTable, CorrectionType, is_correction, is_correction_set
 from livehist.compiled.direct_fill import count_direct_sums, open_descriptor
-from livehist.compiled.fill_buffer import FillBuffer, FillParameter, list_fill_parameters
-from livehist.compiled.histogram_types import HistogramDictType, HistogramType
+from livehist.compiled.fill_buffer import list_fill_parameters, open_buffer
+from livehist.compiled.histogram_types import HistogramType
+from livehist.compiled.parameters import Parameter
 from livehist.compiled.schema import Node, RecordNode, Schema
 from livehist.events.reader import get_chunk_columns
 
@@ -87,15 +90,27 @@ class _ArrayArgument(Argument):
 
 
 class _HistogramArgument(Argument):
+    """A histogram that occurs several times in a call has one instance, and is opened once."""
+
+    _address = 0
+
     def bind_value(self, used_nodes: UsedNodes, stack: ExitStack) -> Any:
-        if self.numba_type.direct_sum_count:
-            return stack.enter_context(open_descriptor(self.value))
-        return FillBuffer(self.value, self.numba_type.parameters, stack).address
+        if not self._address:
+            is_direct, parameters = self.numba_type.direct_sum_count, self.numba_type.parameters
+            manager = open_descriptor(self.value) if is_direct else open_buffer(self.value, parameters)
+            self._address = stack.enter_context(manager)
+        return self._address
 
 
-class _HistogramDictArgument(Argument):
+class _CorrectionArgument(Argument):
+    def bind_value(self, used_nodes: UsedNodes, stack: ExitStack) -> Any:
+        self._table = CorrectionTable(self.value)
+        return self._table.address
+
+
+class _DictArgument(Argument):
     def __init__(self, items: dict[str, Argument]) -> None:
-        super().__init__(items, HistogramDictType({key: item.numba_type for key, item in items.items()}))
+        super().__init__(items, AddressDictType({key: item.numba_type for key, item in items.items()}))
 
     def bind_value(self, used_nodes: UsedNodes, stack: ExitStack) -> Any:
         self._addresses = np.array([item.bind_value(used_nodes, stack) for item in self.value.values()], np.int64)
@@ -121,44 +136,45 @@ def _iter_histograms(values: Iterable[Any]) -> Iterator[Any]:
             yield from _iter_histograms(value.values() if isinstance(value, dict) else value)
 
 
-def _choose_histogram_types(values: Sequence[Any]) -> dict[int, HistogramType]:
-    """Return types by `id`. Histograms with equal parameters share a type, so that one variable can hold either."""
-    parameters_by_id: dict[int, tuple[FillParameter, ...]] = {}
-    sum_counts: dict[tuple[FillParameter, ...], int] = {}
-    for histogram in _iter_histograms(values):
-        parameters = parameters_by_id[id(histogram)] = list_fill_parameters(histogram)
+def _convert_histograms(values: Sequence[Any]) -> dict[int, Argument]:
+    """Return arguments by `id`. Histograms with equal parameters share a type, so that one variable can hold either."""
+    histograms = [(histogram, list_fill_parameters(histogram)) for histogram in _iter_histograms(values)]
+    sum_counts: dict[tuple[Parameter, ...], int] = {}
+    for histogram, parameters in histograms:
         if sum_counts.setdefault(parameters, sum_count := count_direct_sums(histogram)) != sum_count:
             sum_counts[parameters] = 0
-    return {key: _get_histogram_type(item, sum_counts[item]) for key, item in parameters_by_id.items()}
+    return {
+        id(item): _HistogramArgument(item, _get_histogram_type(parameters, item.ndim, sum_counts[parameters]))
+        for item, parameters in histograms
+    }
 
 
 def convert_arguments(values: Sequence[Any], names: frozenset[str], labels: Sequence[str]) -> list[Argument]:
     """`names` are the field names that the function may use; `labels` name the arguments in messages."""
-    histogram_types = _choose_histogram_types(values)
-    return [_convert_argument(value, names, labels[index], histogram_types) for index, value in enumerate(values)]
+    histograms = _convert_histograms(values)
+    return [_convert_argument(value, names, labels[index], histograms) for index, value in enumerate(values)]
 
 
-def _convert_argument(
-    value: Any, names: frozenset[str], label: str, histogram_types: dict[int, HistogramType]
-) -> Argument:
+def _convert_argument(value: Any, names: frozenset[str], label: str, histograms: dict[int, Argument]) -> Argument:
     if isinstance(value, ak.Array):
         return _ArrayArgument(value, names, label)
     if isinstance(value, bh.Histogram):
-        return _HistogramArgument(value, histogram_types[id(value)])
+        return histograms[id(value)]
+    if is_correction(value):
+        return _CorrectionArgument(value, CorrectionType(value))
+    if is_correction_set(value):
+        value = {key: value[key] for key in sorted(names.intersection(value))}
     if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
         value = np.array(value)
         value.flags.writeable = False  # A write to this copy would be lost.
     if isinstance(value, tuple | list):
-        items = [
-            _convert_argument(item, names, f"{label}[{index}]", histogram_types) for index, item in enumerate(value)
-        ]
+        items = [_convert_argument(item, names, f"{label}[{index}]", histograms) for index, item in enumerate(value)]
         return _TupleArgument(items, type(value) if isinstance(value, tuple) else tuple)
     if isinstance(value, dict):
-        if not all(isinstance(key, str) and isinstance(item, bh.Histogram) for key, item in value.items()):
-            raise TypeError(f"argument {label} is a dict, so it must map strings to histograms")
-        return _HistogramDictArgument(
-            {key: _HistogramArgument(item, histogram_types[id(item)]) for key, item in value.items()}
-        )
+        are_supported = (isinstance(item, bh.Histogram) or is_correction(item) for item in value.values())
+        if not all(are_supported) or not all(isinstance(key, str) for key in value):
+            raise TypeError(f"argument {label} is a dict, so it must map strings to histograms or corrections")
+        return _DictArgument({key: _convert_argument(item, names, label, histograms) for key, item in value.items()})
     try:
         return Argument(value, numba.typeof(value))
     except ValueError:

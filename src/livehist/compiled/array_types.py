@@ -139,7 +139,7 @@ def _load_item(context: Any, builder: Any, node: Node, table: Any, index: Any) -
     return builder.load(result)
 
 
-def raise_if(context: Any, builder: Any, condition: ir.Value, error_type: type[Exception], message: str) -> None:
+def _raise_if(context: Any, builder: Any, condition: ir.Value, error_type: type[Exception], message: str) -> None:
     with builder.if_then(condition, likely=False):
         context.call_conv.return_user_exc(builder, error_type, (message,))
 
@@ -153,7 +153,7 @@ class _RecordAttributes(AttributeTemplate):
 
 
 @lower_getattr_generic(RecordType)
-def _lower_attribute(context: Any, builder: Any, record_type: RecordType, record: Any, name: str) -> Any:
+def load_field(context: Any, builder: Any, record_type: RecordType, record: Any, name: str) -> Any:
     return _load_item(context, builder, record_type.fields[name], *cgutils.unpack_tuple(builder, record))
 
 
@@ -172,7 +172,7 @@ class _GetItem(AbstractTemplate):
 
 @lower_builtin(operator.getitem, RecordType, types.StringLiteral)
 def _lower_field(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-    return _lower_attribute(context, builder, signature.args[0], arguments[0], signature.args[1].literal_value)
+    return load_field(context, builder, signature.args[0], arguments[0], signature.args[1].literal_value)
 
 
 @lower_builtin(operator.getitem, ListType, types.Integer)
@@ -181,7 +181,7 @@ def _lower_index(context: Any, builder: Any, signature: Any, arguments: Any) -> 
     content, length = signature.args[0].content, builder.sub(stop, start)
     if signature.args[1].signed:
         index = slicing.fix_index(builder, index, length)
-    raise_if(
+    _raise_if(
         context, builder, builder.icmp_unsigned(">=", index, length), IndexError, f"{content.label} index out of range"
     )
     return _load_item(context, builder, content, table, builder.add(start, index))

@@ -3,97 +3,80 @@
 The binning is therefore that of boost-histogram for every axis and storage.
 """
 
-import ctypes
-from contextlib import ExitStack
-from typing import Any, Literal, NamedTuple
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
 
 import boost_histogram as bh
 import numpy as np
+from numba.core import cgutils
 
-# A buffer is an array of 64-bit words: a header, the labels of string axes, and then one column per parameter.
-HISTOGRAM_WORD, ROW_COUNT_WORD, IS_WEIGHTED_WORD, FLUSH_CALLBACK_WORD, LABELS_END_WORD, FIRST_LABEL_WORD = range(6)
-FIRST_COLUMN_WORD = 8192
+from livehist.compiled.emitter import FLOAT64, INT64
+from livehist.compiled.label_table import LabelTable, emit_label_index
+from livehist.compiled.parameters import Parameter
+from livehist.compiled.python_calls import emit_python_call
+
+# A buffer is an array of 64-bit words: a header, and then one column per parameter.
+HISTOGRAM_WORD, _ROW_COUNT_WORD, _IS_WEIGHTED_WORD, _FLUSH_WORD, _LABEL_TABLE_WORD, _FIRST_COLUMN_WORD = range(6)
 ROW_CAPACITY = 16384
 
 
-class FillParameter(NamedTuple):
-    name: str
-    kind: Literal["float", "integer", "string"]
-
-
-class FlushError(Exception):
-    """Unwinds compiled code after the histogram's `fill` has raised. Closing the buffer raises the cause."""
-
-
-def list_fill_parameters(histogram: Any) -> tuple[FillParameter, ...]:
+def list_fill_parameters(histogram: Any) -> tuple[Parameter, ...]:
     """Return the axes, then `sample` for a mean storage, then `weight`."""
     parameters = []
     for index, axis in enumerate(histogram.axes):
         name = getattr(axis, "name", "") or f"axis_{index}"
         if isinstance(axis, bh.axis.StrCategory):
-            parameters.append(FillParameter(name, "string"))
+            parameters.append(Parameter(name, "string"))
         else:
             parameters.append(
-                FillParameter(name, "float" if isinstance(axis, bh.axis.Regular | bh.axis.Variable) else "integer")
+                Parameter(name, "float" if isinstance(axis, bh.axis.Regular | bh.axis.Variable) else "integer")
             )
     # `storage_type` searches a class hierarchy, which takes as long as 50,000 fills.
     if isinstance(histogram._hist, bh._core.hist.any_mean | bh._core.hist.any_weighted_mean):
-        parameters.append(FillParameter("sample", "float"))
-    return (*parameters, FillParameter("weight", "float"))
+        parameters.append(Parameter("sample", "float"))
+    return (*parameters, Parameter("weight", "float"))
 
 
-class FillBuffer:
-    """Compiled code may append rows at `address` until `stack` is closed."""
+@contextmanager
+def open_buffer(histogram: Any, parameters: tuple[Parameter, ...]) -> Iterator[int]:
+    """Yield the address at which compiled code appends rows."""
+    words = np.empty(_FIRST_COLUMN_WORD + len(parameters) * ROW_CAPACITY, np.int64)
+    index_by_label: dict[str, int] = {}
+    label_table = LabelTable(lambda label: index_by_label.setdefault(label, len(index_by_label)))
 
-    def __init__(self, histogram: Any, parameters: tuple[FillParameter, ...], stack: ExitStack) -> None:
-        self._histogram, self._parameters = histogram, parameters
-        self._words = np.empty(FIRST_COLUMN_WORD + len(parameters) * ROW_CAPACITY, np.int64)
-        self._words[:FIRST_LABEL_WORD] = id(histogram), 0, 0, _FLUSH_CALLBACK_ADDRESS, FIRST_LABEL_WORD
-        self.address = self._words.ctypes.data
-        self.error: BaseException | None = None
-        _open_buffers[self.address] = self
-        stack.callback(self._close)
+    def decode_column(column: Any, parameter: Parameter) -> Any:
+        if parameter.kind == "string":
+            return np.array(list(index_by_label), object)[column].tolist()
+        return column.view(np.float64) if parameter.kind == "float" else column
 
-    def flush(self) -> None:
-        if not (row_count := self._words[ROW_COUNT_WORD]):
-            return
-        self._words[ROW_COUNT_WORD] = 0
-        table = self._words[FIRST_COLUMN_WORD:].reshape(-1, ROW_CAPACITY)
-        *columns, weights = (
-            self._decode_column(table[index, :row_count], kind) for index, (_, kind) in enumerate(self._parameters)
-        )
-        samples = columns.pop() if len(columns) > self._histogram.ndim else None
-        is_weighted = self._words[IS_WEIGHTED_WORD]
-        bh.Histogram.fill(self._histogram, *columns, weight=weights if is_weighted else None, sample=samples)
+    def flush_rows() -> None:
+        if row_count := words[_ROW_COUNT_WORD]:
+            words[_ROW_COUNT_WORD] = 0
+            table = words[_FIRST_COLUMN_WORD:].reshape(-1, ROW_CAPACITY)[:, :row_count]
+            *columns, weights = map(decode_column, table, parameters)
+            samples = columns.pop() if len(columns) > histogram.ndim else None
+            bh.Histogram.fill(histogram, *columns, weight=weights if words[_IS_WEIGHTED_WORD] else None, sample=samples)
 
-    def _decode_column(self, column: Any, kind: str) -> Any:
-        if kind != "string":
-            return column.view(np.float64) if kind == "float" else column
-        labels, position = [], FIRST_LABEL_WORD
-        while position < self._words[LABELS_END_WORD]:  # Each label is its length, then its code points.
-            start, position = position + 1, position + 1 + self._words[position]
-            labels.append("".join(map(chr, self._words[start:position])))
-        return np.array(labels, object)[column].tolist()
-
-    def _close(self) -> None:
-        del _open_buffers[self.address]
-        if self.error is not None:
-            raise self.error from None
-        self.flush()
-
-
-_open_buffers: dict[int, FillBuffer] = {}
-
-
-@ctypes.PYFUNCTYPE(ctypes.c_int64, ctypes.c_void_p)
-def _flush_buffer(address: int) -> int:
-    """Return 1 on success. An exception cannot pass through a C callback."""
-    buffer = _open_buffers[address]
+    words[:_FIRST_COLUMN_WORD] = id(histogram), 0, 0, id(flush_rows), label_table.address
     try:
-        buffer.flush()
-    except BaseException as error:
-        buffer.error = error
-    return buffer.error is None
+        yield words.ctypes.data
+    finally:
+        flush_rows()
 
 
-_FLUSH_CALLBACK_ADDRESS: Any = ctypes.cast(_flush_buffer, ctypes.c_void_p).value
+def emit_buffered_fill(context: Any, builder: Any, histogram_type: Any, words: Any, values: list[Any]) -> None:
+    def get_pointer(index: int) -> Any:
+        return cgutils.gep(builder, words, index)
+
+    row = builder.load(get_pointer(_ROW_COUNT_WORD))
+    for index, (parameter, value) in enumerate(zip(histogram_type.parameters, [*values, FLOAT64(1)], strict=False)):
+        if parameter.kind == "string":
+            value = emit_label_index(context, builder, builder.load(get_pointer(_LABEL_TABLE_WORD)), value)
+        column = get_pointer(_FIRST_COLUMN_WORD + index * ROW_CAPACITY)
+        builder.store(builder.bitcast(value, INT64), builder.gep(column, [row]))
+    if len(values) == len(histogram_type.parameters):
+        builder.store(INT64(1), get_pointer(_IS_WEIGHTED_WORD))
+    builder.store(row_count := cgutils.increment_index(builder, row), get_pointer(_ROW_COUNT_WORD))
+    with builder.if_then(builder.icmp_signed("==", row_count, INT64(ROW_CAPACITY)), likely=False):
+        emit_python_call(context, builder, builder.load(get_pointer(_FLUSH_WORD)))

@@ -10,12 +10,13 @@ from typing import Any, NamedTuple
 from numba.core import ir, types
 from numba.core.analysis import compute_use_defs
 
+from livehist.compiled.address_types import AddressDictType
 from livehist.compiled.array_types import RecordType
-from livehist.compiled.histogram_types import HistogramDictType, HistogramType
+from livehist.compiled.histogram_types import HistogramType
 
 _MAX_ASSIGNMENT_COUNT = 24  # Including numba's temporaries.
 _ARITHMETIC_OPERATORS = (operator.add, operator.sub, operator.mul)
-_CONTAINER_TYPES = (RecordType, HistogramType, HistogramDictType)
+_CONTAINER_TYPES = (RecordType, HistogramType, AddressDictType)
 
 
 class ConditionalBody(NamedTuple):
@@ -27,7 +28,11 @@ class ConditionalBody(NamedTuple):
 
 def _is_direct_fill(function_type: Any) -> bool:
     histogram_type = getattr(function_type, "this", None)
-    return isinstance(histogram_type, HistogramType) and histogram_type.direct_sum_count > 0
+    return (
+        isinstance(histogram_type, HistogramType)
+        and histogram_type.direct_sum_count > 0
+        and not histogram_type.has_labels
+    )
 
 
 def _is_plain(value_type: Any) -> bool:

@@ -23,6 +23,7 @@ from livehist.compiled.emitter import (
     get_plain_type,
     is_integer,
 )
+from livehist.compiled.strings import emit_string_comparison, is_string_comparison
 
 COMPARISONS = {utils.BINOPS_TO_OPERATORS[symbol]: symbol for symbol in ("<", "<=", "==", "!=", ">=", ">")}
 _SELECTIONS: dict[Any, str] = {min: "<", max: ">"}
@@ -213,6 +214,8 @@ def find_operation(function: Any, argument_types: Sequence[Any]) -> Operation | 
     function, operand_types = _ALIASES.get(function, function), list(map(get_plain_type, argument_types))
     if not operand_types:
         return None
+    if is_string_comparison(function, argument_types):
+        return Operation(emit_string_comparison, function, types.boolean)
     first_type, *other_types = operand_types
     if function in (sum, *_SELECTIONS) and isinstance(first_type, types.Tuple | types.NamedTuple):
         operation = find_operation(function, [*first_type.types, *other_types])

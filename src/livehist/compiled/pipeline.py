@@ -13,11 +13,14 @@ from numba.core import cgutils, compiler, ir, typed_passes, types, untyped_passe
 from numba.core.analysis import compute_cfg_from_blocks
 from numba.core.compiler_machinery import register_pass
 
+from livehist.compiled import four_vectors  # noqa: F401 (It registers its operations with numba.)
 from livehist.compiled.arithmetic import CheckedLower, CheckedTypingContext, get_checked_ufunc_loops
 from livehist.compiled.array_types import ListIteratorType
 from livehist.compiled.direct_fill import emit_direct_fill, emit_select
 from livehist.compiled.if_conversion import find_conditional_bodies
 from livehist.compiled.list_methods import find_borrowed_receivers, find_list_method
+from livehist.compiled.sorting import emit_sort, resolve_sort
+from livehist.compiled.variations import WeightDictPass
 
 # One masked iteration then covers most lists. A `vectorize.width` would also permit LLVM to reorder float additions.
 _SHORT_LOOP_HINTS = (
@@ -25,6 +28,12 @@ _SHORT_LOOP_HINTS = (
     ("llvm.loop.vectorize.predicate.enable", cgutils.true_bit),
     ("llvm.loop.interleave.count", cgutils.int32_t(2)),
 )
+
+
+class _EventLoopTypingContext(CheckedTypingContext):
+    def resolve_function_type(self, function: Any, arguments: Any, keywords: Any) -> Any:
+        signature = resolve_sort(self, function, arguments, dict(keywords))
+        return signature or super().resolve_function_type(function, arguments, keywords)
 
 
 class _EventLoopLower(CheckedLower):
@@ -79,13 +88,20 @@ class _EventLoopLower(CheckedLower):
         super().storevar(value, name, argidx)
 
     def _lower_call_normal(self, function_type: Any, call: Any, signature: Any) -> Any:
+        keyword_types = {name: self.typeof(variable.name) for name, variable in call.kws}
+        positional_types = [self.typeof(variable.name) for variable in call.args]
+        positional_types += self.typeof(call.vararg.name) if call.vararg else ()
+        if resolve_sort(self.context.typing_context, function_type, positional_types, keyword_types):
+            receivers = [self.loadvar(call.func.name)] if signature.recvr else []
+            values = self.fold_call_args(function_type, signature, call.args, call.vararg, call.kws)
+            return emit_sort(self._unchecked_context, self.builder, signature, [*receivers, *values])
         list_method = find_list_method(self.context, function_type)
         if list_method is None and self._condition is None:
             return super()._lower_call_normal(function_type, call, signature)
         receiver = self.loadvar(self._receiver_by_method.get(call.func.name, call.func.name))
         values = self.fold_call_args(function_type, signature, call.args, call.vararg, call.kws)
         if list_method is None:
-            emit_direct_fill(self.builder, function_type.this, receiver, values, self._condition)
+            emit_direct_fill(self.context, self.builder, function_type.this, receiver, values, self._condition)
         else:
             list_method(self.context, self.builder, signature.as_function(), [receiver, *values])
         return self.context.get_dummy_value()
@@ -115,11 +131,12 @@ class _NestedFunctionPass(untyped_passes.MakeFunctionToJitFunction):
 
 class _EventLoopCompiler(compiler.CompilerBase):
     def define_pipelines(self) -> list[Any]:
-        self.state.typingctx = CheckedTypingContext(self.state.typingctx)
+        self.state.typingctx = _EventLoopTypingContext(self.state.typingctx)
         self.state.targetctx.get_ufunc_info = get_checked_ufunc_loops  # The context is this compilation's own copy.
         replacements = {replacement.__base__: replacement for replacement in (_LoweringPass, _NestedFunctionPass)}
         pipeline = compiler.DefaultPassBuilder.define_nopython_pipeline(self.state)
         pipeline.passes = [(replacements.get(step, step), name) for step, name in pipeline.passes]
+        pipeline.add_pass_after(WeightDictPass, untyped_passes.IRProcessing)
         pipeline.finalize()
         return [pipeline]
 

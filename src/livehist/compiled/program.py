@@ -12,11 +12,12 @@ import xxhash
 from numba.core.registry import cpu_target
 from numba.extending import is_jitted
 
+from livehist.compiled.corrections import is_correction
 from livehist.compiled.pipeline import create_checked_dispatcher
 
 SOURCE_ATTRIBUTE = "__livehist_source__"  # The undecorated function, on the result of `jit`.
 _MAX_INLINED_BYTECODE_BYTES = 1000
-_LIBRARY_NAMES = sys.stdlib_module_names | {"awkward", "numba", "numpy", "vector"}
+_LIBRARY_NAMES = sys.stdlib_module_names | {"awkward", "livehist", "numba", "numpy", "vector"}
 
 
 class _CodeNames(NamedTuple):
@@ -103,7 +104,7 @@ class Program:
         if isinstance(value, np.ndarray | np.generic | float | complex):  # By bytes, since 0.0 == -0.0 and nan != nan.
             array = np.asarray(value)
             return type(value), array.dtype, array.shape, xxhash.xxh3_128_digest(array.tobytes())
-        if not isinstance(value, Hashable):
+        if not isinstance(value, Hashable) or is_correction(value):
             raise TypeError(
                 f"a compiled function cannot use a global or enclosing variable of type {type(value).__name__}: "
                 "pass it as an argument, or use a tuple or a numpy array"

@@ -14,6 +14,7 @@ from awkward.contents import NumpyArray
 from livehist.events.lazy_record import LazyRecord
 
 LENGTH_SLOT = 0
+POLAR_NAMES = ("pt", "eta", "phi", "mass")  # Four-vector operations use these fields without naming them.
 _PRIMITIVES = frozenset(
     ("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64", "float32", "float64")
 )
@@ -73,6 +74,7 @@ class Schema:
         self.slot_count = LENGTH_SLOT + 1
         self.field_names_by_label: dict[str, Sequence[str]] = {}
         self._names = sorted(names)
+        self._implicit_names = [name for name in POLAR_NAMES if name not in names]
 
     def describe_items(self, layout: Any, label: str) -> Node | None:
         """Return the node of the items of `layout`, or None if compiled code does not support their type."""
@@ -96,10 +98,10 @@ class Schema:
         self.field_names_by_label[label] = field_names
         name_lines = "\n" + "\n".join(field_names) + "\n"  # One substring search replaces a loop over 1,000 names.
         fields = {}
-        for name in self._names:
+        for name in self._names + self._implicit_names:
             if f"\n{name}\n" in name_lines and name in field_names:
                 fields[name] = self.describe_items(get_field(name), f"{label}.{name}")
-            elif f"\n{name}_" in name_lines:
+            elif f"\n{name}_" in name_lines and name in self._names:
                 fields[name] = self._describe_prefix(f"{name}_", field_names, get_field, f"{label}.{name}")
         return RecordNode(label, _drop_none(fields.items()))
 
@@ -108,11 +110,19 @@ class Schema:
     ) -> Node:
         suffixes = [name.removeprefix(prefix) for name in column_names if name.startswith(prefix)]
         self.field_names_by_label[label] = suffixes
-        mentioned = [name for name in self._names if name in suffixes] or suffixes[:1]
-        fields = _drop_none(
-            (name, self.describe_items(get_column(prefix + name), f"{label}.{name}")) for name in mentioned
-        )
-        if items := tuple((name, node.content) for name, node in fields if isinstance(node, ListNode)):
+
+        def describe_fields(names: Sequence[str]) -> tuple[tuple[str, Node], ...]:
+            return _drop_none(
+                (name, self.describe_items(get_column(prefix + name), f"{label}.{name}")) for name in names
+            )
+
+        mentioned = [name for name in self._names if name in suffixes]
+        implicit = [name for name in self._implicit_names if name in suffixes]
+        fields = describe_fields(mentioned or implicit or suffixes[:1])
+        is_collection = any(isinstance(node, ListNode) for _, node in fields)
+        fields += describe_fields(implicit if mentioned else ())
+        if is_collection:
+            items = tuple((name, node.content) for name, node in fields if isinstance(node, ListNode))
             return CollectionNode(label, self._allocate_slot(), RecordNode(label, items, prefix), prefix + items[0][0])
         return RecordNode(label, fields, prefix)
 
