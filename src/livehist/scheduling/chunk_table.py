@@ -49,6 +49,11 @@ class ChunkTable:
         indexes = _take_sample(chunks)
         return indexes[np.argsort(-np.maximum(self.weights[indexes], min_weight), kind="stable")]
 
+    def sort_tail_by_weight(self, chunks: BitMap) -> NDArray[np.uint32]:
+        """Return the last `chunks` by descending weight and index. Their holder is least likely to have begun those."""
+        indexes = _take_sample(chunks[max(0, len(chunks) - MAX_EXAMINED_CHUNKS) :])
+        return indexes[np.argsort(self.weights[indexes], kind="stable")[::-1]]
+
     def take_prefix(self, indexes: NDArray[np.uint32], weight: float, min_count: int = 0) -> list[int]:
         """Return the shortest prefix of `indexes` that reaches `weight` and `min_count`."""
         count = int(np.searchsorted(self.weights[indexes].cumsum(dtype=np.float64), weight)) + (weight > 0)

@@ -201,7 +201,7 @@ class Placement:
             penalty += min(1.0, target.contention)
             max_count = self._count_allowed_reads(source, target)
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
-        indexes = job.table.sort_by_weight(chunks[max(0, len(chunks) - MAX_EXAMINED_CHUNKS) :])
+        indexes = job.table.sort_tail_by_weight(chunks)
         weights = job.table.weights[indexes].astype(np.float64)
 
         def compute_gains(weights: Floats, moved_weights: Floats) -> Floats:
