@@ -65,6 +65,7 @@ ROUND_PROBES = {
     "unreachable worker excluded from a round": (PeerGroups, "is_excluded", bool),
     "sweep started": (sweeps, "is_sweep_due", bool),
 }
+_RARE_PROBES = {"rounds disabled for a job": (OutputCollector, "disable_rounds", _accept_any)}
 
 
 def build_probe_patches(world):
@@ -83,5 +84,5 @@ def build_probe_patches(world):
 
     return [
         patch.object(owner, name, wrap_function(label, getattr(owner, name), predicate))
-        for label, (owner, name, predicate) in (PROBES | ROUND_PROBES).items()
+        for label, (owner, name, predicate) in (PROBES | ROUND_PROBES | _RARE_PROBES).items()
     ]

@@ -64,6 +64,14 @@ def test_rounds_survive_a_crash_a_duplicate_and_a_lost_peer_at_every_step():
                 counts += outcome.counts
 
 
+def test_outputs_that_do_not_split_evenly_are_delivered_directly(monkeypatch):
+    monkeypatch.setattr("livehist.worker.output_server._encode_shards", lambda partial, contribution: [])
+    outcomes = list(map(run_seed, ROUND_SEEDS[:8]))
+    assert [outcome.error for outcome in outcomes if outcome.error] == []
+    counts = sum((outcome.counts for outcome in outcomes), Counter())
+    assert counts["rounds disabled for a job"] > counts["round accepted"] == 0
+
+
 def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):
     monkeypatch.setattr("livehist.master.queries.table.SEGMENT_BYTES", 1)
     outcomes = [run_seed(seed) for seed in range(QUICK_SEED_COUNT) if len(Scenario(seed).queries) > 2]

@@ -31,7 +31,10 @@ class PreloadArtifacts(Message):
 
 
 class SumShard(Message):
-    """From a sub-master to a member of a round: sum shard `index` of every member. The response is a `ShardSum`."""
+    """From a sub-master to a member of a round: sum shard `index` of every member. The response is a `ShardSum`.
+
+    It fails with `OutputError` if the outputs are the cause: they do not match, or do not split evenly enough.
+    """
 
     job_id: str
     round_id: str
@@ -41,13 +44,9 @@ class SumShard(Message):
 
 
 class ShardSum(Message):
-    """The payload is the sum as an encoded `Partial`, unless the shards of `missing_members` could not be fetched.
-
-    `has_oversized_shard` says that the sender's own outputs, such as long columns, do not split evenly enough.
-    """
+    """The payload is the sum as an encoded `Partial`, unless the shards of `missing_members` could not be fetched."""
 
     missing_members: list[str] = []
-    has_oversized_shard: bool = False
 
 
 class GetShard(Message):

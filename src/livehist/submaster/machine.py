@@ -290,7 +290,7 @@ class SubmasterMachine:
         )
         if job := self.packetizer.jobs.get(job_id):
             if not job_report.is_due and self.packetizer.is_finishing(job):
-                job_report.ready_bytes = 0  # A live batch would delay the final one.
+                job_report.ready_bytes, job_report.is_final = 0, True  # A live batch would delay the final one.
             job_report.finished |= job.ledger.claimed
             job_report.working = job.ledger.owned - job_report.finished
             job_report.backlog = job.build_backlog()

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 
 from livehist.control.commands import Merge
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, perform_merge
-from livehist.errors import LivehistError, NotFoundError
+from livehist.errors import LivehistError, NotFoundError, OutputError
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, SumShard
@@ -78,7 +78,7 @@ class OutputServer:
         except TimeoutError:
             raise NotFoundError(f"worker {self._name} has no shards of round {request.round_id}") from None
         if not shards:
-            raise NotFoundError(f"worker {self._name} has an oversized shard in round {request.round_id}")
+            raise OutputError(f"worker {self._name} has an oversized shard in round {request.round_id}")
         return shards[request.index]
 
     async def _sum_shard(self, message: SumShard) -> Reply:
@@ -91,14 +91,14 @@ class OutputServer:
                     contents[name] = bytearray().join(await self._wait_for_shard(request))
                 else:
                     contents[name] = (await self._network.call(address, request, timeout=request.timeout)).payload
+            except OutputError:
+                raise
             except LivehistError as error:
                 logger.info("cannot fetch a shard of round %s from %s: %s", request.round_id, address, error)
 
         # Each member begins with a different peer, so that all links are busy from the start.
         members = list(message.address_by_member.items())
         await run_all(fetch_shard(*member) for member in members[message.index :] + members[: message.index])
-        if self._machine.get_shards(request.job_id, request.round_id) == []:
-            return Reply(ShardSum(has_oversized_shard=True))
         if missing_members := [name for name, _ in members if name not in contents]:
             return Reply(ShardSum(missing_members))
         shards = list(contents.values())
