@@ -8,8 +8,11 @@ import hist
 import numpy as np
 import xxhash
 
+import livehist
+
 SPECTRUM_BIN_COUNT = 64
 SPECTRUM_BIN_WIDTH = 2
+SKIM_STEP = 5
 LARGE_BIN_COUNT = 1_250_000  # 20 MB in `Weight` storage
 
 
@@ -45,6 +48,10 @@ def process_large(events):
     histogram = hist.Hist(hist.axis.Regular(LARGE_BIN_COUNT, 0, 1, flow=False), storage=hist.storage.Weight())
     np.take(np.asarray(process_spectrum(events).view()), list_source_bins(), out=np.asarray(histogram.view()))
     return histogram
+
+
+def process_skim(dataset, events):
+    return livehist.Snapshot(events[["event", "Muon_pt"]][::SKIM_STEP], dataset)
 
 
 @dataclass(frozen=True)

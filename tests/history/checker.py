@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from tests.history import content_checks, durability_checks, execution_checks, order_checks
+from tests.history import content_checks, derived_checks, durability_checks, execution_checks, order_checks
 from tests.history.history import History
 from tests.history.outages import Outages
 from tests.history.reference import Reference
@@ -35,6 +35,7 @@ def check_history(records, *, data_directory=None, checksums_path=None, clock_to
         *content_checks.check_contents(history, Reference(history.layout, data_directory, checksums_path)),
         *content_checks.check_placement(history),
         *content_checks.check_missing(history, outages),
+        *derived_checks.check_skims(history),
         *order_checks.check_immutability(history),
         *order_checks.check_commit_times(history),
         *order_checks.check_regression(history),

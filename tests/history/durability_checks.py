@@ -10,6 +10,7 @@ from tests.history.history import Violation
 LEASE_SECONDS = 2.5
 ERRORS_DURING_FAULTS = {
     ("connect", "UnavailableError"),
+    ("download", "ReadError"),
     ("register", "RegistrationError"),
     ("register", "UnavailableError"),
 }

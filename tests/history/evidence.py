@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 import numpy as np
+import uproot
 import xxhash
 
 from benchmarks.scale import checksums
@@ -28,6 +29,14 @@ def compute_digest(value):
     return digest.hexdigest()
 
 
+def summarize_skim(paths):
+    events = [np.empty(0, np.uint64)]
+    for path in paths:
+        with uproot.open(path) as file:
+            events.append(file["Events"]["event"].array().to_numpy())
+    return {"row_count": sum(map(len, events)), "digest": compute_digest(np.concatenate(events))}
+
+
 def summarize_info(info):
     return {
         "query_id": info.id,
@@ -41,7 +50,7 @@ def summarize_info(info):
 
 
 def summarize_view(view):
-    outputs = view.outputs
+    outputs = {key: getattr(value, "row_count", value) for key, value in view.outputs.items()}
     return summarize_info(view.info) | {
         "coverage": encode_ranges(view.coverage),
         "missing": encode_ranges(view.missing),

@@ -4,13 +4,15 @@ import contextlib
 import functools
 import itertools
 import random
+import tempfile
 import threading
 import time
 import traceback
 
 import livehist
-from tests.history.evidence import summarize_info, summarize_view
-from tests.history.records import FORMAT_VERSION, HistoryWriter, iter_records
+from livehist.errors import ReadError
+from tests.history.evidence import summarize_info, summarize_skim, summarize_view
+from tests.history.records import FORMAT_VERSION, HistoryWriter, encode_ranges, iter_records
 from tests.history.workloads import CONTROL_CYCLE, REPLICA_COUNT_BY_DIRECTORY, Dataset
 
 ATTACH_INTERVAL_SECONDS = 0.5
@@ -122,13 +124,13 @@ class Recorder:
         with self._connect(token=token) as client:
             for index, actions in enumerate(itertools.cycle(CONTROL_CYCLE)):
                 query = self._submit_query(client, user, f"{self._name}-{user.name}-{index}")
-                self._follow_query(query, token, actions, rng.uniform(0, MAX_CONTROL_DELAY_SECONDS))
+                self._follow_query(query, token, actions, rng.uniform(0, MAX_CONTROL_DELAY_SECONDS), user.writes_skim)
                 self._finished_queries.append((query.id, token))
                 if not user.is_repeating or self._stop_requested.wait(rng.uniform(0, 2 * user.idle_seconds)):
                     return
 
     def _submit_query(self, client, user, name):
-        analysis = user.build_analysis()
+        analysis = user.build_analysis(skim_name=name)
         options = {"chunk_size": self._workload.chunk_size, "unavailable_timeout": user.unavailable_timeout}
         fields = {"name": name, "datasets": user.datasets, "keys": list(analysis.functions_by_key), **options}
         padding = random.Random(name).randbytes(self._metadata_bytes // (2 * len(user.datasets))).hex()
@@ -138,13 +140,15 @@ class Recorder:
             record["query_id"] = query.id
         return query
 
-    def _follow_query(self, query, token, actions, control_delay):
+    def _follow_query(self, query, token, actions, control_delay, writes_skim):
         """Watch `query` to its end while other clients attach to it. An incomplete query is always resumed."""
         for resume_count in itertools.count():
             thread = self._start_thread(self._attach_repeatedly, query.id, token, actions[:1], control_delay)
             status = self._watch_query(query)
             thread.join()
             self._record_result(query)
+            if writes_skim and status != "cancelled" and "skim" in (view := query.get_view(outputs="skim")).outputs:
+                self._record_skim(query, view)
             is_resumable = status == "incomplete" or (status == "stopped" and "resume" in actions)
             if not is_resumable or resume_count == MAX_RESUME_COUNT:
                 return
@@ -170,6 +174,17 @@ class Recorder:
                 record |= summarize_view(error.view) | {"raised": type(error).__name__}
             except livehist.QueryCancelledError as error:
                 record |= summarize_info(query.get_info()) | {"raised": type(error).__name__}
+
+    def _record_skim(self, query, view):
+        """Download the skim, which has the name of its query. Both copies of a file may be unreachable for a while."""
+        download = query.client.download_dataset if view.status == "complete" else query.download_files
+        fields = summarize_info(view.info) | {"coverage": encode_ranges(view.coverage)}
+        with tempfile.TemporaryDirectory() as directory:
+            while True:
+                with contextlib.suppress(ReadError), self._writer.record_interval("download", **fields) as record:
+                    record |= summarize_skim(download(view.info.name, directory))
+                    return
+                time.sleep(ATTACH_INTERVAL_SECONDS)
 
     def _attach_repeatedly(self, query_id, token, actions, control_delay):
         """Use a new handle for every view, since a handle hides views older than those that it has seen."""

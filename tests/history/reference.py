@@ -11,7 +11,13 @@ import numpy as np
 import uproot
 
 from benchmarks.scale import checksums
-from tests.history.analyses import SPECTRUM_BIN_COUNT, SPECTRUM_BIN_WIDTH, compute_signature, list_source_bins
+from tests.history.analyses import (
+    SKIM_STEP,
+    SPECTRUM_BIN_COUNT,
+    SPECTRUM_BIN_WIDTH,
+    compute_signature,
+    list_source_bins,
+)
 from tests.history.evidence import compute_digest
 
 
@@ -41,6 +47,8 @@ class Reference:
         """Return the exact value of output `key` over `chunks`, a non-empty boolean mask or array of indexes."""
         if key == "signature":
             return {name: _sum_exactly(rows[chunks]) for name, rows in self._signatures.items()}
+        if key == "skim":
+            return self._signatures["event_count"][chunks].sum() // SKIM_STEP
         spectrum = _sum_exactly(self._spectra[chunks])
         return spectrum if key == "spectrum" else spectrum.take(list_source_bins(), axis=0)
 

@@ -11,6 +11,7 @@ import livehist
 from benchmarks.scale import checksums
 from benchmarks.scale.shards import format_file_name
 from tests.history import workloads
+from tests.history.analyses import SKIM_STEP
 from tests.history.checker import check_history
 from tests.history.driver import FAULT_SEQUENCES, draw_schedule
 from tests.history.evidence import compute_digest, summarize_view
@@ -257,6 +258,15 @@ def test_reference_equals_run_local(data_directory, correct_records):
 
     assert view.outputs["large"].view().nbytes == 20_000_000
     assert summarize_view(view)["digests"] == correct_records["view4"]["digests"]
+
+
+def test_skim_must_have_the_rows_of_its_coverage(find_violated_rules):
+    events = np.concatenate([np.arange(500, 1000, SKIM_STEP), np.arange(0, 500, SKIM_STEP) + (1 << 32)])
+    record = {"type": "download", "query_id": "id", "sequence": 2, "status": "incomplete", "row_count": len(events)}
+    record |= build_coverage([4, 1]) | {"start": 105, "end": 106}
+    for rows, expected in [(events, set()), (events[1:], {"derived"}), (np.roll(events, 100), {"derived"})]:
+        assert find_violated_rules({"download": record | {"digest": compute_digest(rows)}}) == expected
+    assert find_violated_rules({"download": record | {"error": "ReadError", "message": "lost"}}) == {"derived"}
 
 
 def test_ranges_of_20000_files_are_compact():

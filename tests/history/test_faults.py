@@ -9,6 +9,11 @@ def test_promises_hold_under_every_kind_of_fault(tmp_path, require_program):
 
     assert not report.violations, str(report)
     assert report.statistics["faults"] == sum(map(len, FAULT_SEQUENCES)) + sum(REBOOT_COUNTS)
-    for name in ("distinct outputs: large", "final commits: complete", "lag samples with all sites reachable"):
+    for name in (
+        "distinct outputs: large",
+        "skims: complete",
+        "final commits: complete",
+        "lag samples with all sites reachable",
+    ):
         assert report.statistics[name] > 0, str(report)
     assert any(tmp_path.glob("state/masters/*/blobs/archive.*")), "no query was archived"

@@ -1,12 +1,13 @@
 """The files, and what each user submits. Both workloads place their files as `benchmarks.scale.shards` does."""
 
+import functools
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from benchmarks.scale import shards
 from benchmarks.workloads import HeavyAnalysis, process_light, process_typical
 from livehist.testing.generator import write_file
-from tests.history.analyses import CombinedAnalysis, process_large, process_signature, process_spectrum
+from tests.history.analyses import CombinedAnalysis, process_large, process_signature, process_skim, process_spectrum
 
 REPLICA_COUNT_BY_DIRECTORY = {"single": 1, "replicated": 2}
 SMALL_EVENTS_PER_FILE = 2000
@@ -39,9 +40,11 @@ class User:
     idle_seconds: float = 0.0
     unavailable_timeout: float = 60.0
     is_repeating: bool = True
+    writes_skim: bool = False
 
-    def build_analysis(self):
-        return CombinedAnalysis({"signature": process_signature, **self.functions_by_key}, self.delay_seconds)
+    def build_analysis(self, skim_name=None):
+        skim = {"skim": functools.partial(process_skim, skim_name)} if self.writes_skim else {}
+        return CombinedAnalysis({"signature": process_signature, **self.functions_by_key, **skim}, self.delay_seconds)
 
 
 @dataclass(frozen=True)
@@ -68,6 +71,7 @@ def build_small_workload(file_count):
             spectrum,
             idle_seconds=1.0,
         ),
+        User("skim", [build_dataset("replicated", 0, eighth)], {}, 0.2, idle_seconds=1.0, writes_skim=True),
     ]
     return Workload(file_count, SMALL_EVENTS_PER_FILE, SMALL_CHUNK_SIZE, users)
 

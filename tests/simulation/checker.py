@@ -25,9 +25,11 @@ from livehist.model.queries import FailureKind, Status
 from livehist.model.view import View
 from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
+from tests.simulation.derived_checks import DerivedChecker
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.missing_data import check_missing_chunks, check_partition, is_unstartable
+from tests.simulation.scenario import DERIVED_SEEDS
 from tests.simulation.tracing import format_value
 
 MAX_LAG_SECONDS = 10.0
@@ -76,6 +78,7 @@ class Checker:
     def __init__(self, world):
         self.histories = {query.id: QueryHistory(query) for query in world.scenario.queries.values()}
         self.progressed_at = 0.0  # The time of the last commit or chunk failure.
+        self.derived = DerivedChecker(world) if world.scenario.seed in DERIVED_SEEDS else None
         self._world = world
         self._lease_window = compute_lease_window(world.scenario.max_clock_drift)
         self._blob_contents = {}
@@ -122,6 +125,9 @@ class Checker:
         elif key.startswith(DATASET_PREFIX):
             entry = msgspec.msgpack.decode(value)
             self._reference_blobs(key, [entry["info"]["manifest_blob"], entry["patterns_blob"]])
+            if origin := entry["info"].get("origin"):
+                manifest = self._blob_contents[entry["info"]["manifest_blob"]]
+                self.derived.record_dataset(self.histories[origin["query_id"]].query, manifest)
         elif key.startswith(DEFINITION_PREFIX):
             definition = decode(value, QueryDefinition)
             manifests = [dataset.manifest_blob for dataset in definition.datasets]
@@ -208,6 +214,8 @@ class Checker:
             raise Violation("P1", f"the blobs of {subject} do not partition its coverage")
         for partial in partials[-1:]:
             _check_outputs(history.query, partial.coverage, partial.outputs.to_user(), f"the blob of {subject}")
+        if self.derived is not None:
+            self.derived.record_commit(history.query, state, partials, subject)
         if previous is None or previous.info.status is not Status.RUNNING:
             history.started_at = now
             if state.coverage != previous_coverage:
@@ -231,7 +239,10 @@ class Checker:
             self._world.counts["query failed because no worker could start it"] += 1
             if not is_unstartable(self._world, history, state):
                 raise Violation("P4", f"{subject} fails a correct analysis: {state.info.error}")
-        if (status is Status.COMPLETE) != (state.coverage == query.plan.all_chunks) and query.plan.chunks:
+        # A query with derived files completes in a commit of its own, after it has published them.
+        may_be_unpublished = self.derived is not None and status not in (Status.COMPLETE, Status.INCOMPLETE)
+        is_covered = state.coverage == query.plan.all_chunks
+        if (status is Status.COMPLETE) != is_covered and query.plan.chunks and not may_be_unpublished:
             raise Violation("P4", f"{subject} has the status {status} with coverage {format_value(state.coverage)}")
         if status is Status.INCOMPLETE:
             check_missing_chunks(self._world, history, state)
@@ -265,6 +276,8 @@ class Checker:
             raise Violation("P2", f"query {history.query.id} was deleted before its retention time")
         self._world.counts["query expired"] += 1
         history.is_expired = True
+        if self.derived is not None:
+            self.derived.forget_query(history.query.id)
 
 
 def _check_splits(query, partial, subject):

@@ -5,6 +5,7 @@ import functools
 from livehist.master.server import MasterServer
 from livehist.submaster.server import SubmasterServer
 from livehist.worker.server import WorkerServer
+from tests.simulation.derived_data import DerivedNode
 from tests.simulation.executors import SimulatedExecutors, SimulatedFileService
 from tests.simulation.kernel import Process, Violation
 from tests.simulation.network import SimulatedNetwork
@@ -60,6 +61,12 @@ class Cluster:
             user_quota_bytes=10**12,
         )
 
+    def _build_file_service(self, host, network):
+        if host.store is None:
+            return SimulatedFileService(host)
+        host.derived_node = DerivedNode(self._world, host, network, SimulatedFileService(host))
+        return host.derived_node.service
+
     def _build_submaster(self, host, network):
         return SubmasterServer(
             site=host.site,
@@ -68,7 +75,7 @@ class Cluster:
             profile=PROFILE,
             network=network,
             batch_log=host.disk,
-            file_service=SimulatedFileService(host),
+            file_service=self._build_file_service(host, network),
         )
 
     def _build_worker(self, host, network):
@@ -80,7 +87,7 @@ class Cluster:
             slot_count=host.slot_count,
             profile=WORKER_PROFILE,
             network=network,
-            file_service=SimulatedFileService(host),
+            file_service=self._build_file_service(host, network),
             create_executors=functools.partial(SimulatedExecutors, self._world, host, network, self._checker),
         )
 

@@ -137,6 +137,9 @@ class SimulatedExecutors(TimedExecutors):
             )
         partial = Partial(BitMap([part.index]))
         partial.outputs.add_user(analyze_chunk(query, part), part.rank)
+        if self._host.derived_node is not None:
+            ranges = [(part.file.name, part.start, part.stop)]
+            return await self._host.derived_node.write_rows(run.job, part, ranges, PacketResult(partial))
         return PacketResult(partial)
 
     async def _compute_part(self, query, run, part):

@@ -42,6 +42,8 @@ class FaultInjector:
         is_empty = self._random.random() < 0.5
         self._world.counts[f"fault: {'empty' if is_empty else 'old'} disk at a {host.role}"] += 1
         host.disk.restore_snapshot(is_empty)
+        if host.store is not None:
+            host.store.files.clear()
 
     def isolate_host(self):
         self._affect_links("partition", [self._choose_host()], self._nodes)

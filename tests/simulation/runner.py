@@ -13,6 +13,7 @@ from tests.simulation.analysis import get_nominal_size
 from tests.simulation.checker import Checker
 from tests.simulation.clients import QueryClient
 from tests.simulation.cluster import RETENTION_SECONDS, Cluster, get_parent
+from tests.simulation.derived_data import MemoryStore
 from tests.simulation.faults import FaultInjector
 from tests.simulation.invariants import check_invariants, list_leaks
 from tests.simulation.kernel import Violation
@@ -46,6 +47,9 @@ class Simulation:
         self._world = world
         self._checker = Checker(world)
         self._cluster = Cluster(world, self._checker)
+        if self._checker.derived is not None:
+            for host in world.list_hosts("submaster") + world.list_hosts("worker"):
+                host.store = MemoryStore(world, host, self._checker.derived)
 
     async def run(self):
         await self._start_cluster()
@@ -98,7 +102,9 @@ class Simulation:
     async def _wait_for_cleanup(self):
         world, checker = self._world, self._checker
         deadline = max(world.kernel.now, world.faults_end_at) + CLEANUP_TIMEOUT_SECONDS
-        while leaks := list_leaks(world, checker.list_referenced_blobs()):
+        while leaks := list_leaks(world, checker.list_referenced_blobs()) or (
+            checker.derived and checker.derived.list_leaks()
+        ):
             if world.kernel.now > deadline:
                 raise Violation("leak", "; ".join(leaks))
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)

@@ -52,6 +52,13 @@ ROUND_LIMITS = {
     "livehist.submaster.rounds.MAX_GROUP_SIZE": 5,
     "livehist.submaster.rounds.MIN_MEMBER_COUNT": 2,
 }
+# In these seeds, every query writes a skim.
+DERIVED_SEEDS = range(2_000_000, 3_000_000)
+DERIVED_STEPS = ("derived file synced", "parts combined")
+DERIVED_LIMITS = {
+    "livehist.master.derived.collector.SWEEP_INTERVAL_SECONDS": 4.0,
+    "livehist.catalog.derived.MAX_COMBINED_PART_COUNT": 6,
+}
 # A cluster of ten nodes reaches these limits only if they are lower than in production.
 REDUCED_LIMITS = {
     "livehist.submaster.output_collector.FLUSH_BUDGET_BYTES": 10_000_000,
@@ -132,6 +139,9 @@ class Scenario:
         if seed in ROUND_SEEDS:
             self.step_rates |= {step: random.choice([0.1, 0.4]) for step in random.sample(ROUND_STEPS, 2)}
             self.episodes.append((random.uniform(0, self.fault_seconds), random.choice(ROUND_EPISODES)))
+        if seed in DERIVED_SEEDS:
+            self.limits |= DERIVED_LIMITS
+            self.step_rates[random.choice(DERIVED_STEPS)] = random.choice([0, 0.03, 0.2])
         if seed % MEMORY_SEED_PERIOD == 1:
             self._assign_memory()
 

@@ -22,6 +22,8 @@ class Host:
     process: Process | None = None
     server: object = None
     disk: object = None
+    store: object = None  # Of derived files.
+    derived_node: object = None
     is_destroyed: bool = False
     disturbed_until: float = -math.inf
 

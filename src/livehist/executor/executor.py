@@ -242,7 +242,7 @@ class Executor:
         usage.merge_seconds += time.monotonic() - merge_start
 
     def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:
-        if self._log_descriptor is None:
+        if self._log_descriptor is None or job.combination is not None:
             return
         record = {
             "time": time.time(),

@@ -9,19 +9,21 @@ from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
 from livehist.file_service.derived_store import DerivedStore
 from livehist.file_service.remote import read_remote_index, read_remote_ranges
-from livehist.model.codec import decode, encode
+from livehist.file_service.store_calls import reply_when_done
+from livehist.model.catalog_messages import ReadRanges
+from livehist.model.codec import Buffer, encode
 from livehist.model.derived import parse_query_id, split_blocks
 from livehist.model.derived_messages import (
     CombineParts,
     CopyFile,
     CountStoredFiles,
     DeleteStoredFiles,
+    DownloadBlock,
     ListStoredFiles,
+    StoreRequest,
 )
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.transport.interface import Network, Reply, Request
-
-_RequestTypes = CopyFile | CountStoredFiles | ListStoredFiles | DeleteStoredFiles | CombineParts
 
 
 class FileServer(Protocol):
@@ -47,28 +49,28 @@ class DerivedService:
         self._combine_parts = combine_parts
 
     async def handle_request(self, request: Request) -> Reply:
-        if not isinstance(request.message, _RequestTypes):
-            return await self._files.handle_request(request)
-        try:
-            return await self._execute_request(request)
-        except OSError as error:
-            raise UnavailableError(f"storage root {self._store.root.name}: {error}") from error
+        if isinstance(request.message, StoreRequest):
+            return reply_when_done(self._execute_request(request.message))
+        return await self._files.handle_request(request)
 
-    async def _execute_request(self, request: Request) -> Reply:
-        match message := request.message:
+    async def _execute_request(self, message: StoreRequest) -> Buffer:
+        match message:
             case CopyFile(file, address):
                 await self._copy_file(file, address)
             case CountStoredFiles():
-                return Reply(payload=[encode(Counter(map(parse_query_id, await self._store.list_files())))])
+                return encode(Counter(map(parse_query_id, await self._store.list_files())))
             case ListStoredFiles(query_id):
-                return Reply(payload=[encode(await self._store.list_files(query_id))])
-            case DeleteStoredFiles():
-                await self._store.delete_files(decode(request.payload, list[str]))
+                return encode(await self._store.list_files(query_id))
+            case DeleteStoredFiles(names):
+                await self._store.delete_files(names)
+            case DownloadBlock(file, byte_range):
+                request = Request(ReadRanges(self._store.root.name, file), encode([byte_range]), None)
+                return b"".join((await self._files.handle_request(request)).payload)
             case CombineParts():
                 if self._combine_parts is None:
-                    raise UnavailableError("its node has no executors")
-                return Reply(payload=[encode(await self._combine_parts(message))])
-        return Reply()
+                    raise UnavailableError(f"the node of {self._store.root.name} has no executors")
+                return encode(await self._combine_parts(message))
+        return b""
 
     async def _copy_file(self, file: FileRecord, address: str) -> None:
         source = self._network, address, file.replicas[0], file

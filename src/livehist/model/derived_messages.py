@@ -16,22 +16,15 @@ class RootServers(Message):
     servers_by_root: dict[str, list[str]]
 
 
-class RelayCall(Message):
-    """From the leader to a sub-master: pass the encoded `request` and the payload on to the server of `root`."""
-
-    root: str
-    request: bytes
-
-
 class CopyFile(Message):
-    """To a derived store: fetch `file` from its first replica, which `address` serves. Answered after the fsync."""
+    """Fetch `file` from its first replica, which `address` serves, and make it durable."""
 
     file: FileRecord
     address: str
 
 
 class CombineParts(Message):
-    """To a worker: write the rows of `parts` to one new file. The response's payload is its `FileRecord`."""
+    """To a worker: write the rows of `parts` to one new file. The result is its encoded `FileRecord`."""
 
     job: Job
     target: Target
@@ -39,28 +32,44 @@ class CombineParts(Message):
 
 
 class CountStoredFiles(Message):
-    """To a derived store. The response's payload is an encoded `dict[str, int]`, by query ID."""
+    """The result is an encoded `dict[str, int]`, by query ID."""
 
 
 class ListStoredFiles(Message):
-    """To a derived store. The response's payload is an encoded `list[str]` of logical names."""
+    """The result is an encoded `list[str]` of logical names."""
 
     query_id: str
 
 
 class DeleteStoredFiles(Message):
-    """To a derived store. The payload is an encoded `list[str]` of logical names."""
-
-
-class ListQueryFiles(Message):
-    """From a client. The response's payload is an encoded `list[FileRecord]`: the saved files of output `name`."""
-
-    query_id: str
-    name: str
+    names: list[str]
 
 
 class DownloadBlock(Message):
-    """From a client. The response's payload has the (offset, size) `byte_range` of a derived file's first replica."""
+    """The result is the (offset, size) `byte_range` of the file's first replica. A client gets it as a payload."""
 
     file: FileRecord
     byte_range: tuple[int, int]
+
+
+# The requests that a derived store answers with `StoreResult`.
+StoreRequest = CopyFile | CombineParts | CountStoredFiles | ListStoredFiles | DeleteStoredFiles | DownloadBlock
+
+
+class StoreResult(Message):
+    content: memoryview = memoryview(b"")
+    error: str | None = None
+
+
+class RelayCall(Message):
+    """From the leader to a sub-master, which passes `request` on to the server of `root`."""
+
+    root: str
+    request: StoreRequest
+
+
+class ListQueryFiles(Message):
+    """From a client. The response's payload is an encoded `list[FileRecord]`: the saved files of data set `name`."""
+
+    query_id: str
+    name: str

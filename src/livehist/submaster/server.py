@@ -94,7 +94,7 @@ class SubmasterServer:
                 return Reply(payload=[encode(await self._artifacts.get_artifacts(digests))])
             case LocateRoots() | RelayCall():
                 servers, leader_address = self._machine.list_servers_by_root(), self._machine.uplink.parent_address
-                return await handle_root_request(request, self._network, servers, leader_address)
+                return await handle_root_request(request.message, self._network, servers, leader_address)
             case ScanSite():
                 servers = self._machine.list_servers_by_root()
                 if workers := self._machine.packetizer.children.values():

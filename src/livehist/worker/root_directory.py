@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from cachetools import TTLCache
 
-from livehist.file_service.remote import PROBE_TIMEOUT
+from livehist.file_service.store_calls import SILENCE_TIMEOUT
 from livehist.model.derived_messages import LocateRoots, RootServers
 from livehist.tasks import get_time
 from livehist.transport.interface import Network
@@ -24,6 +24,6 @@ class RootDirectory:
     async def locate_roots(self, roots: tuple[str, ...] = ()) -> dict[str, list[str]]:
         """Return the addresses that serve `roots` at any site or, by default, those of all roots of this site."""
         if (servers := self._responses.get(roots)) is None:
-            response = await self._network.call(self.get_parent_address(), LocateRoots(roots), timeout=PROBE_TIMEOUT)
+            response = await self._network.call(self.get_parent_address(), LocateRoots(roots), timeout=SILENCE_TIMEOUT)
             servers = self._responses[roots] = response.get_message(RootServers).servers_by_root
         return servers

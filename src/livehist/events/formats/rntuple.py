@@ -35,6 +35,7 @@ def _find_conversion(stream: Stream, form: ak.forms.NumpyForm) -> Conversion | N
 class ParsedRNTuple:
     def __init__(self, ntuple: Any, file: SourceFile) -> None:
         ntuple.__class__ = TypedRNTuple
+        ntuple.link_subfields()
         for group in ntuple.footer.cluster_group_records:  # uproot verifies only the header and the footer.
             envelope, _ = ntuple.read_locator(group.page_list_link.locator, group.page_list_link.env_uncomp_size)
             verify_page(memoryview(envelope.raw_data))

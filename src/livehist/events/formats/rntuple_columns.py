@@ -18,6 +18,16 @@ class TypedRNTuple(uproot.models.RNTuple.Model_ROOT_3a3a_RNTuple):
     def _find_field_dtype(self, column: Any) -> str | None:
         return _DTYPE_BY_FIELD_TYPE.get(self.field_records[column.field_id].type_name)
 
+    def link_subfields(self) -> None:
+        """Give every field its list of subfields in one pass. uproot would scan all fields for each of them."""
+        for field in self.all_fields:
+            field._fields = []
+        for field in self.all_fields:
+            if not field.top_level and not field.is_anonymous:
+                (parent := field.parent)._fields.append(field)
+                while parent.is_anonymous:
+                    (parent := parent.parent)._fields.append(field)
+
     def base_col_form(self, column: Any, parameters: Any = None, is_cardinality: bool = False) -> Any:
         form = super().base_col_form(column, parameters, is_cardinality)
         return form.copy(primitive=dtype) if (dtype := self._find_field_dtype(column)) else form

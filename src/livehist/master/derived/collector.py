@@ -16,11 +16,10 @@ from livehist.catalog.friends import list_with_friends
 from livehist.errors import LivehistError, UnavailableError
 from livehist.master.derived.stores import SiteStores
 from livehist.master.queries.table import QueryTable
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.codec import Buffer, decode
 from livehist.model.derived import list_part_files, parse_query_id
-from livehist.model.derived_messages import CopyFile, CountStoredFiles, DeleteStoredFiles, ListStoredFiles
+from livehist.model.derived_messages import CopyFile, CountStoredFiles, DeleteStoredFiles, ListStoredFiles, StoreRequest
 from livehist.model.files import FileRecord
-from livehist.model.message import Message
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import get_time, run_all
 
@@ -56,7 +55,9 @@ class Collector:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             referrers = self._find_referrers()
             state = referrers, referrers and self._stores.list_roots()
-            if state != previous_state or get_time() >= next_sweep_at:
+            ended_ids = {item for item in self._stores.unswept_query_ids if not self._table.is_running(item)}
+            self._stores.unswept_query_ids -= ended_ids
+            if ended_ids or state != previous_state or get_time() >= next_sweep_at:
                 is_complete = await self._sweep_stores()
                 previous_state = state
                 next_sweep_at = get_time() + (SWEEP_INTERVAL_SECONDS if is_complete else RETRY_SECONDS)
@@ -119,7 +120,7 @@ class Collector:
             for root in file.replicas:
                 expected[root][file.name] = file
         await run_all(
-            self._call_store(root, DeleteStoredFiles(), encode(sorted(unreferenced)))
+            self._call_store(root, DeleteStoredFiles(sorted(unreferenced)))
             for root, names in names_by_root.items()
             if (unreferenced := names - expected[root].keys())
         )
@@ -156,6 +157,6 @@ class Collector:
                 logger.warning("cannot restore %s in %s: %s", file.name, root, error)
         return False
 
-    async def _call_store(self, root: str, message: Message, payload: Buffer = b"") -> Buffer:
+    async def _call_store(self, root: str, message: StoreRequest) -> Buffer:
         async with self._permits:
-            return await self._stores.call_store(root, message, payload)
+            return await self._stores.call_store(root, message)

@@ -45,9 +45,11 @@ class Publisher:
         self._permits_by_root: dict[str, asyncio.Semaphore] = {}
         self._task_counts = Counter[str]()  # By root.
 
-    def check_targets(self, query: StoredQuery) -> None:
-        """Raise `OutputError` if the saved outputs of `query` name data sets that it may not create."""
+    def record_targets(self, query: StoredQuery) -> None:
+        """Call this after each commit. Raises `OutputError` if `query` writes data sets that it may not create."""
         assert query.total is not None
+        if query.total.derived:
+            self._stores.unswept_query_ids.add(query.id)
         kind_by_name: dict[str, str] = {}
         for target in query.total.derived:
             self._catalog.check_derived_name(name := build_dataset_name(target, query.user), query.user)
@@ -64,7 +66,7 @@ class Publisher:
             parts_by_target = (await query.load_total()).derived
         if not parts_by_target:
             return True
-        self.check_targets(query)
+        self.record_targets(query)
         products = group_products(parts_by_target, query.user)
         for info, origin in self._catalog.list_derived_datasets():
             if origin.query_id == query.id:

@@ -4,12 +4,11 @@ from collections.abc import Iterable, Mapping
 
 from livehist.control.parent import Child
 from livehist.errors import InvalidRequestError, ReadError, UnavailableError
-from livehist.file_service.remote import call_with_probes
-from livehist.model.catalog_messages import ProbeFileService, ReadRanges
-from livehist.model.codec import Buffer, encode
+from livehist.file_service.remote import READ_TIMEOUT
+from livehist.file_service.store_calls import OPERATION_TIMEOUT, call_store
+from livehist.model.codec import Buffer
 from livehist.model.derived import DERIVED_ROOT_PREFIX, is_derived_root
-from livehist.model.derived_messages import DownloadBlock, RelayCall
-from livehist.model.message import Message
+from livehist.model.derived_messages import CombineParts, CopyFile, DownloadBlock, RelayCall, StoreRequest
 from livehist.transport.interface import Network
 
 
@@ -17,6 +16,7 @@ class SiteStores:
     """`sites` is the state machine's live table of attached sites."""
 
     def __init__(self, network: Network, sites: Mapping[str, Child]) -> None:
+        self.unswept_query_ids: set[str] = set()  # They have saved files since the collector last checked them.
         self._network = network
         self._sites = sites
 
@@ -27,16 +27,16 @@ class SiteStores:
     def count_slots(self) -> dict[str, int]:
         """Return the slot count of each worker, by the root of its derived store."""
         workers = (item for site in self._sites.values() for item in site.capacity.slots_by_worker.items())
-        return {DERIVED_ROOT_PREFIX + name: slot_count for name, slot_count in workers}
+        return {DERIVED_ROOT_PREFIX + name: slot_count for name, slot_count in workers if slot_count}
 
     def locate_roots(self, roots: Iterable[str]) -> dict[str, list[str]]:
         return {root: site.capacity.servers_by_root[root] for root in roots if (site := self._find_site(root))}
 
-    async def call_store(self, root: str, message: Message, payload: Buffer = b"") -> Buffer:
+    async def call_store(self, root: str, message: StoreRequest) -> Buffer:
         if (site := self._find_site(root)) is None:
             raise UnavailableError(f"storage root {root} is unreachable")
-        request = RelayCall(root, encode(message))
-        return await call_with_probes(self._network, site.report.address, request, payload, ProbeFileService())
+        timeout = OPERATION_TIMEOUT if isinstance(message, CombineParts | CopyFile) else READ_TIMEOUT
+        return await call_store(self._network, site.report.address, RelayCall(root, message), timeout)
 
     async def download_block(self, request: DownloadBlock) -> Buffer:
         """A client learns a file's random name and its checksums only from a data set or a query that it may read."""
@@ -44,7 +44,7 @@ class SiteStores:
         if not file.replicas or not is_derived_root(root := file.replicas[0]):
             raise InvalidRequestError(f"{file.name} was not written by a query, so it cannot be downloaded")
         try:
-            return await self.call_store(root, ReadRanges(root, file), encode([request.byte_range]))
+            return await self.call_store(root, request)
         except UnavailableError as error:  # A client takes that class for the loss of the leader.
             raise ReadError(str(error)) from error
 

@@ -160,7 +160,7 @@ class Committer:
                 batches.clear()
                 coverage = delta.coverage.copy()
                 await self.query.commit_delta(delta, event_count_by_site)
-            self._publisher.check_targets(self.query)
+            self._publisher.record_targets(self.query)
         except OutputError as error:
             await self.query.commit_status(Status.FAILED, str(error))
             return

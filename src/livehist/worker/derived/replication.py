@@ -5,8 +5,7 @@ import math
 from msgspec.structs import replace
 
 from livehist.errors import LivehistError, UnavailableError
-from livehist.file_service.remote import call_with_probes
-from livehist.model.catalog_messages import ProbeFileService
+from livehist.file_service.store_calls import call_store
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import CopyFile
 from livehist.model.files import FileRecord
@@ -15,6 +14,8 @@ from livehist.transport.interface import Network
 from livehist.worker.root_directory import RootDirectory
 
 MAX_ATTEMPT_COUNT = 4
+MIN_COPY_TIMEOUT = 30.0
+MIN_BYTES_PER_SECOND = 1e6
 AVOIDANCE_SECONDS = 30.0  # After a failure, a node is the last choice for this long.
 
 
@@ -29,10 +30,10 @@ class Replicator:
 
     async def replicate_file(self, file: FileRecord) -> FileRecord:
         """Return `file` with a second replica, once that is durable."""
-        errors = []
+        errors, timeout = [], MIN_COPY_TIMEOUT + file.size / MIN_BYTES_PER_SECOND
         for root, address in (await self._list_candidates(file.replicas[0]))[:MAX_ATTEMPT_COUNT]:
             try:
-                await call_with_probes(self._network, address, CopyFile(file, self._address), b"", ProbeFileService())
+                await call_store(self._network, address, CopyFile(file, self._address), timeout)
                 return replace(file, replicas=(*file.replicas, root))
             except LivehistError as error:
                 self._failed_at_by_root[root] = get_time()

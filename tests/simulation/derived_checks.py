@@ -1,0 +1,85 @@
+"""Checks the rows of derived files against coverage, from its own record of fsyncs, deletions and transactions."""
+
+import json
+from collections import defaultdict
+
+from livehist.model.codec import decode
+from livehist.model.derived import DERIVED_ROOT_PREFIX, list_part_files
+from livehist.model.files import Manifest
+from livehist.model.queries import Status
+from tests.simulation.kernel import Violation
+
+
+def _list_rows(ranges):
+    return [(name, entry) for *_, name, start, stop in ranges for entry in range(start, stop)]
+
+
+class DerivedChecker:
+    def __init__(self, world):
+        self._world = world
+        self._ranges_by_name = {}
+        self._holders_by_name = defaultdict(set)  # The roots that have fsynced a file and have not deleted it.
+        self._files_by_query_id = {}  # Of the queries that run or can be resumed.
+        self._dataset_files_by_query_id = {}
+
+    def record_sync(self, root, name, content):
+        if self._ranges_by_name.setdefault(name, ranges := json.loads(content)) != ranges:
+            raise Violation("invariant", f"{root} wrote different rows under the existing name {name}")
+        self._holders_by_name[name].add(root)
+
+    def record_deletion(self, root, names):
+        self._world.counts["derived file deleted"] += 1
+        if referenced := sorted(self._list_referenced_files(root).keys() & names):
+            raise Violation("P2", f"{root} deleted {referenced}, which committed metadata references")
+        for name in names:
+            self._holders_by_name[name].discard(root)
+
+    def record_commit(self, query, state, partials, subject):
+        status = state.info.status
+        if status is Status.COMPLETE and state.coverage and query.id not in self._dataset_files_by_query_id:
+            raise Violation("P4", f"{subject} completes the query before its data set exists")
+        if status in (Status.COMPLETE, Status.CANCELLED):
+            self.forget_query(query.id)
+            return
+        files = [file for partial in partials for file in list_part_files(partial.derived)]
+        self._check_files(sorted(files, key=lambda file: file.name), query.plan.list_ranges(state.coverage), subject)
+        self._files_by_query_id[query.id] = files
+
+    def record_dataset(self, query, manifest_content):
+        self._world.counts["data set published"] += 1
+        files = decode(manifest_content, Manifest).files
+        self._check_files(files, query.plan.list_ranges(query.plan.all_chunks), f"the data set of {query.id}")
+        self._dataset_files_by_query_id[query.id] = files
+
+    def forget_query(self, query_id):
+        self._files_by_query_id.pop(query_id, None)
+
+    def list_leaks(self):
+        """Return the files that no commit references, and the lost copies that could be restored."""
+        world = self._world
+        if all(host.is_destroyed for host in world.list_hosts("submaster")):
+            return []
+        hosts = [host for host in world.hosts.values() if host.store and not host.is_destroyed]
+        names_by_root = {DERIVED_ROOT_PREFIX + host.name: host.store.files.keys() for host in hosts}
+        leaks = []
+        for root, names in names_by_root.items():
+            expected = {
+                name
+                for name, file in self._list_referenced_files(root).items()
+                if any(name in names_by_root.get(replica, ()) for replica in file.replicas)
+            }
+            if names != expected:
+                leaks.append(f"{root} has {sorted(names - expected)} and lacks {sorted(expected - names)}")
+        return leaks
+
+    def _list_referenced_files(self, root):
+        file_lists = [*self._files_by_query_id.values(), *self._dataset_files_by_query_id.values()]
+        return {file.name: file for files in file_lists for file in files if root in file.replicas}
+
+    def _check_files(self, files, expected_ranges, subject):
+        for file in files:
+            if len(holders := self._holders_by_name[file.name].intersection(file.replicas)) < 2:
+                raise Violation("P2", f"{subject} references {file.name}, which is durable only in {sorted(holders)}")
+        ranges = [item for file in files for item in self._ranges_by_name[file.name]]
+        if _list_rows(ranges) != _list_rows(expected_ranges):
+            raise Violation("P1", f"{subject} has the rows {ranges}, but covers {expected_ranges}")

@@ -1,0 +1,46 @@
+"""Seeds in which every query writes a skim, and bugs that their checks must catch."""
+
+from collections import Counter
+
+import pytest
+
+from livehist.master.queries.table import QueryTable
+from livehist.worker.derived.replication import Replicator
+from tests.simulation.runner import run_seed
+from tests.simulation.scenario import DERIVED_SEEDS
+
+QUICK_SEED_COUNT = 30
+MAX_SEED_COUNT = 300
+EXPECTED_LABELS = {
+    *("data set published", "parts combined", "derived file deleted", "resumed after stopped", "executor oversized"),
+    *("fault: crash after derived file synced", "fault: empty disk at a submaster"),
+}
+
+
+async def skip_replication(_, file):
+    return file
+
+
+def test_rows_equal_coverage_under_faults():
+    counts = Counter()
+    for count, seed in enumerate(DERIVED_SEEDS[:MAX_SEED_COUNT], start=1):
+        outcome = run_seed(seed)
+        assert outcome.error is None, f"python -m tests.simulation --replay {seed}\n{outcome.error}"
+        counts += outcome.counts
+        if count >= QUICK_SEED_COUNT and EXPECTED_LABELS.issubset(counts):
+            break
+    assert not EXPECTED_LABELS.difference(counts)
+
+
+@pytest.mark.parametrize(
+    ("patch", "rule"),
+    [
+        ((Replicator, "replicate_file", skip_replication), "P2"),
+        ((QueryTable, "is_running", lambda *_: False), "P2"),
+        (("livehist.outputs.partial.merge_parts", dict.__or__), "P1"),
+    ],
+    ids=["single copy", "collection during the query", "references lost in a merge"],
+)
+def test_checker_catches_planted_bug(monkeypatch, patch, rule):
+    monkeypatch.setattr(*patch)
+    assert any(run_seed(seed).rule == rule for seed in DERIVED_SEEDS[:QUICK_SEED_COUNT])
