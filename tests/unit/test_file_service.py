@@ -226,6 +226,44 @@ isolation.isolate_process = isolate_and_report
 """
 
 
+def scan_urls(tasks, hidden_paths=()):
+    async def run_tasks():
+        url_scanner = UrlScanner(1, hidden_paths, [], UrlPolicy.REQUIRE_ISOLATION)
+        try:
+            return await url_scanner.run_tasks(tasks)
+        finally:
+            url_scanner.stop_fork_servers()
+            await asyncio.sleep(0.2)
+
+    return uvloop.run(run_tasks())
+
+
+# The scan of "crash" ends its process while the other scans are running.
+CRASH_HOOK = """
+import os, time
+from livehist.file_service import scanner
+
+def describe_url(task):
+    time.sleep(0.3 if task.name != "crash" else 0)
+    if task.name == "crash":
+        print("crashing", flush=True)
+        os._exit(7)
+    return scanner.TaskResult(error=task.name)
+
+scanner._describe_url = describe_url
+"""
+
+
+def test_crash_among_concurrent_urls_fails_only_its_own_task(tmp_path, monkeypatch, capfd):
+    (tmp_path / "sitecustomize.py").write_text(CRASH_HOOK)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    results = scan_urls(
+        [scanner_pool.DescribeTask(None, name, "Events", Hashing.DEFERRED) for name in ("a", "crash", "b")]
+    )
+    assert [result.error for result in results] == ["a", "the scanner process ended with status 7", "b"]
+    assert capfd.readouterr().err.count("crashing") == 2
+
+
 def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_program, capfd):
     (tmp_path / "sitecustomize.py").write_text(ACCESS_REPORT_HOOK)
     (tmp_path / "home").mkdir()
@@ -240,8 +278,6 @@ def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_
         task = scanner_pool.DescribeTask(
             root=None, name=f"{server.url}/a.root", tree="Events", hashing=Hashing.REPEATED
         )
-        [result] = asyncio.run(
-            UrlScanner(1, [str(tmp_path / "hidden")], [], UrlPolicy.REQUIRE_ISOLATION).run_tasks([task])
-        )
+        [result] = scan_urls([task], [str(tmp_path / "hidden")])
     assert result.file.entry_count == 10
     assert "readable secrets: []" in capfd.readouterr().err

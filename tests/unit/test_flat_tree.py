@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import uproot
 
-from livehist.events.formats import ttree
+from livehist.events.formats import flat_tree, ttree
 from livehist.events.formats.flat_tree import FlatTree, parse_flat_tree
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
@@ -86,6 +86,18 @@ def test_registration_does_not_load_numba():
     """Loading it would triple the start-up time of a scanner."""
     code = "import sys, livehist.file_service.scanner, livehist.events.formats.root; print('numba' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"
+
+
+def test_result_does_not_depend_on_the_previous_file(tmp_path):
+    write_file(tmp_path / "a.root", seed=1, file_index=0, event_count=10)
+    (record, key_size), generator = read_record(tmp_path / "a.root"), np.random.default_rng(2)
+    for position in generator.integers(len(record), size=1000):
+        other = bytearray(record)
+        other[position] ^= 1 << generator.integers(8)
+        assert parse_flat_tree(record, key_size) is not None
+        actual = parse_flat_tree(bytes(other), key_size)
+        flat_tree._previous_headers.clear()
+        assert actual == parse_flat_tree(bytes(other), key_size)
 
 
 def test_corrupt_records_do_not_raise(generated_file):

@@ -2,6 +2,7 @@
 
 import asyncio
 import glob
+import itertools
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -36,6 +37,9 @@ UNREACHABLE_TIMEOUT = 8.0
 RETRY_INTERVAL = 0.2
 BACKGROUND_FILES_PER_SERVER = 4
 BATCHES_IN_FLIGHT = 2
+# A response for URLs under no storage root contains their indexes, which are taken to be large until one is known.
+MAX_BATCH_INDEX_BYTES = 128 << 20
+ASSUMED_INDEX_BYTES = 4 << 20
 
 _PROBE = ScanSite("probe", [])
 
@@ -89,6 +93,7 @@ class ClusterScan:
         self._network = network
         self._get_sites = get_sites
         self._site_by_root: dict[str, str] = {}
+        self._max_index_bytes = 0
         self.described_count = 0
         self.total_count = 0
 
@@ -230,21 +235,31 @@ class ClusterScan:
         known_files = url_cache.known_files if url_cache else {}
         self.total_count += sum(len(files[root]) for root in listings)
 
+        def choose_batch_size(root: str) -> int:
+            listing = listings[root]
+            size = (
+                listing.server_count * BACKGROUND_FILES_PER_SERVER
+                if hashing is Hashing.BACKGROUND
+                else listing.batch_size
+            )
+            url_count = MAX_BATCH_INDEX_BYTES // (self._max_index_bytes or ASSUMED_INDEX_BYTES)
+            return min(size, max(url_count, 1)) if root == EXTERNAL_ROOT else size
+
         def build_batches(roots: list[str]) -> Iterator[FilesByRoot]:
-            batches: dict[int, FilesByRoot] = defaultdict(dict)
-            for root in roots:
-                size = listings[root].batch_size
-                if hashing is Hashing.BACKGROUND:
-                    size = listings[root].server_count * BACKGROUND_FILES_PER_SERVER
-                for start in range(0, len(files[root]), size):
-                    batches[start // size][root] = files[root][start : start + size]
-            return iter(batches.values())
+            remaining_files = {root: iter(files[root]) for root in roots}
+            while batch := {
+                root: items
+                for root in roots
+                if (items := list(itertools.islice(remaining_files[root], choose_batch_size(root))))
+            }:
+                yield batch
 
         async def describe_batches(site: str, batches: Iterator[FilesByRoot]) -> None:
             for batch in batches:
                 requests = {root: [FileRequest(*file, known_files.get(file)) for file in batch[root]] for root in batch}
                 payload = await self._call_site(site, ScanSite("describe", list(batch), hashing), encode(requests))
                 for root, result in decode(payload, dict[str, Descriptions]).items():
+                    self._max_index_bytes = max([self._max_index_bytes, *map(len, result.indexes.values())])
                     if url_cache is not None:
                         await run_all(url_cache.add_index(*item) for item in result.indexes.items())
                     descriptions[root].extend(replace(result, indexes={}))

@@ -121,7 +121,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
         ends = np.where(rows[:, 0] < FILE_ADDRESS_SPAN, rows[:, 1].clip(0), 0).cumsum()
         if not ends.any():
             return []
-        samples = np.unique(ends.searchsorted((np.arange(count) + 0.5) * (ends[-1] / count)))
+        samples = sorted(set(ends.searchsorted((np.arange(count) + 0.5) * (ends[-1] / count))))
         return [(offset, size) for offset, size, _ in rows[samples].tolist()]
 
     def add_checksums(self, read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]]) -> "FileIndex":

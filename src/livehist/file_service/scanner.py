@@ -12,6 +12,7 @@ import math
 import os
 import socket
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -24,7 +25,7 @@ from livehist.events.index import INTERPRETATION_VERSION
 from livehist.events.index_store import encode_record
 from livehist.events.sources import join_location
 from livehist.file_service.patterns import is_absolute, make_relative
-from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result
+from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
 from livehist.model.files import StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
@@ -93,23 +94,19 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
         return TaskResult(error=str(error), is_internal_error=isinstance(error, InternalReadError))
 
 
-def _encode_result(result: TaskResult) -> bytes:
-    return msgspec.json.encode(result) + b"\n"
-
-
 def _serve_tasks(connection: socket.socket) -> None:
     decoder = msgspec.json.Decoder(ListTask | DescribeTask)
     for line in connection.makefile("rb"):
-        connection.sendall(_encode_result(run_task(decoder.decode(line))))
+        connection.sendall(encode_line(run_task(decoder.decode(line))))
 
 
-def main() -> None:
+def run_fork_server(serve_connection: Callable[[socket.socket], None]) -> None:
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     importlib.import_module("livehist.events.formats.root")
     gc.freeze()
     control = socket.socket(fileno=sys.stdin.fileno())
-    ForkServer(control, _serve_tasks, lambda exit_code: _encode_result(build_exit_result(exit_code))).serve_requests()
+    ForkServer(control, serve_connection, lambda exit_code: encode_line(build_exit_result(exit_code))).serve_requests()
 
 
 if __name__ == "__main__":
-    main()
+    run_fork_server(_serve_tasks)

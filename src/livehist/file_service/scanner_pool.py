@@ -2,17 +2,14 @@
 
 import asyncio
 import contextlib
-import os
 import select
-import socket
-import sys
-from asyncio.subprocess import PIPE, Process
-from collections.abc import Mapping, Sequence
+from asyncio.subprocess import Process
 from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
+from livehist.file_service.fork_client import ForkClient
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
 from livehist.model.files import FileRecord, StorageRoot, is_url
 
@@ -63,25 +60,13 @@ class ScannerSlots:
         return self._background_slots if task.hashing is Hashing.BACKGROUND else self._default_slots
 
 
+def encode_line(message: Struct) -> bytes:
+    return msgspec.json.encode(message) + b"\n"
+
+
 def build_exit_result(exit_code: int | None) -> TaskResult:
     status = "unknown" if exit_code is None else exit_code
     return TaskResult(error=f"the scanner process ended with status {status}", has_process_ended=True)
-
-
-async def start_scanner_process(
-    module: str, stdin: int = PIPE, environment: Mapping[str, str] = os.environ, descriptors: Sequence[int] = ()
-) -> Process:
-    # A new session keeps a terminal's Ctrl-C from the scanner; it ends when its standard input closes.
-    return await asyncio.create_subprocess_exec(
-        *(sys.executable, "-P", "-m", module),
-        stdin=stdin,
-        stdout=PIPE,
-        limit=MAX_RESULT_BYTES,
-        pass_fds=descriptors,
-        # A process that forks must have no other thread.
-        env={**environment, "OPENBLAS_NUM_THREADS": "1", "JE_ARROW_MALLOC_CONF": "background_thread:false"},
-        start_new_session=True,
-    )
 
 
 class _Scanner(NamedTuple):
@@ -99,20 +84,18 @@ class ScannerPool:
         self._slots = ScannerSlots(process_count)
         self._scanners: set[_Scanner] = set()
         self._idle_timers: dict[_Scanner, asyncio.TimerHandle] = {}
-        self._start_lock = asyncio.Lock()
-        self._fork_server: tuple[Process, socket.socket] | None = None
+        self._fork_client = ForkClient("livehist.file_service.scanner")
 
     async def start(self) -> None:
         """Let the fork server import its libraries in the background. Otherwise the first task waits for that."""
-        async with self._start_lock:
-            await self._get_fork_server()
+        await self._fork_client.start_server()
 
     async def run_task(self, task: ListTask | DescribeTask) -> TaskResult:
         timeout = LIST_TIMEOUT if isinstance(task, ListTask) else DESCRIBE_TIMEOUT
         async with self._slots.select_slots(task):
             scanner = await self._acquire_scanner()
             try:
-                scanner.writer.write(msgspec.json.encode(task) + b"\n")
+                scanner.writer.write(encode_line(task))
                 line = await asyncio.wait_for(scanner.reader.readuntil(b"\n"), timeout)
                 result = msgspec.json.decode(line, type=TaskResult)
                 if not result.has_process_ended:
@@ -136,7 +119,7 @@ class ScannerPool:
     def close(self) -> None:
         for scanner in self._scanners:
             scanner.writer.transport.abort()
-        self._stop_fork_server()
+        self._fork_client.stop_server()
 
     async def _acquire_scanner(self) -> _Scanner:
         while self._idle_timers:
@@ -145,35 +128,16 @@ class ScannerPool:
             if _is_connected(scanner.writer):
                 return scanner
             self._stop_scanner(scanner)
-        async with self._start_lock:
-            process, control = await self._get_fork_server()
-            connection, peer = socket.socketpair()
-            with peer, contextlib.suppress(ConnectionError):  # The task reports the exit.
-                socket.send_fds(control, [b"\0"], [peer.fileno()])
-            scanner = _Scanner(*await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES), process)
-            self._scanners.add(scanner)
-            return scanner
-
-    async def _get_fork_server(self) -> tuple[Process, socket.socket]:
-        if self._fork_server is None or self._fork_server[0].returncode is not None:
-            self._stop_fork_server()
-            control, peer = socket.socketpair()
-            with peer:
-                self._fork_server = await start_scanner_process("livehist.file_service.scanner", peer.fileno()), control
-        return self._fork_server
+        connection, process = await self._fork_client.fork_child()
+        scanner = _Scanner(*await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES), process)
+        self._scanners.add(scanner)
+        return scanner
 
     def _stop_scanner(self, scanner: _Scanner) -> None:
         self._scanners.discard(scanner)
         scanner.writer.transport.abort()
         if timer := self._idle_timers.pop(scanner, None):
             timer.cancel()
-
-    def _stop_fork_server(self) -> None:
-        if self._fork_server is not None:
-            (process, control), self._fork_server = self._fork_server, None
-            control.close()
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
 
 
 def _is_connected(writer: asyncio.StreamWriter) -> bool:

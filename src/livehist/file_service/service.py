@@ -39,7 +39,6 @@ from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 
-# Starting a confined scanner takes about as much CPU time as scanning this many URLs.
 URLS_PER_PROCESS = 64
 FILES_PER_PROCESS = 16
 
@@ -102,6 +101,7 @@ class FileService:
 
     def close(self) -> None:
         self._scanners.close()
+        self._url_scanner.stop_fork_servers()
         for queue in self._read_queues.values():
             queue.close()
 
@@ -162,7 +162,7 @@ class FileService:
 
         count = min(self._count_scanners(root), len(tasks))
         if root is None and hashing in (Hashing.DEFERRED, Hashing.BACKGROUND):
-            count = min(count, math.ceil(len(tasks) / URLS_PER_PROCESS))
+            count = min(count, math.ceil(len(tasks) / MAX_CONCURRENT_URL_SCANS))
         await run_all(
             describe_remaining_files() if root else describe_urls(tasks[index::count]) for index in range(count)
         )

@@ -1,11 +1,11 @@
 """The reader process of a URL scanner, which has the node's storage credentials and parses no file.
 
-It serves the backend calls that arrive on the sockets that its standard input lists. It refuses local paths.
+It serves the backend calls that arrive on the sockets that the daemon sends it. It refuses local paths.
 """
 
 import itertools
-import json
 import queue
+import socket
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -16,9 +16,11 @@ from msgspec import Struct
 
 from livehist.errors import InvalidRequestError, LivehistError, ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, FileHandle, StaleHandleError, get_backend
+from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS
 from livehist.model.codec import Buffer
 from livehist.model.files import is_url
 from livehist.system.channel import BlockingChannel
+from livehist.system.fork_server import ForkServer
 
 
 class _Request(Struct):
@@ -116,12 +118,18 @@ def _serve_requests(channel: BlockingChannel, handle_by_id: dict[int, FileHandle
             channel.send(reply, payload)
 
 
-def main() -> None:
+def receive_descriptors(connection: socket.socket) -> list[int]:
+    """Return this process's ends of the sockets between a scanner and its reader."""
+    return socket.recv_fds(connection, 1, MAX_CONCURRENT_URL_SCANS)[1]
+
+
+def _serve_scanner(connection: socket.socket) -> None:
     handle_by_id: dict[int, FileHandle] = {}
-    channels = list(map(BlockingChannel, json.load(sys.stdin)))
+    channels = list(map(BlockingChannel, receive_descriptors(connection)))
     with ThreadPoolExecutor(len(channels)) as pool:
         list(pool.map(lambda channel: _serve_requests(channel, handle_by_id), channels))
 
 
 if __name__ == "__main__":
-    main()
+    get_backend("https://")  # XRootD is imported after the fork, since its client starts threads.
+    ForkServer(socket.socket(fileno=sys.stdin.fileno()), _serve_scanner, lambda _: b"").serve_requests()

@@ -8,26 +8,28 @@ user's analysis could do. It reads through a `url_reader` process, which alone h
 import asyncio
 import contextlib
 import enum
-import os
 import socket
-from asyncio.subprocess import Process
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 from msgspec import Struct
 
 from livehist.errors import UnavailableError
 from livehist.executor.environment import build_template_environment
+from livehist.file_service.fork_client import ForkClient
 from livehist.file_service.scanner_pool import (
     DESCRIBE_TIMEOUT,
+    MAX_RESULT_BYTES,
     DescribeTask,
     ListTask,
     ScannerSlots,
     TaskResult,
-    start_scanner_process,
+    encode_line,
 )
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
 from livehist.system.access_rules import list_credential_paths, list_home_directories
+
+FORK_SERVER_IDLE_TIMEOUT = 300.0
 
 
 class UrlPolicy(enum.Enum):
@@ -39,13 +41,8 @@ class UrlPolicy(enum.Enum):
 
 
 class UrlScan(Struct):
-    """The standard input of `url_scanner_process`, which writes one line with a `TaskResult` per task.
+    """The request to a child of `url_scanner_process`, which writes one line with a `TaskResult` per task."""
 
-    It runs as many tasks at once as it has `reader_descriptors`.
-    """
-
-    parent_pid: int
-    reader_descriptors: Sequence[int]
     hidden_paths: Sequence[str]
     readable_paths: Sequence[str]
     tasks: Sequence[ListTask | DescribeTask]
@@ -58,10 +55,11 @@ def _choose_thread_count(tasks: Sequence[ListTask | DescribeTask]) -> int:
     return min(len(tasks), MAX_CONCURRENT_URL_SCANS) if is_deferred else 1
 
 
-async def _kill_process(process: Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        process.kill()
-    await process.communicate()
+async def _fork_child(client: ForkClient, sockets: Sequence[socket.socket]) -> socket.socket:
+    connection, _ = await client.fork_child()
+    with contextlib.suppress(ConnectionError):  # The scan then ends as after a crash.
+        socket.send_fds(connection, [b"\0"], [item.fileno() for item in sockets])
+    return connection
 
 
 class UrlScanner:
@@ -74,6 +72,14 @@ class UrlScanner:
         self._slots = ScannerSlots(process_count)
         self._hidden_paths = [*hidden_paths, *list_home_directories(), *list_credential_paths()]
         self._readable_paths = readable_paths
+        self._readers = ForkClient("livehist.file_service.url_reader")
+        self._scanners = ForkClient("livehist.file_service.url_scanner_process", build_template_environment)
+        self._running_count = 0
+        self._idle_timer: asyncio.TimerHandle | None = None
+
+    def stop_fork_servers(self) -> None:
+        self._readers.stop_server()
+        self._scanners.stop_server()
 
     async def run_tasks(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
         """Return one result per task. A crash or timeout fails only its own task."""
@@ -83,49 +89,49 @@ class UrlScanner:
         thread_count = _choose_thread_count(tasks)
         async with self._slots.select_slots(tasks[0]):
             while remaining_tasks := tasks[len(results) :]:
-                async with contextlib.AsyncExitStack() as processes:
+                with self._keep_fork_servers(), contextlib.ExitStack() as processes:
                     results += await self._run_process(remaining_tasks, thread_count, processes)
                 if results[-1].has_process_ended and thread_count > 1:  # Any running task may have caused the crash.
                     results.pop()
                     thread_count = 1
         return results
 
+    @contextlib.contextmanager
+    def _keep_fork_servers(self) -> Iterator[None]:
+        self._running_count += 1
+        if self._idle_timer is not None:
+            self._idle_timer.cancel()
+        try:
+            yield
+        finally:
+            self._running_count -= 1
+            if not self._running_count:
+                self._idle_timer = asyncio.get_running_loop().call_later(
+                    FORK_SERVER_IDLE_TIMEOUT, self.stop_fork_servers
+                )
+
     async def _run_process(
-        self, tasks: Sequence[ListTask | DescribeTask], thread_count: int, processes: contextlib.AsyncExitStack
+        self, tasks: Sequence[ListTask | DescribeTask], thread_count: int, processes: contextlib.ExitStack
     ) -> list[TaskResult]:
         with contextlib.ExitStack() as sockets:
-            pairs = [[sockets.enter_context(end).fileno() for end in socket.socketpair()] for _ in range(thread_count)]
-            descriptors, peer_descriptors = zip(*pairs, strict=True)
-            reader = await start_scanner_process("livehist.file_service.url_reader", descriptors=peer_descriptors)
-            processes.push_async_callback(_kill_process, reader)
-            assert reader.stdin is not None
-            reader.stdin.write(msgspec.json.encode(peer_descriptors))
-            reader.stdin.close()
-            process = await start_scanner_process(
-                "livehist.file_service.url_scanner_process",
-                environment=build_template_environment(),
-                descriptors=descriptors,
-            )
-            processes.push_async_callback(_kill_process, process)
-        assert process.stdin is not None and process.stdout is not None
+            pairs = [[sockets.enter_context(end) for end in socket.socketpair()] for _ in range(thread_count)]
+            scanner_sockets, reader_sockets = zip(*pairs, strict=True)
+            processes.enter_context(await _fork_child(self._readers, reader_sockets))
+            connection = await _fork_child(self._scanners, scanner_sockets)
+        lines, writer = await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES)
+        processes.callback(writer.transport.abort)
+        requires_isolation = self._policy is not UrlPolicy.ALLOW
+        writer.write(encode_line(UrlScan(self._hidden_paths, self._readable_paths, tasks, requires_isolation)))
         results = []
         try:
-            scan = UrlScan(
-                os.getpid(),
-                descriptors,
-                self._hidden_paths,
-                self._readable_paths,
-                tasks,
-                self._policy is not UrlPolicy.ALLOW,
-            )
-            process.stdin.write(msgspec.json.encode(scan))
-            process.stdin.close()
             for _ in tasks:
-                line = await asyncio.wait_for(process.stdout.readuntil(b"\n"), DESCRIBE_TIMEOUT)
+                line = await asyncio.wait_for(lines.readuntil(b"\n"), DESCRIBE_TIMEOUT)
                 results.append(msgspec.json.decode(line, type=TaskResult))
+                if results[-1].has_process_ended:
+                    break
         except TimeoutError:
             results.append(TaskResult(error=f"the scanner process gave no result within {DESCRIBE_TIMEOUT:g} s"))
-        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError, msgspec.DecodeError):
+        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError, msgspec.DecodeError, ConnectionError):
             results.append(
                 TaskResult(error="the scanner process crashed or gave a malformed result", has_process_ended=True)
             )

@@ -1,13 +1,17 @@
-"""The confined subprocess of `UrlScanner`."""
+"""The fork server of `UrlScanner`'s confined processes."""
 
+import functools
 import os
 import signal
-import sys
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from livehist.file_service.scanner_pool import TaskResult
+from livehist.events.backends.interface import set_url_backend
+from livehist.file_service.scanner import run_fork_server, run_task
+from livehist.file_service.scanner_pool import TaskResult, encode_line
+from livehist.file_service.url_reader import ReaderBackend, receive_descriptors
 from livehist.file_service.url_scanner import UrlScan
 from livehist.system import isolation
 from livehist.system.access_rules import Rules
@@ -18,25 +22,17 @@ _REFUSAL = TaskResult(
 )
 
 
-def main() -> None:
-    scan = msgspec.json.decode(sys.stdin.buffer.read(), type=UrlScan)
-    mechanisms = isolation.list_available_mechanisms()
+def _serve_scan(mechanisms: list[str], connection: socket.socket) -> None:
+    parent_pid, descriptors = os.getppid(), receive_descriptors(connection)
+    scan = msgspec.json.decode(connection.makefile("rb").readline(), type=UrlScan)
     isolation.isolate_process(mechanisms, Rules(scan.hidden_paths, scan.readable_paths, []))
-    set_parent_death_signal(signal.SIGKILL, scan.parent_pid)
-    results = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
-    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    # Imported here because its libraries start threads, and only a single-threaded process can be confined.
-    from livehist.events.backends.interface import set_url_backend
-    from livehist.file_service.scanner import run_task
-    from livehist.file_service.url_reader import ReaderBackend
-
-    set_url_backend(ReaderBackend(scan.reader_descriptors))
+    set_parent_death_signal(signal.SIGKILL, parent_pid)  # A change of credentials clears it.
+    set_url_backend(ReaderBackend(descriptors))
     is_refused = scan.requires_isolation and not mechanisms
-    pool = ThreadPoolExecutor(len(scan.reader_descriptors))
+    pool = ThreadPoolExecutor(len(descriptors))
     for result in pool.map(lambda task: _REFUSAL if is_refused else run_task(task), scan.tasks):
-        results.write(msgspec.json.encode(result) + b"\n")
-        results.flush()
+        connection.sendall(encode_line(result))
 
 
 if __name__ == "__main__":
-    main()
+    run_fork_server(functools.partial(_serve_scan, isolation.list_available_mechanisms()))

@@ -4,6 +4,7 @@ It knows the layout that ROOT has written since 6.12: version 20 of TTree and ve
 every other tree, including those with aliases or friends, and reports corrupt ones.
 """
 
+import operator
 import re
 import struct
 from typing import Any, NamedTuple
@@ -54,7 +55,7 @@ _NO_RELATIONS = _compile_layout("", rb"\x00{20}")  # fAliases, fIndexValues, fIn
 _BRANCH_ARRAY = _compile_layout(">17xi", _ARRAY_START, rb".{8}")  # length
 _BRANCH_START = _compile_layout(">I", _HEADER % 13, _NAMED_START)  # byte count
 _BRANCH_FIELDS = _compile_layout(
-    ">22xi23xI4xq",  # fWriteBasket, fMaxBaskets, fEntries
+    "",
     rb"\x40\x00\x00\x06.{6}",  # TAttFill
     rb".{24}",  # fCompress to fEntryNumber
     rb"\x40\x00\x00\x07.{7}",  # fIOFeatures
@@ -64,6 +65,7 @@ _BRANCH_FIELDS = _compile_layout(
 )
 _LEAF_START = _compile_layout(">I", _HEADER % 1, _HEADER % 2, _NAMED_START)  # byte count
 _LEAF_FIELDS = _compile_layout(">i9x?I", rb".{18}")  # fLen, fIsUnsigned, the tag of fLeafCount
+_select_constants = operator.itemgetter(1, 3, 5, 8, 10)  # Of the fields of `_BranchHeader.layout`.
 
 
 class FlatBranch(NamedTuple):
@@ -92,6 +94,26 @@ class FlatTree(NamedTuple):
         return [np.frombuffer(stops, ">i8").tolist() for stops in {branch.stops for branch in self.branches}]
 
 
+class _BranchHeader(NamedTuple):
+    """What a branch has before its baskets, and shares with that branch of other files. Offsets are from its start.
+
+    `layout` unpacks those bytes into the numbers that differ between files, and the runs of `constants` between them.
+    """
+
+    name: str
+    dtype: str
+    counter: str | None
+    leaf_class: bytes
+    leaf_offset: int
+    size: int
+    layout: struct.Struct
+    constants: tuple[bytes, ...]
+
+
+# The files of a data set mostly have the same branches. Matching a header takes a fifth of the time of parsing it.
+_previous_headers: list[_BranchHeader] = []
+
+
 def _require(condition: object) -> None:
     if not condition:
         raise ValueError("the tree record has an unexpected layout")
@@ -111,31 +133,27 @@ class _RecordReader:
 
     def __init__(self, record: bytes, key_size: int) -> None:
         self.position = 0
-        self._record = record
-        self._tag_offset = key_size + _TAG_OFFSET
-        self._class_by_tag: dict[int, bytes] = {}
+        self.record = record
+        self.tag_offset = key_size + _TAG_OFFSET
+        self.class_by_tag: dict[int, bytes] = {}
 
     def read_fields(self, layout: _Layout) -> tuple[Any, ...]:
         start = self.position
-        if (match := layout.pattern.match(self._record, start)) is None:
+        if (match := layout.pattern.match(self.record, start)) is None:
             raise ValueError(f"the tree record has an unexpected layout at position {start}")
         self.position = match.end()
-        return layout.fields.unpack_from(self._record, start)
+        return layout.fields.unpack_from(self.record, start)
 
     def read_string(self) -> str:
-        start, size = self.position + 1, self._record[self.position]
+        start, size = self.position + 1, self.record[self.position]
         if size == _LONG_STRING_MARKER:
-            start, (size,) = start + _WORD.size, _WORD.unpack_from(self._record, start)
+            start, (size,) = start + _WORD.size, _WORD.unpack_from(self.record, start)
         self.position = start + size
-        return self._record[start : self.position].decode()
-
-    def read_numbers(self, layout: struct.Struct) -> tuple[int, ...]:
-        self.position += layout.size
-        return layout.unpack_from(self._record, self.position - layout.size)
+        return self.record[start : self.position].decode()
 
     def read_basket_arrays(self, count: int, capacity: int) -> tuple[bytes, bytes, bytes]:
         """Return the used items of fBasketBytes, fBasketEntry and fBasketSeek. Each array follows a one-byte marker."""
-        record, sizes = self._record, self.position + 1
+        record, sizes = self.record, self.position + 1
         entries = sizes + 4 * capacity + 1
         seeks = entries + 8 * capacity + 1
         self.position = seeks + 8 * capacity
@@ -150,52 +168,112 @@ class _RecordReader:
         return int(self.position + _WORD.size + (self.read_fields(layout)[0] ^ _BYTE_COUNT_FLAG))
 
     def skip_object(self) -> None:
-        (byte_count,) = _WORD.unpack_from(self._record, self.position)
+        (byte_count,) = _WORD.unpack_from(self.record, self.position)
         _require(byte_count & _BYTE_COUNT_FLAG)
         self.position += _WORD.size + (byte_count ^ _BYTE_COUNT_FLAG)
 
-    def enter_pointer(self) -> tuple[int, bytes]:
-        """Read a pointer that is followed by its object. Return that object's tag and class name."""
-        object_tag = self.position + self._tag_offset
-        byte_count, class_tag = self.read_numbers(_POINTER)
+    def read_class(self, position: int) -> bytes:
+        """Return the class name of the pointer at `position`, which must be followed by its object."""
+        byte_count, class_tag = _POINTER.unpack_from(self.record, position)
         _require(byte_count & _BYTE_COUNT_FLAG)
         if class_tag == _NEW_CLASS_TAG:
-            class_tag, end = (object_tag + _WORD.size) | _CLASS_FLAG, self._record.index(0, self.position)
-            self._class_by_tag[class_tag], self.position = self._record[self.position : end], end + 1
-        return object_tag, self._class_by_tag[class_tag]
+            class_tag, start = (position + self.tag_offset + _WORD.size) | _CLASS_FLAG, position + _POINTER.size
+            self.class_by_tag[class_tag] = self.record[start : self.record.index(0, start)]
+        return self.class_by_tag[class_tag]
+
+    def enter_pointer(self) -> bytes:
+        """Advance to the object that follows a pointer, and return its class name."""
+        class_name = self.read_class(self.position)
+        is_new_class = _POINTER.unpack_from(self.record, self.position)[1] == _NEW_CLASS_TAG
+        self.position += _POINTER.size + is_new_class * (len(class_name) + 1)
+        return class_name
 
 
-def _read_leaf(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch]) -> tuple[int, str, str | None]:
-    """Return the leaf's tag, its type and the name of its counter branch."""
-    tag, class_name = reader.enter_pointer()
-    dtype, end = DTYPE_BY_LEAF_CLASS[class_name], reader.enter_object(_LEAF_START)
-    _, title = reader.read_string(), reader.read_string()
+def _read_leaf(
+    reader: _RecordReader, class_name: bytes, branch_by_leaf_tag: dict[int, FlatBranch]
+) -> tuple[str, str | None]:
+    """Read the members of TLeaf from its name on. Return the leaf's type and the name of its counter branch."""
+    dtype, _, title = DTYPE_BY_LEAF_CLASS[class_name], reader.read_string(), reader.read_string()
     length, is_unsigned, counter_tag = reader.read_fields(_LEAF_FIELDS)
-    reader.position = end
     counter = branch_by_leaf_tag[counter_tag] if counter_tag else None
     _require(length == 1 and (_LIST_TITLE.fullmatch(title) if counter else "[" not in title))
-    _require(counter is None or ("int" in counter.dtype and counter.counter is None))
-    return tag, f"u{dtype}" if is_unsigned and "int" in dtype else dtype, counter.name if counter else None
+    return f"u{dtype}" if is_unsigned and "int" in dtype else dtype, counter.name if counter else None
 
 
-def _read_branch(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch], tree_entry_count: int) -> None:
-    _require(reader.enter_pointer()[1] == b"TBranch")
-    end = reader.enter_object(_BRANCH_START)
+def _parse_header(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch]) -> _BranchHeader:
+    """Parse the header at the position of `reader`, and restore that position."""
+    start = reader.position
+    _require(reader.enter_pointer() == b"TBranch")
+    object_start = reader.position
+    reader.enter_object(_BRANCH_START)
     name, _ = reader.read_string(), reader.read_string()
-    count, capacity, entry_count = reader.read_fields(_BRANCH_FIELDS)
-    _require(0 <= count < capacity and entry_count >= tree_entry_count)
-    leaf_tag, dtype, counter = _read_leaf(reader, branch_by_leaf_tag)
+    fields_start = reader.position
+    reader.read_fields(_BRANCH_FIELDS)
+    leaf_start, leaf_class = reader.position, reader.enter_pointer()
+    end = reader.enter_object(_LEAF_START)
+    dtype, counter = _read_leaf(reader, leaf_class, branch_by_leaf_tag)
+    layout = struct.Struct(
+        f">4xI {object_start - start - _POINTER.size}s"  # The class tag, and the name of a new class
+        f"I {fields_start - object_start + 6}s"  # The byte count, and the rest up to the end of TAttFill
+        "12xi8x 11s"  # fWriteBasket, fIOFeatures
+        f"4xI4xq24x {leaf_start - fields_start - 85}s"  # fMaxBaskets, fEntries, and from fBranches to the leaf's tag
+        f"I {reader.position - leaf_start - _POINTER.size - _WORD.size}s I"  # That tag, the leaf, fLeafCount
+    )
+    reader.position = start
+    constants = _select_constants(layout.unpack_from(reader.record, start))
+    return _BranchHeader(name, dtype, counter, leaf_class, leaf_start - start, end - start, layout, constants)
+
+
+def _read_branch(
+    reader: _RecordReader, header: _BranchHeader, branch_by_leaf_tag: dict[int, FlatBranch], tree_entry_count: int
+) -> bool:
+    """Add the branch at the position of `reader` to `branch_by_leaf_tag`. Return False if it lacks `header`."""
+    name, dtype, counter_name, leaf_class, leaf_offset, size, layout, constants = header
+    start, record, class_by_tag = reader.position, reader.record, reader.class_by_tag
+    if start + size > len(record) or _select_constants(fields := layout.unpack_from(record, start)) != constants:
+        return False
+    class_tag, _, byte_count, _, count, _, capacity, entry_count, _, leaf_class_tag, _, counter_tag = fields
+    if _NEW_CLASS_TAG in (class_tag, leaf_class_tag):
+        classes = reader.read_class(start), reader.read_class(start + leaf_offset)
+    else:
+        classes = class_by_tag[class_tag], class_by_tag[leaf_class_tag]
+    counter = branch_by_leaf_tag[counter_tag] if counter_tag else None
+    if classes != (b"TBranch", leaf_class) or (counter.name if counter else None) != counter_name:
+        return False
+    reader.position = start + size
     reader.skip_object()  # fBaskets
     sizes, boundaries, offsets = reader.read_basket_arrays(count, capacity)
-    _require(boundaries[:8] == bytes(8) and int.from_bytes(boundaries[-8:], signed=True) == entry_count)
-    _require(reader.read_string() == "" and reader.position == end)  # fFileName
-    branch_by_leaf_tag[leaf_tag] = FlatBranch(name, dtype, counter, offsets, sizes, boundaries[8:])
+    end = start + _POINTER.size + len(constants[0]) + _WORD.size + (byte_count ^ _BYTE_COUNT_FLAG)
+    _require(
+        0 <= count < capacity
+        and (counter is None or ("int" in counter.dtype and counter.counter is None))
+        and boundaries[:8] == bytes(8)
+        and int.from_bytes(boundaries[-8:], signed=True) == entry_count >= tree_entry_count
+        and record[reader.position : end] == b"\0"  # An empty fFileName
+    )
+    reader.position = end
+    branch_by_leaf_tag[start + leaf_offset + reader.tag_offset] = FlatBranch(
+        name, dtype, counter_name, offsets, sizes, boundaries[8:]
+    )
+    return True
+
+
+def _read_branches(reader: _RecordReader, tree_entry_count: int) -> list[FlatBranch]:
+    branch_by_leaf_tag: dict[int, FlatBranch] = {}
+    headers, expected_headers = [], iter(_previous_headers.copy())
+    for _ in range(reader.read_fields(_BRANCH_ARRAY)[0]):
+        header = next(expected_headers, None)
+        if header is None or not _read_branch(reader, header, branch_by_leaf_tag, tree_entry_count):
+            header = _parse_header(reader, branch_by_leaf_tag)
+            _require(_read_branch(reader, header, branch_by_leaf_tag, tree_entry_count))
+        headers.append(header)
+    _previous_headers[:] = headers
+    return list(branch_by_leaf_tag.values())
 
 
 def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
     """Parse the decompressed `record` of a TTree. Return None if it is corrupt or needs the general parser."""
     reader = _RecordReader(record, key_size)
-    branch_by_leaf_tag: dict[int, FlatBranch] = {}
     try:
         reader.read_fields(_TREE_START)
         for _ in ("TNamed", "TAttLine", "TAttFill", "TAttMarker"):
@@ -203,11 +281,9 @@ def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
         entry_count, cluster_range_count = reader.read_fields(_TREE_FIELDS)
         reader.position += 2 * (1 + 8 * cluster_range_count)  # fClusterRangeEnd, fClusterSize
         reader.skip_object()  # fIOFeatures
-        for _branch_index in range(reader.read_fields(_BRANCH_ARRAY)[0]):
-            _read_branch(reader, branch_by_leaf_tag, entry_count)
+        branches = _read_branches(reader, entry_count)
         reader.skip_object()  # fLeaves
         reader.read_fields(_NO_RELATIONS)
-        branches = list(branch_by_leaf_tag.values())
         _require(len({branch.name for branch in branches}) == len(branches))
         return FlatTree(entry_count, branches, _build_block_table(branches))
     except (ValueError, LookupError, struct.error):
