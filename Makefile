@@ -5,8 +5,11 @@ VENV := .venv
 INSTALLED := $(VENV)/.installed
 UV := $(VENV)/bin/uv
 LOCK := requirements.lock
+# The supported minor releases of awkward and coffea, as AWKWARD-COFFEA, and the tests of code that uses their internals.
+RELEASES := 2.14-2026.5 2.15-2026.7 2.16-2026.9
+RELEASE_TESTS := -k 'awkward or coffea or nanoevents or lazy_events or event_reader or compiled_reading or adl_examples'
 
-.PHONY: demo test lint install lock demo-conda demo-lowest test-lowest
+.PHONY: demo test lint install lock demo-conda demo-lowest test-lowest test-releases
 
 demo: $(INSTALLED)
 	$(VENV)/bin/livehist demo
@@ -40,6 +43,14 @@ test-lowest: demo-lowest
 	$(UV) pip install --quiet --python build/lowest --resolution lowest-direct --editable '.[coffea,parquet,xrootd]'
 	$(UV) pip install --quiet --python build/lowest --editable '.[dev]'
 	build/lowest/bin/pytest -n auto --dist loadscope $(PYTEST_ARGS)
+
+test-releases: $(RELEASES:%=test-release-%)
+
+test-release-%: $(INSTALLED)
+	$(UV) venv --quiet --clear --python $(VENV)/bin/python build/$*
+	$(UV) pip install --quiet --compile-bytecode --python build/$* --editable '.[dev]' \
+		'awkward==$(word 1,$(subst -, ,$*)).*' 'coffea==$(word 2,$(subst -, ,$*)).*'
+	build/$*/bin/pytest -n auto --dist loadscope $(RELEASE_TESTS) $(PYTEST_ARGS)
 
 # Installs the package, without extras, into the environment $(1) with the options $(2), and runs the demo.
 define run_demo

@@ -32,6 +32,7 @@ _MODULE_BY_NAME = {
     "QueryCancelledError": "livehist.errors",
     "QueryFailedError": "livehist.errors",
     "RegistrationError": "livehist.errors",
+    "RequirementsError": "livehist.errors",
 }
 
 __all__ = sorted(_MODULE_BY_NAME)

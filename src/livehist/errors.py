@@ -16,6 +16,10 @@ class InvalidRequestError(LivehistError, ValueError):
     """An argument is malformed or exceeds a limit."""
 
 
+class RequirementsError(InvalidRequestError):
+    """The requirements of a query cannot be resolved, or livehist does not work with them."""
+
+
 class NotFoundError(LivehistError, LookupError):
     """The named query, data set, artifact or blob does not exist."""
 

@@ -25,7 +25,7 @@ from livehist.events.reader import MAX_READAHEAD_COUNT
 from livehist.model.chunks import Chunk
 from livehist.model.queries import Code, FailureKind
 from livehist.tasks import run_all
-from livehist.worker.executors.processes import MAX_PRINTED_BYTES
+from livehist.worker.executors.output_capture import MAX_PRINTED_BYTES
 from tests.unit.pool_fixtures import MAX_IDLE_COUNT, MEMORY_LIMIT_BYTES, start_node, wait_until_exited
 
 

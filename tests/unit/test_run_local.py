@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import livehist
-from livehist.environment.profile import build_profile_environment, check_client_profile, check_profile, get_profile
+from livehist.environment.profile import build_profile_environment, check_profile, get_profile, list_client_differences
 from livehist.errors import VersionMismatchError
 from livehist.executor.numba_cache import SharingDispatcher
 from tests.unit.execution_fixtures import create_project  # noqa: F401
@@ -90,14 +90,15 @@ def test_executor_has_the_numeric_profile(project):
 
 def test_profile_mismatch_names_both_versions():
     local = get_profile()
-    for check in (check_profile, check_client_profile):
-        with pytest.raises(VersionMismatchError, match=rf"worker-1.*python 3\.99.*{local['python']}"):
-            check(local, local | {"python": "3.99"}, "worker-1")
+    with pytest.raises(VersionMismatchError, match=rf"worker-1.*python 3\.99.*{local['python']}"):
+        check_profile(local, local | {"python": "3.99"}, "worker-1")
+    with pytest.raises(VersionMismatchError, match=rf"python 3\.99.*python{local['python']} -m venv.*pip install awk"):
+        list_client_differences(local, local | {"python": "3.99"})
 
 
 def test_platform_matters_only_between_nodes():
     local, remote = get_profile(), get_profile() | {"instruction set": "riscv64"}
-    check_client_profile(local, remote, "the client")
+    assert not list_client_differences(local, remote)
     with pytest.raises(VersionMismatchError, match="riscv64"):
         check_profile(local, remote, "worker-1")
 

@@ -96,6 +96,10 @@ def run_analysis(
     modules: Annotated[
         list[str] | None, Option("--module", metavar="NAME", help="A module or package to ship. Repeatable.")
     ] = None,
+    requirements: Annotated[
+        list[str] | None,
+        Option("--requirements", "-r", metavar="FILE|PACKAGE", help="Packages to install for the query. Repeatable."),
+    ] = None,
     assignments: Annotated[
         list[str] | None, Option("--env", metavar="NAME[=VALUE]", help="An environment variable to send. Repeatable.")
     ] = None,
@@ -127,6 +131,7 @@ def run_analysis(
         files=files or (),
         modules=modules or (),
         environment=environment,
+        requirements=requirements,
         **omit_unset(max_events=max_events, fraction=fraction, sample=sample, chunk_size=chunk_size),
         **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
     )

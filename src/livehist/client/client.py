@@ -29,6 +29,7 @@ from livehist.client.query import Query, check_string
 from livehist.client.query_inputs import DatasetNames, parse_inputs
 from livehist.client.settings import ClientSettings, resolve_settings
 from livehist.client.sources import describe_source
+from livehist.environment.requirements import RequirementsArgument, load_requirements
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
@@ -209,6 +210,7 @@ class Client:
         files: Iterable[str | os.PathLike[str]] = (),
         modules: Iterable[str | ModuleType] = (),
         environment: Mapping[str, str | None] | None = None,
+        requirements: RequirementsArgument = None,
         friends: str | Iterable[str] = (),
         entries: Iterable[Any] | None = None,
         **options: Any,
@@ -217,6 +219,7 @@ class Client:
 
         `datasets` may also name unregistered files: as globs, paths, URLs, file lists, {path: tree} or a fileset.
         `files`, `modules` and the variables in `environment` are shipped with the code.
+        `requirements` lists packages to install for the query, such as "xgboost==3.0.2", or is a requirements file.
         `friends` names `Friend` outputs of earlier queries. `entries` restricts the query as in `read_events`.
         `options` are the fields of `QueryOptions`.
         """
@@ -232,6 +235,7 @@ class Client:
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
         request.source = describe_source(analysis, code)
+        request.requirements = load_requirements(requirements)
         request.friends = parse_friend_names(friends)
         attached = _select_inline_artifacts(artifacts)
         if entries is not None:

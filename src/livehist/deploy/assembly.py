@@ -13,6 +13,7 @@ from livehist.client.settings import get_settings_path
 from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.deploy.metadata_store import open_metadata_store
 from livehist.environment.profile import get_profile
+from livehist.environment.store import EnvironmentStore
 from livehist.events.column_cache import ColumnCache
 from livehist.file_service.derived_service import DerivedService
 from livehist.file_service.derived_store import DirectoryStore
@@ -68,6 +69,7 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
         memory_limit_bytes=config.memory_limit_bytes or psutil.virtual_memory().total // 2,
         retention_seconds=config.retention_seconds,
         user_quota_bytes=config.user_quota_bytes,
+        package_index=config.package_index,
     )
     if len(config.master_addresses) > 1:
         services.append(blobs.scrub_blobs)
@@ -95,6 +97,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     column_cache = ColumnCache(slot_count, cache_directory, config.column_cache_bytes)
     resources.callback(column_cache.close)
     store = _open_derived_store(config)
+    environment_directory = Path(config.state_directory, "environments")
+    environment_directory.mkdir(exist_ok=True)  # Only an existing directory can be hidden from executors.
     root_directory = RootDirectory(network, lambda: server.get_parent_address())
 
     def create_executors(fetch_artifacts: FetchArtifacts) -> ExecutorPool:
@@ -109,6 +113,9 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             scratch_directory=Path(config.state_directory) / "scratch",
             hidden_paths=[*_list_hidden_paths(config), *list_credential_paths(), str(cache_directory)],
             column_cache=column_cache,
+            environment_store=EnvironmentStore(
+                environment_directory, config.package_index, config.environment_cache_bytes
+            ),
             readable_paths=config.readable_paths,
             account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from livehist.environment.store import DEFAULT_ENVIRONMENT_CACHE_BYTES
 from livehist.errors import InvalidRequestError
 from livehist.model.files import StorageRoot, is_url
 from livehist.transport.addresses import is_loopback, split_address
@@ -72,6 +73,7 @@ class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
     metrics_host: str = "127.0.0.1"
     log_level: Literal["DEBUG", "INFO", "WARNING", "ERROR"] = "INFO"
     result_memory_bytes: PositiveInt = 256 << 20
+    package_index: str | None = None
     tls: TlsFiles | None = None
     routes: dict[str, str] = msgspec.field(default_factory=dict)
 
@@ -87,6 +89,7 @@ class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
 
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         self.state_directory = resolve(self.state_directory)
+        self.package_index = self.package_index and resolve(self.package_index)
         self.tls = self.tls and self.tls.resolve_paths(resolve)
 
     def _check_addresses(self, addresses: list[str]) -> None:
@@ -172,6 +175,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     # it on only if all users are trusted like the administrator. See journal/review.md.
     allow_unconfined_executors: bool = False
     column_cache_bytes: Annotated[int, msgspec.Meta(ge=0)] = 10 << 30
+    environment_cache_bytes: PositiveInt = DEFAULT_ENVIRONMENT_CACHE_BYTES
     execution_log: str | None = None
     readable_paths: list[str] = msgspec.field(default_factory=list)
 

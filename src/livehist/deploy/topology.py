@@ -55,6 +55,7 @@ class SiteSpec(ConfigTable, kw_only=True):
     slot_count: PositiveInt | None = None
     shared_roots: list[StorageRoot] = field(default_factory=list)
     local_roots: dict[Name, str] = field(default_factory=dict)
+    package_index: str | None = None
 
     def list_workers(self) -> list[WorkerSpec]:
         return [WorkerSpec(host=worker) if isinstance(worker, str) else worker for worker in self.workers]
@@ -73,6 +74,7 @@ class Topology(ConfigTable, kw_only=True):
     metrics_host: Host | None = None
     execution_log_directory: str | None = None
     external_etcd: ExternalEtcdConfig | None = None
+    package_index: str | None = None
 
 
 def order_submaster_addresses(address_by_site: Mapping[str, str], site: str, worker_index: int = 0) -> list[str]:
@@ -167,6 +169,7 @@ class TopologyPlanner:
                 admin_token=admin_token,
                 etcd=EtcdConfig(members=members, tls=ETCD_TLS_FILES) if len(nodes) > 1 and not external_etcd else None,
                 external_etcd=external_etcd,
+                package_index=self._resolve_package_index(None),
             )
             for node in nodes
         ]
@@ -192,8 +195,13 @@ class TopologyPlanner:
                 slot_count=worker.slot_count or site.slot_count,
                 storage_roots=[*local_roots, *submaster.storage_roots],
                 execution_log=log_directory and resolve_location(self._base_directory, f"{log_directory}/{name}.jsonl"),
+                package_index=self._resolve_package_index(site.package_index),
                 hidden_paths=hidden_paths,
             )
+
+    def _resolve_package_index(self, site_index: str | None) -> str | None:
+        location = site_index or self._topology.package_index
+        return location and resolve_location(self._base_directory, location)
 
     def _build_shared_roots(self, site_name: str) -> list[StorageRoot]:
         site = self._topology.sites[site_name]

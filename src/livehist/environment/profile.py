@@ -23,6 +23,7 @@ _REQUIRED_PACKAGES = (
     "vector",
 )
 _OPTIONAL_PACKAGES = ("coffea", "correctionlib", "scipy")
+_NON_NUMERIC_PACKAGES = ("cloudpickle",)  # They compute nothing, so their patch versions may differ.
 _PLATFORM_KEYS = ("instruction set", "libc")
 
 _X86_64_V3 = "x86-64-v3"
@@ -62,22 +63,48 @@ def get_profile() -> dict[str, str]:
 
 def check_profile(local: Mapping[str, str], remote: Mapping[str, str], remote_name: str) -> None:
     """Raise `VersionMismatchError` unless the node `remote_name` computes the same bits as this one."""
-    _check_keys(local.keys() | remote.keys(), local, remote, remote_name)
+    if keys := _list_differences(local, remote):
+        raise VersionMismatchError(_describe_differences(keys, local, remote, remote_name))
 
 
-def check_client_profile(local: Mapping[str, str], remote: Mapping[str, str], remote_name: str) -> None:
-    """Like `check_profile`, but ignore the platform: a client only has to produce compatible pickles."""
-    _check_keys((local.keys() | remote.keys()).difference(_PLATFORM_KEYS), local, remote, remote_name)
+def list_client_differences(local: Mapping[str, str], client: Mapping[str, str]) -> set[str]:
+    """Return the libraries whose versions differ, or raise `VersionMismatchError` if no environment can match.
+
+    The platform is ignored: a client only has to produce compatible pickles.
+    """
+    keys = _list_differences(local, client).difference(_PLATFORM_KEYS)
+    if not keys.isdisjoint(["python", "livehist"]):
+        raise build_client_error(keys, local, client)
+    return keys
 
 
-def _check_keys(keys: Iterable[str], local: Mapping[str, str], remote: Mapping[str, str], remote_name: str) -> None:
-    differences = [
-        f"{key} {remote.get(key, 'absent')} (expected {local.get(key, 'absent')})"
-        for key in sorted(keys)
-        if local.get(key) != remote.get(key) and (key not in _OPTIONAL_PACKAGES or (key in local and key in remote))
-    ]
-    if differences:
-        raise VersionMismatchError(f"the numeric profile of {remote_name} differs: it has {', '.join(differences)}")
+def build_client_error(
+    keys: set[str], local: Mapping[str, str], client: Mapping[str, str], details: str = ""
+) -> VersionMismatchError:
+    names = sorted((local.keys() & client.keys() if "python" in keys else keys) - {"python", *_PLATFORM_KEYS})
+    pins = " ".join(f"{name}=={local[name]}" for name in names if name != "livehist")
+    steps = [f"run `pip install {pins}`"] if pins else []
+    if "python" in keys:
+        steps.insert(0, f"run `python{local['python']} -m venv venv && . venv/bin/activate`")
+    if "livehist" in names:
+        steps.append(f"install livehist {local['livehist']} with `pip install .` in its source directory")
+    differences = _describe_differences(keys, local, client, "the client")
+    return VersionMismatchError(f"{differences}. To match the cluster, {', then '.join(steps)}. {details}".rstrip())
+
+
+def _list_differences(local: Mapping[str, str], remote: Mapping[str, str]) -> set[str]:
+    def get_significant_parts(key: str, profile: Mapping[str, str]) -> list[str]:
+        return profile.get(key, "").split(".")[: 2 if key in _NON_NUMERIC_PACKAGES else None]
+
+    keys = (local.keys() | remote.keys()).difference(_OPTIONAL_PACKAGES) | (local.keys() & remote.keys())
+    return {key for key in keys if get_significant_parts(key, local) != get_significant_parts(key, remote)}
+
+
+def _describe_differences(
+    keys: Iterable[str], local: Mapping[str, str], remote: Mapping[str, str], remote_name: str
+) -> str:
+    differences = [f"{key} {remote.get(key, 'absent')} (expected {local.get(key, 'absent')})" for key in sorted(keys)]
+    return f"the numeric profile of {remote_name} differs: it has {', '.join(differences)}"
 
 
 def build_profile_environment() -> dict[str, str]:

@@ -42,7 +42,7 @@ _INSTALLATION_VARIABLES = (
     "PYTHONUSERBASE",
 )
 _CACHE_VARIABLES = ("PYTHONDONTWRITEBYTECODE", "PYTHONPYCACHEPREFIX", "TMPDIR", "XDG_CACHE_HOME")
-_SCRATCH_VARIABLES = ("TMPDIR", "XDG_CACHE_HOME", "XDG_CONFIG_HOME")
+SCRATCH_VARIABLES = ("TMPDIR", "XDG_CACHE_HOME", "XDG_CONFIG_HOME")
 # Libraries read these to adapt to a terminal or machine. The client's values do not apply to an executor.
 _MACHINE_VARIABLE = re.compile(
     r"(CONDA|CUDA|DBUS|IPY|JPY|JUPYTER|KMP|LC|LD|MKL|MPL|NPY|NUMBA|NUMEXPR|OMP|OPENBLAS|PIP|PYDEVD|PYTEST|SSH|UV|VSCODE"
@@ -132,7 +132,7 @@ class EnvironmentGuard:
     def __init__(self, environment: QueryEnvironment) -> None:
         base_environment = _build_base_environment("NUMBA_CACHE_DIR")
         os.environ.clear()
-        os.environ.update(base_environment | dict.fromkeys(_SCRATCH_VARIABLES, tempfile.gettempdir()))
+        os.environ.update(base_environment | dict.fromkeys(SCRATCH_VARIABLES, tempfile.gettempdir()))
         os.environb.update(environment.variables)
         time.tzset()
         self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()

@@ -56,7 +56,7 @@ def build_user_failure(chunk: Chunk, error: BaseException, files_directory: str)
     if isinstance(error, ModuleNotFoundError) and error.name:
         text += (
             f"Module {error.name!r} is neither installed on the worker nor shipped with the query. "
-            f"Install it there or, if it is pure Python, submit with modules=[{error.name!r}]."
+            f"Submit with its package in requirements= or, if it is pure Python, with modules=[{error.name!r}]."
         )
     if isinstance(error, FileNotFoundError) and error.filename:
         text += "To ship a data file of the client, submit with files=[path] and open it by its relative path."

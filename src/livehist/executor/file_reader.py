@@ -22,11 +22,12 @@ from livehist.events.compression import DECOMPRESSION_ERRORS
 from livehist.events.runs import BlockRun, split_content
 from livehist.events.sources import FileSource, open_source
 from livehist.events.transcoding import transcode_run
-from livehist.executor.protocol import NICE_INCREMENT, FileLocation, ReadReply
+from livehist.executor.protocol import FileLocation, ReadReply
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.system.channel import BlockingChannel
 from livehist.system.fork_server import ForkServer
+from livehist.system.isolation import NICE_INCREMENT
 
 MAX_OPEN_FILE_COUNT = 16
 MAX_OPEN_SECONDS = 30.0

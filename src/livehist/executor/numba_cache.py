@@ -65,11 +65,31 @@ def _has_overload(cache: Any, signature: object) -> bool:
     return isinstance(cache, caching.Cache) and any(key[0] == signature for key in cache._cache_file._load_index())
 
 
+def _open_installed_cache(function: object) -> Any:
+    """Return the cache beside the source file of `function`. numba ignores it if its directory is read-only."""
+
+    class Locator(caching.InTreeCacheLocator):
+        def ensure_cache_path(self) -> None:
+            pass
+
+    class Implementation(caching.CompileResultCacheImpl):
+        _locator_classes = [Locator]
+
+    class Cache(caching.Cache):
+        _impl_class: Any = Implementation
+
+    return Cache(function)
+
+
 class _CacheChain(caching.NullCache):
     """Loads from the first cache that has an overload, and saves to `writable`."""
 
     def __init__(self, read_only: Any, writable: Any) -> None:
         self._read_only, self._writable = read_only, writable
+
+    @property
+    def cache_path(self) -> Any:
+        return self._writable.cache_path
 
     def load_overload(self, signature: object, context: object) -> Any:
         return self._read_only.load_overload(signature, context) or self._writable.load_overload(signature, context)
@@ -93,6 +113,7 @@ class SharingDispatcher(registry.CPUDispatcher):
     def enable_caching(self) -> None:
         with suppress(RuntimeError):  # Neither the installation nor the home directory is writable.
             super().enable_caching()
+            self._cache = _CacheChain(_open_installed_cache(self.py_func), self._cache)
 
     def compile(self, signature: Any) -> Any:
         directory = self.cache_directory

@@ -1,4 +1,4 @@
-"""Messages between a worker daemon, its template process and its executors. All three run the same installation."""
+"""Messages between a worker daemon, its template process and its executors. All three run the same livehist."""
 
 import ctypes
 
@@ -10,9 +10,9 @@ from livehist.events.runs import RunRequest
 from livehist.model.chunks import Chunk
 from livehist.model.derived import Encoding, Target
 from livehist.model.queries import ChunkFailure, Job, Usage
+from livehist.system.access_rules import list_home_directories
 
 MEMORY_ERROR_EXIT_CODE = 112
-NICE_INCREMENT = 10  # Of executors and reader processes, relative to their daemon.
 
 # The contents of an executor's code directory, which belongs to one (user, code version).
 ANALYSIS_FILE = "analysis"
@@ -48,6 +48,10 @@ class TemplateSettings(Struct, frozen=True):
     scratch_limit_bytes: int
     execution_log: str | None
     account_owner: str | None  # The user whose analyses may read the home directory.
+    is_confined: bool = False  # The template of an environment starts through `confine_command`.
+
+    def list_hidden_paths(self, user: str) -> list[str]:
+        return self.hidden_paths + ([] if user == self.account_owner else list_home_directories())
 
 
 class TemplateReady(Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""The template process: holds the warm libraries, forks executors and reaps them. It never runs user code."""
+"""The template process: holds the warm libraries, forks executors and reaps them. It never runs an analysis."""
 
 import ctypes
 import faulthandler
@@ -47,11 +47,6 @@ def _limit_resources(memory_limit_bytes: int, file_limit_bytes: int) -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 
-def _lower_priority() -> None:
-    Path("/proc/self/oom_score_adj").write_text("1000")
-    os.nice(protocol.NICE_INCREMENT)
-
-
 def _redirect_output(descriptor: int) -> None:
     for stream in (sys.stdout, sys.stderr):
         os.dup2(descriptor, stream.fileno())
@@ -65,6 +60,12 @@ class Template:
         self._settings = channel.receive(protocol.TemplateSettings)[0]
         self._pid = os.getpid()
         self._mechanisms = isolation.list_available_mechanisms()
+        # Executors cannot mount below a confined template, so they share its private /dev/shm, if it has one.
+        self._inherited_paths: list[str] = []
+        if self._settings.is_confined:
+            isolation.deny_tracing()
+            with suppress(OSError), tempfile.TemporaryFile(dir=access_rules.SHARED_MEMORY_DIRECTORY):
+                self._inherited_paths.append(str(access_rules.SHARED_MEMORY_DIRECTORY))
         self._library_objects = LibraryObjects()
         # A child is reaped only after the daemon has released it, so that its process ID cannot be reused before.
         self._children: set[int] = set()
@@ -75,6 +76,8 @@ class Template:
             self._log_descriptor = os.open(self._settings.execution_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         warm_up.warm_up_libraries()
         self._freeze_heap()
+        if self._settings.is_confined:
+            os.dup2(sys.stdout.fileno(), sys.stderr.fileno())  # The daemon reads errors only during the start.
 
     def serve_requests(self) -> None:
         signal.signal(signal.SIGTERM, lambda *_: self._exit())
@@ -147,7 +150,8 @@ class Template:
                 os.set_inheritable(descriptor, False)
             output_descriptor, status_descriptor, *channel_descriptors = descriptors
             _redirect_output(output_descriptor)
-            _lower_priority()
+            if not self._settings.is_confined:
+                isolation.lower_priority()
             memory = mmap.mmap(status_descriptor, ctypes.sizeof(protocol.SharedStatus))
             status = protocol.SharedStatus.from_buffer(memory)
             packet_channel, read_channel = map(BlockingChannel, channel_descriptors)
@@ -169,11 +173,10 @@ class Template:
         numba_directory = Path(assignment.code_directory, protocol.NUMBA_DIRECTORY)
         tempfile.tempdir = os.path.join(assignment.scratch_directory, protocol.TEMPORARY_DIRECTORY)
         os.makedirs(tempfile.tempdir)
-        home_directories = [] if assignment.user == settings.account_owner else access_rules.list_home_directories()
         rules = access_rules.Rules(
-            hidden_paths=settings.hidden_paths + home_directories,
+            hidden_paths=settings.list_hidden_paths(assignment.user),
             readable_paths=[*settings.readable_paths, assignment.code_directory],
-            writable_paths=[assignment.scratch_directory, str(numba_directory)],
+            writable_paths=[assignment.scratch_directory, str(numba_directory), *self._inherited_paths],
         )
         isolation.isolate_process(self._mechanisms, rules)
         log_bytes = 0 if self._log_descriptor is None else os.fstat(self._log_descriptor).st_size
@@ -182,7 +185,7 @@ class Template:
         numba_cache.set_cache_directory(numba_directory)
 
     def _send_shared_memory_directory(self, channel: BlockingChannel) -> None:
-        is_private = isolation.MOUNT_NAMESPACE in self._mechanisms
+        is_private = isolation.MOUNT_NAMESPACE in self._mechanisms or self._inherited_paths
         descriptors = [os.open(access_rules.SHARED_MEMORY_DIRECTORY, os.O_RDONLY)] if is_private else []
         socket.send_fds(channel.socket, [b"\0"], descriptors)
 

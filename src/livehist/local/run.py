@@ -17,11 +17,15 @@ from types import ModuleType
 from typing import Any, TypeVar
 
 import psutil
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.catalog.derived import build_product_files, group_products
 from livehist.catalog.file_lists import DatasetSpec, check_metadata
 from livehist.catalog.selections import attach_friends, parse_entries, parse_friend_names, select_entries
+from livehist.environment.requirements import RequirementsArgument, load_requirements
+from livehist.environment.resolver import Resolver
+from livehist.environment.store import EnvironmentStore
 from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
 from livehist.executor.environment import Variables, attach_environment
 from livehist.executor.protocol import FileLocation, RunPacket
@@ -39,12 +43,13 @@ from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, Chunk, Chunk
 from livehist.model.derived import DerivedPart, PartsByTarget, Target
 from livehist.model.derived_messages import CombineParts
 from livehist.model.files import FileRecord, is_url
-from livehist.model.queries import FailureKind, Job, QueryInfo, QueryOptions, Status, Usage
+from livehist.model.queries import FailureKind, Job, Lock, QueryInfo, QueryOptions, Status, Usage
 from livehist.model.view import Split, View
 from livehist.outputs.encoding import Splits
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
+from livehist.system.access_rules import get_user_cache_directory
 from livehist.worker.derived.combination import combine_parts
 from livehist.worker.derived.packet_files import DerivedStorage
 from livehist.worker.executors.interface import PacketResult
@@ -54,6 +59,7 @@ T = TypeVar("T")
 
 LOCAL_NAME = "local"
 MAX_ATTEMPT_COUNT = 3
+ENVIRONMENT_CACHE_BYTES = 10 << 30
 _PACKET_CHUNK_COUNT = 16
 
 
@@ -64,6 +70,7 @@ class _LocalPool:
         self._directory = tempfile.TemporaryDirectory(prefix="livehist-", ignore_cleanup_errors=True)
         self.index_directory = str(Path(self._directory.name) / "index")
         self.artifacts_by_run: dict[int, Mapping[str, bytes]] = {}
+        self._resolver = Resolver(package_index=None)
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, name="livehist-local", daemon=True).start()
         self._store = DirectoryStore(LOCAL_NAME, Path(self._directory.name, "derived"))
@@ -73,6 +80,9 @@ class _LocalPool:
             slot_count=1,
             storage_roots=[self._store.root],
             derived_storage=DerivedStorage(self._store),
+            environment_store=EnvironmentStore(
+                get_user_cache_directory() / "environments", limit_bytes=ENVIRONMENT_CACHE_BYTES
+            ),
             network=None,
             scratch_directory=self._directory.name,
             hidden_paths=[],
@@ -82,6 +92,12 @@ class _LocalPool:
         )
         atexit.register(self._close, os.getpid())
         self._run_coroutine(self._pool.start())
+
+    def resolve_lock(self, requirements: RequirementsArgument) -> Lock:
+        return self._run_coroutine(self._resolver.resolve_lock(load_requirements(requirements), LOCAL_NAME))
+
+    def prepare_environment(self, job: Job) -> None:
+        self._run_coroutine(self._pool.prepare_environment(job))
 
     def run_packet(self, packet: RunPacket) -> PacketResult:
         return self._run_coroutine(self._pool.run_located_packet(packet))
@@ -191,6 +207,7 @@ def run_local(
     files: Iterable[PathArgument] = (),
     modules: Iterable[str | ModuleType] = (),
     environment: Variables | None = None,
+    requirements: RequirementsArgument = None,
     chunk_timeout: float = QueryOptions().chunk_timeout,
     allow_duplicates: bool = False,
     splits: Iterable[Split] = (),
@@ -223,6 +240,7 @@ def run_local(
     location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))
     with _POOL_LOCK:
         pool = _get_local_pool(os.getpid())
+    code = replace(code, requirements=pool.resolve_lock(requirements))
     datasets = parse_paths(paths, tree)
     files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
     derived_path = Path(derived_directory).expanduser().absolute()
@@ -241,6 +259,7 @@ def run_local(
     pool.set_splits(job.id, assign_splits(plan, splits))
     pool.artifacts_by_run[id(run)] = artifacts
     try:
+        pool.prepare_environment(job)
         run.process_chunks()
         if not run.missing_chunks_by_reason:
             pool.export_datasets(job, run.partial.derived, derived_path)
@@ -260,6 +279,7 @@ def run_local(
         sequence=1,
         event_count=plan.count_events(run.partial.coverage),
         usage=run.usage,
+        requirements=code.requirements,
     )
     view = View(
         info,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from livehist.catalog import catalog
 from livehist.catalog.derived import group_products
-from livehist.environment.profile import check_client_profile
+from livehist.environment.resolver import Resolver
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.master.derived.stores import SiteStores
 from livehist.master.machine import MasterMachine
@@ -53,6 +53,7 @@ class ClientService:
         self._machine = machine
         self._stores = stores
         self._views = ViewPublisher()
+        self._resolver = Resolver(settings.package_index)
 
     async def handle_request(self, request: Request, user: str) -> Reply:
         if isinstance(request.message, catalog.REQUEST_TYPES):
@@ -159,17 +160,23 @@ class ClientService:
         return Reply(messages.Queries([(await self._table.get_query(query_id, user)).info]))
 
     async def _submit_query(self, request: messages.Submit, payload: Buffer, user: str) -> Reply:
-        check_client_profile(self._settings.profile, request.profile, "the client")
         artifacts = decode(payload, dict[str, bytes])
         if digests := self._table.list_missing_artifacts(request, artifacts):
             return Reply(messages.MissingArtifacts(digests))
-        # The query records the profile of the executors, whose platform may differ from the client's.
-        request = replace(request, profile=self._settings.profile)
-        handler = functools.partial(self._runner.submit_query, request, artifacts, user)
+        handler = functools.partial(self._resolve_and_submit, request, artifacts, user)
         await self._requests.execute_once(user, request, handler)
         query = await self._table.get_query(request.query_id, user)
         await self.stop_revoked_queries([query])  # A revocation may have overtaken the request.
         return Reply(messages.Queries([query.info]))
+
+    async def _resolve_and_submit(
+        self, request: messages.Submit, artifacts: dict[str, bytes], user: str, commit: Commit
+    ) -> None:
+        # The query records the profile of the executors, whose platform may differ from the client's.
+        profile = self._settings.profile
+        lock = await self._resolver.resolve_for_client(request.requirements, user, profile, request.profile)
+        request = replace(request, profile=profile, code=replace(request.code, requirements=lock))
+        await self._runner.submit_query(request, artifacts, user, commit)
 
     def _describe_cluster(self, user: str) -> messages.ClusterStatus:
         sites = {name: messages.SiteStatus(name, False, {}, 0, []) for name in self._settings.site_names}

@@ -44,9 +44,18 @@ class MasterServer:
         memory_limit_bytes: int,
         retention_seconds: float | None,
         user_quota_bytes: int,
+        package_index: str | None = None,
     ) -> None:
         self._settings = LeaderSettings(
-            name, address, site_names, admin_token, profile, memory_limit_bytes, retention_seconds, user_quota_bytes
+            name,
+            address,
+            site_names,
+            admin_token,
+            profile,
+            memory_limit_bytes,
+            retention_seconds,
+            user_quota_bytes,
+            package_index,
         )
         self._master_addresses = master_addresses
         self._network = network

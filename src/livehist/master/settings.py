@@ -13,3 +13,4 @@ class LeaderSettings:
     memory_limit_bytes: int
     retention_seconds: float | None
     user_quota_bytes: int
+    package_index: str | None

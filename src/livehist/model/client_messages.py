@@ -107,6 +107,7 @@ class Submit(Mutation):
     source: str = ""
     friends: list[str] = []
     entries_digest: str | None = None
+    requirements: list[str] = []  # The master resolves them to `code.requirements`.
     manifest_by_dataset: dict[str, str] = {}
 
 

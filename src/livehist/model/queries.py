@@ -12,6 +12,9 @@ from livehist.model.derived import Encoding, Target, check_target_name
 from livehist.model.files import DatasetInfo, FileRecord
 from livehist.model.html import format_properties
 
+# The wheels of an environment, as sorted lines of a requirements file: "name==version --hash=sha256:digest".
+Lock = tuple[str, ...]
+
 
 class Status(StrEnum):
     QUEUED = "queued"
@@ -36,6 +39,7 @@ class Code(Struct, frozen=True):
     function_digest: str
     files: tuple[tuple[str, str], ...] = ()
     environment_digest: str | None = None
+    requirements: Lock = ()
 
     @property
     def digests(self) -> list[str]:
@@ -167,6 +171,7 @@ class QueryInfo(Struct, frozen=True):
     expires_at: float | None = None
     source: str = ""
     derived_byte_count: int = 0
+    requirements: Lock = ()
 
     def _repr_html_(self) -> str:
         properties = {

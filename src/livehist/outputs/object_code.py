@@ -17,6 +17,7 @@ import llvmlite
 import llvmlite.binding as llvm
 
 from livehist.errors import LivehistError
+from livehist.system.access_rules import get_user_cache_directory
 
 _PACKAGE_DIRECTORY = Path(__file__).parent
 _SOURCE_NAMES = ("kernel_source.py", "fills/kernel_source.py", "intrinsics.py", "kernels.py", "object_code.py")
@@ -36,9 +37,9 @@ def create_target_machine() -> Any:
 def _list_cache_paths() -> list[Path]:
     sources = [(_PACKAGE_DIRECTORY / name).read_bytes() for name in _SOURCE_NAMES]
     key = hashlib.sha256(repr((sources, llvmlite.__version__, _get_cpu_options())).encode()).hexdigest()[:32]
-    user_cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "livehist")
     return [
-        directory / f"kernels-{key}.bin" for directory in (_PACKAGE_DIRECTORY / "__pycache__", user_cache_directory)
+        directory / f"kernels-{key}.bin"
+        for directory in (_PACKAGE_DIRECTORY / "__pycache__", get_user_cache_directory())
     ]
 
 

@@ -76,6 +76,7 @@ class ChunkQueue:
         self.queued = BitMap()
         self.runs: list[Run] = []
         self.waits_for_reads = False
+        self.preparing_since: float | None = None  # No run starts while the job's environment is being prepared.
         self._queued_cost = 0.0
 
     @property
@@ -152,10 +153,12 @@ class ChunkQueue:
         self.estimator.add_sample("", 1, events)
 
     def build_backlog(self, now: float) -> Backlog:
+        preparation_seconds = 0.0 if self.preparing_since is None else now - self.preparing_since
+        delay_seconds = max(0.0, preparation_seconds - constants.ENVIRONMENT_GRACE_SECONDS) * len(self.queued)
         return Backlog(
             queued=self.queued.copy(),
             overdue=BitMap().union(*(run.indexes for run in self.runs if run.is_overdue(now))),
-            started_seconds=sum(run.estimate_remaining_seconds() for run in self.runs),
+            started_seconds=delay_seconds + sum(run.estimate_remaining_seconds() for run in self.runs),
         )
 
     def _prepend_chunks(self, packet: Packet, chunks: list[Chunk]) -> None:

@@ -13,6 +13,7 @@ SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multip
 GRACE_SECONDS = 0.5  # plus this.
 STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured.
 SLOW_ROOT_RETRY_SECONDS = 60.0
+ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker's environment may move elsewhere.
 
 # Order. Virtual time and priority are in seconds of all slots of a node.
 MAX_PRIORITY_SECONDS = 8.0

@@ -53,7 +53,14 @@ class PrefetchChunks:
     chunks: list[Chunk]
 
 
-SlotCommand = StartRun | CancelRun | SuspendRun | ResumeRun | TruncateRun | PrefetchChunks
+@dataclass(slots=True)
+class PrepareEnvironment:
+    """Build and start the environment of the queue's job, and then clear `queue.preparing_since`."""
+
+    queue: ChunkQueue
+
+
+SlotCommand = PrepareEnvironment | StartRun | CancelRun | SuspendRun | ResumeRun | TruncateRun | PrefetchChunks
 
 
 class Demand(IntEnum):
@@ -74,9 +81,12 @@ class SlotScheduler:
         self._active_seconds: defaultdict[str, float] = defaultdict(float)  # By job ID, since the last report.
         self._commands: list[SlotCommand] = []
 
-    def add_packet(self, queue: ChunkQueue, assignment: Assignment) -> None:
+    def add_packet(self, queue: ChunkQueue, assignment: Assignment, now: float) -> None:
         if not queue.has_chunks:
             self._order.add_job(queue)
+            if queue.spec.code.requirements and queue.preparing_since is None:
+                queue.preparing_since = now
+                self._commands.append(PrepareEnvironment(queue))
         self._prefetch_chunks(queue, queue.add_packet(assignment))
 
     def remove_queued_chunks(self, queue: ChunkQueue, indexes: BitMap) -> bool:
@@ -139,9 +149,10 @@ class SlotScheduler:
         self.charge_runs(now)
         if has_lease:
             self._order.sort_jobs()
-            for queue in self._order:
+            queues = [queue for queue in self._order if queue.preparing_since is None]
+            for queue in queues:
                 self._start_ready_runs(queue, now)
-            for queue in self._order:  # Waiting for a read is better than idling.
+            for queue in queues:  # Waiting for a read is better than idling.
                 while queue.queued and len(self.active_runs) < self._slot_count:
                     self._start_run(queue, now)
         commands, self._commands = self._commands, []

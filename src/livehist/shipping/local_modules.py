@@ -130,12 +130,13 @@ class ModuleCollector:
         path, directories = self.locations[top_level]
         if top_level not in sys.modules or (path is None and directories):
             self.searched_paths.update(map(Path, sys.path))
+        is_absent = path is None and not directories and top_level not in ("", *sys.builtin_module_names)
         directories = [directory for directory in directories if is_forced or is_local_path(name, directory)]
-        if path is None:
+        if is_absent or not (path is None or is_forced or is_local_path(name, path)):  # Workers may have an absent one.
+            self._installed_names.update([top_level, ".".join([top_level, *parts[:1]])])
+        elif path is None:
             for directory in directories:
                 self._visit_namespace_package(Path(directory), top_level, parts, is_forced=is_forced)
-        elif not (is_forced or is_local_path(name, path)):
-            self._installed_names.update([top_level, ".".join([top_level, *parts[:1]])])
         elif directories:
             self._add_package(Path(path).parent, top_level)
         elif path.endswith(".py"):

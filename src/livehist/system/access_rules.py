@@ -23,8 +23,12 @@ _CREDENTIAL_VARIABLES = (
     "KRB5CCNAME",
     "KRB5_CLIENT_KTNAME",
     "KRB5_KTNAME",
+    "NETRC",
     "OIDC_SOCK",
     "SSH_AUTH_SOCK",
+    "SSL_CLIENT_CERT",
+    "UV_CONFIG_FILE",
+    "UV_CREDENTIALS_DIR",
     "X509_USER_KEY",
     "X509_USER_PROXY",
     "XDG_RUNTIME_DIR",
@@ -37,6 +41,8 @@ _CREDENTIAL_VARIABLES = (
 _DEFAULT_CREDENTIAL_PATHS = (
     "/etc/grid-security/hostkey.pem",
     "/etc/krb5.keytab",
+    "/etc/uv",
+    "/etc/xdg/uv",
     "/run/.heim_org.h5l.kcm-socket",
     "/run/docker.sock",
     "/run/screen",
@@ -103,8 +109,12 @@ def list_home_directories() -> list[str]:
     return sorted(set(map(os.path.realpath, paths)) - _PLACEHOLDER_HOME_DIRECTORIES)
 
 
+def get_user_cache_directory() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "livehist")
+
+
 def list_credential_paths() -> list[str]:
-    """Return where storage clients look for this account's credentials."""
+    """Return where storage clients and uv look for this account's credentials."""
     values = [os.environ.get(name, "").removeprefix("FILE:").removeprefix("DIR:") for name in _CREDENTIAL_VARIABLES]
     defaults = [os.path.expanduser(path.format(user_id=os.geteuid())) for path in _DEFAULT_CREDENTIAL_PATHS]
     # Containers often set XDG_RUNTIME_DIR to /tmp, and disable a credential with /dev/null.

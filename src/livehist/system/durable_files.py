@@ -20,6 +20,13 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def sync_tree(directory: Path) -> None:
+    """Flush `directory` and everything below it to disk."""
+    for path in (*directory.rglob("*"), directory):
+        if not path.is_symlink():
+            sync_path(path)
+
+
 def create_directory(directory: Path, mode: int = 0o700) -> None:
     """Create `directory` and its parents, and flush each new directory entry."""
     if not directory.is_dir():

@@ -16,9 +16,20 @@ from livehist.system.mounts import DEVICES, apply_mount_rules
 
 MOUNT_NAMESPACE, LANDLOCK = "mount namespace", "Landlock"
 MECHANISMS = [MOUNT_NAMESPACE, LANDLOCK]
+NICE_INCREMENT = 10  # Of executors and reader processes, relative to their daemon.
 
 _PR_SET_DUMPABLE, _PR_SET_NO_NEW_PRIVS = 4, 38
 _CAPABILITY_VERSION_3, _CAP_DAC_OVERRIDE = 0x20080522, 1 << 1
+
+
+def lower_priority() -> None:
+    Path("/proc/self/oom_score_adj").write_text("1000")
+    os.nice(NICE_INCREMENT)
+
+
+def deny_tracing() -> None:
+    """Close this process's memory to other processes of its account, until it executes another program."""
+    set_process_option(_PR_SET_DUMPABLE, 0)
 
 
 def _drop_capabilities() -> None:
@@ -42,7 +53,7 @@ def isolate_process(mechanisms: Container[str], rules: Rules) -> None:
     if LANDLOCK in mechanisms:
         apply_landlock_rules(hidden_paths, rules.list_paths(Access.READ_ONLY), writable_paths + DEVICES)
     _drop_capabilities()
-    set_process_option(_PR_SET_DUMPABLE, 0)
+    deny_tracing()
 
 
 def _is_mechanism_available(mechanism: str) -> bool:

@@ -68,7 +68,7 @@ class WorkerMachine:
             if job_id not in self._queues and job_directive.job is not None:
                 self._queues[job_id] = ChunkQueue(job_directive.job)
             if queue := self._queues.get(job_id):
-                self._apply_job_directive(queue, job_directive)
+                self._apply_job_directive(queue, job_directive, now)
             else:
                 self._is_report_due |= bool(job_directive.assignments)
 
@@ -175,7 +175,7 @@ class WorkerMachine:
         self.uplink.set_capacity(self._capacity)
         self._is_report_due = True
 
-    def _apply_job_directive(self, queue: ChunkQueue, job_directive: JobDirective) -> None:
+    def _apply_job_directive(self, queue: ChunkQueue, job_directive: JobDirective, now: float) -> None:
         if job_directive.estimate is not None:
             queue.estimator.set_prior(job_directive.estimate)
             queue.priority = job_directive.priority
@@ -184,6 +184,6 @@ class WorkerMachine:
         if job_directive.recalled:
             self._is_report_due |= self.slots.remove_queued_chunks(queue, job_directive.recalled)
         for assignment in job_directive.assignments:
-            self.slots.add_packet(queue, assignment)
+            self.slots.add_packet(queue, assignment, now)
             self._reported_demand = Demand.NONE
         self.outputs.apply_job_directive(queue.spec.id, job_directive, queue.has_chunks)

@@ -19,8 +19,16 @@ from livehist.model.control_messages import Assignment, Capacity, Directive, Job
 from livehist.model.message import Message
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import warm_up
-from livehist.scheduling.chunk_queue import Run
-from livehist.scheduling.slots import CancelRun, PrefetchChunks, ResumeRun, StartRun, SuspendRun, TruncateRun
+from livehist.scheduling.chunk_queue import ChunkQueue, Run
+from livehist.scheduling.slots import (
+    CancelRun,
+    PrefetchChunks,
+    PrepareEnvironment,
+    ResumeRun,
+    StartRun,
+    SuspendRun,
+    TruncateRun,
+)
 from livehist.tasks import TaskSet, get_time, run_all
 from livehist.transport.interface import Network, Reply, Request
 from livehist.worker.executors.interface import Executors, FetchArtifacts, PacketResult
@@ -130,6 +138,8 @@ class WorkerServer:
                     call_soon(self._executors.resume_run, run.id)
                 case TruncateRun(run):
                     call_soon(self._truncate_run, run)
+                case PrepareEnvironment(queue):
+                    self._tasks.spawn(self._prepare_environment(queue))
                 case PrefetchChunks():
                     self._tasks.spawn(self._prefetch_chunks(command))
                 case _:
@@ -153,6 +163,11 @@ class WorkerServer:
 
     def _truncate_run(self, run: Run) -> None:
         self._machine.finish_truncation(run, self._executors.truncate_run(run.id))
+        self._execute_commands()
+
+    async def _prepare_environment(self, queue: ChunkQueue) -> None:
+        await self._executors.prepare_environment(queue.spec)
+        queue.preparing_since = None
         self._execute_commands()
 
     async def _prefetch_chunks(self, command: PrefetchChunks) -> None:

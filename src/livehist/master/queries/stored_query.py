@@ -96,7 +96,12 @@ class StoredQuery:
 
     @property
     def info(self) -> QueryInfo:
-        info = replace(self.state.info, datasets=self.definition.datasets, stored_byte_count=self.stored_byte_count)
+        info = replace(
+            self.state.info,
+            datasets=self.definition.datasets,
+            requirements=self.definition.code.requirements,
+            stored_byte_count=self.stored_byte_count,
+        )
         if self._retention_seconds is None or not info.status.is_final:
             return info
         return replace(info, expires_at=info.committed_at + self._retention_seconds)

@@ -39,10 +39,19 @@ class CodeStore:
     async def get_directory(self, key: CodeKey) -> CodeDirectory:
         """Raises `InvalidRequestError` if the code is malformed, and any error of the artifact source or the disk."""
         if key not in self._tasks:
-            self._tasks[key] = asyncio.create_task(self._create_directory(key[1]))
+            self._tasks[key] = asyncio.create_task(self._create_directory(key))
             self._tasks[key].add_done_callback(lambda task: self._forget_failure(key, task))
         self._tasks.move_to_end(key)
         return await asyncio.shield(self._tasks[key])
+
+    def locate_parent_directory(self, key: CodeKey) -> Path:
+        """Return the parent of the code directories that have the user and the requirements of `key`."""
+        user, code = key
+        return (
+            self._directory / hashlib.sha256(encode([user, code.requirements])).hexdigest()[:32]
+            if code.requirements
+            else self._directory
+        )
 
     async def evict_directories(self, keys_in_use: Container[CodeKey]) -> None:
         """Delete the least recently used directories that exceed the limits."""
@@ -66,11 +75,11 @@ class CodeStore:
         if task.cancelled() or task.exception():
             self._tasks.pop(key, None)
 
-    async def _create_directory(self, code: Code) -> CodeDirectory:
-        artifacts = await self._fetch_artifacts(code.digests)
-        return await asyncio.to_thread(self._write_directory, code, artifacts)
+    async def _create_directory(self, key: CodeKey) -> CodeDirectory:
+        artifacts = await self._fetch_artifacts(key[1].digests)
+        return await asyncio.to_thread(self._write_directory, self.locate_parent_directory(key), key[1], artifacts)
 
-    def _write_directory(self, code: Code, artifacts: Mapping[str, Buffer]) -> CodeDirectory:
+    def _write_directory(self, parent_directory: Path, code: Code, artifacts: Mapping[str, Buffer]) -> CodeDirectory:
         header = _validate_code(code, artifacts)
         self._directory.mkdir(parents=True, exist_ok=True)
         directory = Path(tempfile.mkdtemp(prefix="", dir=self._directory))
@@ -84,6 +93,9 @@ class CodeStore:
             for parent in {os.path.dirname(path) for path, _ in files}:
                 os.makedirs(parent, exist_ok=True)
             byte_count += sum(path.write_bytes(artifacts[digest]) for path, digest in files)
+            # Moved only when complete, since an environment's template could replace a path in it with a link.
+            parent_directory.mkdir(exist_ok=True)
+            directory = directory.rename(parent_directory / directory.name)
         except OSError as error:
             shutil.rmtree(directory, ignore_errors=True)
             if error.errno in (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR):

@@ -43,6 +43,9 @@ class Executors(Protocol):
         that `servers` maps to the address of a file service. Cancellation frees the slot promptly.
         """
 
+    async def prepare_environment(self, job: Job) -> None:
+        """Return once the environment of `job` is built and started. If that fails, the job's next run reports it."""
+
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
         """Return once the bytes that `chunk` is expected to read are on this node. Never raises."""
 

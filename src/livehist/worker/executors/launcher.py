@@ -7,12 +7,14 @@ from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from livehist.environment.store import EnvironmentStore
 from livehist.errors import LivehistError, UnavailableError
 from livehist.executor.protocol import TemplateSettings
 from livehist.tasks import run_all
 from livehist.worker.executors.code_store import CodeKey, CodeStore
+from livehist.worker.executors.environments import EnvironmentTemplates
 from livehist.worker.executors.processes import ExecutorProcess
-from livehist.worker.executors.templates import Templates
+from livehist.worker.executors.templates import TemplateProcess, Templates
 
 logger = logging.getLogger(__name__)
 
@@ -30,9 +32,15 @@ class ExecutorLauncher:
     """
 
     def __init__(
-        self, settings: TemplateSettings, code_store: CodeStore, slot_count: int, trusted_users: Container[str] | None
+        self,
+        settings: TemplateSettings,
+        code_store: CodeStore,
+        environment_store: EnvironmentStore,
+        slot_count: int,
+        trusted_users: Container[str] | None,
     ) -> None:
         self.templates = Templates(settings)
+        self.environments = EnvironmentTemplates(settings, environment_store)
         self._code_store = code_store
         self._trusted_users = trusted_users
         self._spare_count = min(slot_count, MAX_SPARE_COUNT)
@@ -51,6 +59,7 @@ class ExecutorLauncher:
             executor.close()
         while tasks := [task for task in self._tasks if task.cancel()]:  # A cancelled fork starts a task to reap it.
             await asyncio.gather(*tasks, return_exceptions=True)
+        await self.environments.close()
         await self.templates.close()
         self._code_store.clear()
 
@@ -59,14 +68,18 @@ class ExecutorLauncher:
         self._assigned = [item for item in self._assigned if not item.is_killed or item.measure_memory()]
         return self._assigned
 
+    async def prepare_template(self, key: CodeKey) -> None:
+        """Start what `start_executor` forks from. Only this call repeats a failed build."""
+        self.environments.forget_failure(key[0], key[1].requirements)
+        await self._get_template(key, (await self._code_store.get_directory(key)).libraries)
+
     async def start_executor(self, key: CodeKey, list_keys_in_use: Callable[[], Container[CodeKey]]) -> ExecutorProcess:
-        user = key[0]
-        if self.templates.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
-            raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
+        user, code = key
         directory = await self._code_store.get_directory(key)
         await self._code_store.evict_directories(list_keys_in_use())
-        spare = None if directory.libraries else self._take_spare()
-        executor = spare or await self._fork_executor(directory.libraries, is_spare=False)
+        template = await self._get_template(key, directory.libraries)
+        spare = None if directory.libraries or code.requirements else self._take_spare()
+        executor = spare or await self._fork_executor(template, is_spare=False)
         self._assigned = [*self._assigned, executor]
         await executor.assign_code(directory.path, user)
         return executor
@@ -80,7 +93,7 @@ class ExecutorLauncher:
         if spare := self._take_spare():
             self._assigned = [*self._assigned, spare]
             self.discard_executor(spare)
-        return spare is not None or self.templates.evict_template()
+        return spare is not None or self.templates.evict_template() or self.environments.evict_templates()
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """`close` cancels the task before it stops the templates."""
@@ -88,6 +101,15 @@ class ExecutorLauncher:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+    async def _get_template(self, key: CodeKey, libraries: frozenset[str]) -> TemplateProcess:
+        (user, code), templates = key, self.templates
+        if templates.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
+            raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
+        if code.requirements:
+            directory = self._code_store.locate_parent_directory(key)
+            templates = await self.environments.get_templates(user, code.requirements, directory)
+        return await templates.get_template(libraries)
 
     def _take_spare(self) -> ExecutorProcess | None:
         self._spare_removed.set()
@@ -98,7 +120,7 @@ class ExecutorLauncher:
         return None
 
     async def _add_spare(self) -> None:
-        self._spares.append(await self._fork_executor(frozenset(), is_spare=True))
+        self._spares.append(await self._fork_executor(await self.templates.get_template(), is_spare=True))
 
     async def _replace_spares(self, can_start_spare: Callable[[], bool]) -> None:
         while True:
@@ -114,8 +136,8 @@ class ExecutorLauncher:
                     logger.warning("cannot start a spare executor: %s", error)
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
 
-    async def _fork_executor(self, libraries: frozenset[str], *, is_spare: bool) -> ExecutorProcess:
-        executor = ExecutorProcess(await self.templates.get_template(libraries))
+    async def _fork_executor(self, template: TemplateProcess, *, is_spare: bool) -> ExecutorProcess:
+        executor = ExecutorProcess(template)
         try:
             await executor.start(is_spare)
         except BaseException:

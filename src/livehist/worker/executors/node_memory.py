@@ -21,7 +21,7 @@ def _measure_daemon_bytes() -> int:
 class WorkerMemory:
     """Implements `NodeMemory`. The kernel's figure of available memory covers every process, cache and mapping.
 
-    `limit_bytes` also bounds the sum of the daemon, the template and the executors, for a machine with other work.
+    `limit_bytes` also bounds the sum of the daemon, the templates and the executors, for a machine with other work.
     """
 
     def __init__(
@@ -30,9 +30,11 @@ class WorkerMemory:
         slot_count: int,
         list_executors: Callable[[], list[ExecutorProcess]],
         evict_idle_process: Callable[[], bool],
+        count_environment_bytes: Callable[[], int],
     ) -> None:
         self.evict_idle_process = evict_idle_process
         self._list_executors = list_executors
+        self._count_environment_bytes = count_environment_bytes
         self._system = SystemMemory()
         self._limit_bytes = limit_bytes
         self._total_bytes = min(self._system.total_bytes, limit_bytes or self._system.total_bytes)
@@ -47,6 +49,7 @@ class WorkerMemory:
         if self._limit_bytes is not None:
             used_bytes = sum(item.memory_bytes + _COPIED_PAGE_BYTES for item in executors if not item.is_killed)
             used_bytes += max((item.template_bytes for item in executors), default=0) + _measure_daemon_bytes()
+            used_bytes += self._count_environment_bytes()
             available_bytes = min(available_bytes, self._limit_bytes - used_bytes)
         return available_bytes - self._reserve_bytes
 

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
+from livehist.environment.store import EnvironmentStore
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.column_cache import ColumnCache
 from livehist.executor import failures
@@ -87,6 +88,7 @@ class ExecutorPool:
         column_cache: ColumnCache | None = None,
         derived_storage: DerivedStorage | None = None,
         root_directory: RootDirectory | None = None,
+        environment_store: EnvironmentStore | None = None,
     ) -> None:
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
@@ -95,12 +97,19 @@ class ExecutorPool:
         self._friend_reader = FriendReader(self._reads, self._roots, root_directory)
         self._derived_storage = derived_storage
         code_root = Path(scratch_directory).resolve() / "code"
+        environment_store = environment_store or EnvironmentStore(code_root.with_name("environments"))
         root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
-        self._memory = WorkerMemory(node_memory_limit_bytes, slot_count, self._list_executors, self._evict_idle_process)
+        self._memory = WorkerMemory(
+            node_memory_limit_bytes,
+            slot_count,
+            self._list_executors,
+            self._evict_idle_process,
+            self._count_environment_bytes,
+        )
         self._budget = MemoryBudget(self._memory, min(memory_limit_bytes, self._memory.max_executor_bytes), slot_count)
         self._settings = TemplateSettings(
             node_name,
-            hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root)],
+            hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root), str(environment_store.directory)],
             readable_paths=[path for path in (*root_paths, *readable_paths) if path is not None and not is_url(path)],
             memory_limit_bytes=self._budget.executor_limit_bytes,
             scratch_limit_bytes=scratch_limit_bytes or _compute_scratch_limit(code_root.parent, slot_count),
@@ -108,7 +117,7 @@ class ExecutorPool:
             account_owner=account_owner,
         )
         self._launcher = ExecutorLauncher(
-            self._settings, CodeStore(code_root, fetch_artifacts), slot_count, trusted_users
+            self._settings, CodeStore(code_root, fetch_artifacts), environment_store, slot_count, trusted_users
         )
         self._idle = IdleExecutors(
             self._launcher, idle_executors_per_slot * slot_count, lambda: (run.job for run in self._runs)
@@ -171,6 +180,10 @@ class ExecutorPool:
 
     def measure_cpu_seconds(self, run_id: int) -> float:
         return run.measure_cpu_seconds() if (run := self._find_run(run_id)) else 0.0
+
+    async def prepare_environment(self, job: Job) -> None:
+        with suppress(LivehistError, OSError):
+            await self._launcher.prepare_template((job.user, job.code))
 
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
         await self._reads.prefetch_chunk(job, chunk, servers)
@@ -306,6 +319,9 @@ class ExecutorPool:
 
     def _list_executors(self) -> list[ExecutorProcess]:
         return self._launcher.list_executors()
+
+    def _count_environment_bytes(self) -> int:
+        return self._launcher.environments.count_bytes()
 
     def _evict_idle_process(self) -> bool:
         return self._idle.evict_executor() or self._launcher.evict_process()

@@ -22,43 +22,12 @@ from livehist.system.channel import AsyncChannel
 from livehist.system.disk_usage import measure_disk_usage
 from livehist.system.linux import create_memory_file, measure_process_time
 from livehist.system.memory import measure_private_bytes, measure_process_memory
+from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
 
-MAX_PRINTED_BYTES = 16 << 10
 _FILE_REQUEST_TYPES: Any = protocol.FileRequest
 
 ReadHandler = Callable[[protocol.FileRequest], Awaitable[list[Buffer]]]
-
-
-class _OutputCapture:
-    """The first `MAX_PRINTED_BYTES` that an executor has written to its standard streams since `take_text`."""
-
-    def __init__(self) -> None:
-        self._descriptor, self.write_descriptor = os.pipe()
-        os.set_blocking(self._descriptor, False)
-        self._data = bytearray()
-        self._byte_count = 0
-        self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(self._descriptor, self._read_pipe)
-
-    def take_text(self) -> str:
-        self._read_pipe()
-        text = self._data.decode(errors="replace")
-        if omitted_count := self._byte_count - len(self._data):
-            text += f"\n[{omitted_count} more bytes of output were dropped]\n"
-        self._data, self._byte_count = bytearray(), 0
-        return text
-
-    def close(self) -> None:
-        self._loop.remove_reader(self._descriptor)
-        os.close(self._descriptor)
-
-    def _read_pipe(self) -> None:
-        with suppress(BlockingIOError):
-            if not (data := os.read(self._descriptor, 1 << 16)):
-                self._loop.remove_reader(self._descriptor)
-            self._data += data[: MAX_PRINTED_BYTES - len(self._data)]
-            self._byte_count += len(data)
 
 
 class ExecutorProcess:
@@ -68,7 +37,7 @@ class ExecutorProcess:
         self.is_trimmed = False
         self.scratch_directory: Path | None = None
         self.channel = AsyncChannel()
-        self.output = _OutputCapture()
+        self.output = OutputCapture()
         self.read_handler: ReadHandler | None = None
         self.last_used_at = time.monotonic()
         self.packet_count = 0
@@ -97,7 +66,7 @@ class ExecutorProcess:
         peers = [channel.peer_socket.detach() for channel in (self.channel, self._read_channel)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
-            self._pid = (await self._template.call(protocol.ForkExecutor(is_spare), descriptors)).pid
+            self._pid = await self._template.fork_process(protocol.ForkExecutor(is_spare), descriptors)
         finally:
             for descriptor in descriptors:
                 os.close(descriptor)

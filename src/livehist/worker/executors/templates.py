@@ -9,16 +9,39 @@ import subprocess
 import sys
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
 
+import psutil
+from msgspec.structs import replace
+
+from livehist.errors import ProtocolError, RequirementsError, UnavailableError
 from livehist.executor import protocol
-from livehist.executor.environment import build_template_environment
+from livehist.executor.environment import SCRATCH_VARIABLES, build_template_environment
 from livehist.system.channel import AsyncChannel
+from livehist.system.confined_command import confine_command
+from livehist.system.memory import measure_process_memory
+from livehist.worker.executors.output_capture import OutputCapture
 
 logger = logging.getLogger(__name__)
 
 # Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
 ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 MAX_LIBRARY_TEMPLATE_COUNT = 4  # Unless more are in use.
+ENVIRONMENT_START_TIMEOUT_SECONDS = 600.0  # With another version of numba, the template compiles livehist's kernels.
+
+
+class UserEnvironment(NamedTuple):
+    """`writable_directory` contains the code directories of the queries of `user` that run in this environment."""
+
+    user: str
+    prefix: Path
+    writable_directory: Path
+
+    @property
+    def cache_directory(self) -> str:
+        return str(self.writable_directory / "cache")
 
 
 class TemplateProcess:
@@ -26,6 +49,7 @@ class TemplateProcess:
 
     def __init__(self) -> None:
         self.channel = AsyncChannel()
+        self.pid = 0
         self.executor_count = 0
         self._lock = asyncio.Lock()
 
@@ -42,19 +66,35 @@ class TemplateProcess:
             await self.channel.send(request)
             return (await self.channel.receive(protocol.ChildState))[0]
 
+    async def fork_process(self, request: object, descriptors: Sequence[int]) -> int:
+        """Return the ID of the new process. It is verified, since an environment's template is untrusted."""
+        pid = (await self.call(request, descriptors)).pid
+        with suppress(psutil.Error, ValueError):
+            if psutil.Process(pid).ppid() == self.pid:
+                return pid
+        raise ProtocolError(f"process {pid} is not a child of the template")
+
 
 class Templates:
     """The base template, and a fork of it for each set of slowly importing libraries that analyses have used.
 
     Those imports then neither repeat for each query, nor delay or affect the queries that do not need them.
+    With `environment`, the base template runs in that environment, confined like an executor.
     """
 
-    def __init__(self, settings: protocol.TemplateSettings) -> None:
+    def __init__(self, settings: protocol.TemplateSettings, environment: UserEnvironment | None = None) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known once a template has started.
         self._settings = settings
+        self.byte_count = 0  # Of the base template.
+        self._environment = environment
         self._base: tuple[subprocess.Popen[bytes], TemplateProcess] | None = None
         self._template_by_libraries: dict[frozenset[str], TemplateProcess] = {}  # Least recently used first.
         self._locks: defaultdict[frozenset[str], asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    @property
+    def is_in_use(self) -> bool:
+        templates = [*self._template_by_libraries.values(), *(self._base[1:] if self._base else ())]
+        return any(item.executor_count for item in templates) or any(lock.locked() for lock in self._locks.values())
 
     async def get_template(self, libraries: frozenset[str] = frozenset()) -> TemplateProcess:
         """Return a template that has imported exactly `libraries`, which are keys of `MODULES_BY_LIBRARY`."""
@@ -85,7 +125,7 @@ class Templates:
             self._template_by_libraries.popitem()[1].channel.close()
         if self._base is not None:
             (process, template), self._base = self._base, None
-            process.terminate()
+            process.send_signal(signal.SIGTERM if self._environment is None else signal.SIGKILL)
             process.send_signal(signal.SIGCONT)
             template.channel.close()
             while process.poll() is None:  # Not in a thread: `run_local` calls this at exit, when none can be started.
@@ -97,27 +137,72 @@ class Templates:
                 return self._base[1]
             logger.warning("the executor template has exited; starting another")
             await self.close()
+        if self._environment is not None:
+            return await self._start_confined_template(self._environment)
+        return await self._start_template([sys.executable], self._settings, {})
+
+    async def _start_confined_template(self, environment: UserEnvironment) -> TemplateProcess:
+        settings, directory = self._settings, str(environment.writable_directory)
+        os.makedirs(cache_directory := environment.cache_directory, exist_ok=True)
+        interpreter = confine_command(
+            [str(environment.prefix / "bin/python")],
+            hidden_paths=settings.list_hidden_paths(environment.user),
+            readable_paths=[*settings.readable_paths, str(environment.prefix)],
+            writable_paths=[directory, *filter(None, [settings.execution_log])],
+        )
+        # The executors inherit these rules, and add only those that separate them from each other.
+        settings = replace(
+            settings,
+            hidden_paths=[directory],
+            readable_paths=[cache_directory],
+            account_owner=environment.user,
+            is_confined=True,
+        )
+        variables = dict.fromkeys(SCRATCH_VARIABLES, cache_directory) | {"PYTHONPATH": ""}
+        output = OutputCapture()
+        try:
+            async with asyncio.timeout(ENVIRONMENT_START_TIMEOUT_SECONDS):
+                return await self._start_template(interpreter, settings, variables, output.write_descriptor)
+        except (OSError, ProtocolError) as error:
+            text = output.take_text()
+            await self.close()
+            if "Traceback" in text:
+                raise RequirementsError(f"livehist's executor fails with these requirements:\n{text}") from None
+            raise UnavailableError(f"the environment's template did not start: {error!r}\n{text}") from None
+        finally:
+            output.close()
+            os.close(output.write_descriptor)
+
+    async def _start_template(
+        self,
+        interpreter: list[str],
+        settings: protocol.TemplateSettings,
+        variables: dict[str, str],
+        error_descriptor: int | None = None,
+    ) -> TemplateProcess:
         template = TemplateProcess()
         tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
         with template.channel.peer_socket as peer:
             process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "livehist.executor", str(peer.fileno()), str(os.getpid())],
-                env=build_template_environment() | {"GLIBC_TUNABLES": tunables},
+                [*interpreter, "-P", "-m", "livehist.executor", str(peer.fileno()), str(os.getpid())],
+                env=build_template_environment() | {"GLIBC_TUNABLES": tunables} | variables,
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
+                stderr=error_descriptor,
                 pass_fds=[peer.fileno()],
                 process_group=0,  # Ctrl-C in the daemon's terminal does not reach it.
             )
-        self._base = process, template
-        await template.channel.send(self._settings)
+        self._base, template.pid = (process, template), process.pid
+        await template.channel.send(settings)
         self.isolation = (await template.channel.receive(protocol.TemplateReady))[0].isolation
+        self.byte_count = sum(measure_process_memory(process.pid) or ())
         return template
 
     async def _fork_template(self, libraries: frozenset[str]) -> TemplateProcess:
         base, template = await self.get_template(), TemplateProcess()
         try:
             with template.channel.peer_socket as peer:
-                await base.call(protocol.ForkTemplate(libraries), [peer.fileno()])
+                template.pid = await base.fork_process(protocol.ForkTemplate(libraries), [peer.fileno()])
             await template.channel.receive(protocol.TemplateReady)
         except BaseException:
             template.channel.close()

@@ -1,0 +1,89 @@
+"""The templates of queries with requirements. See journal/environments.md."""
+
+import asyncio
+import shutil
+from collections import defaultdict
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import NamedTuple
+
+from livehist.environment.store import EnvironmentStore
+from livehist.executor.protocol import TemplateSettings
+from livehist.model.queries import Lock
+from livehist.worker.executors.templates import Templates, UserEnvironment
+
+MAX_STARTED_COUNT = 8  # Unless more are in use. Each holds about 200 MB.
+MAX_STARTS_PER_USER = 2
+FAILURE_SECONDS = 60.0
+
+
+class _Started(NamedTuple):
+    templates: Templates
+    resources: AsyncExitStack
+
+
+class EnvironmentTemplates:
+    """Users share the files of an environment, but not its templates, which run its packages' code."""
+
+    def __init__(self, settings: TemplateSettings, store: EnvironmentStore) -> None:
+        self._settings = settings
+        self._store = store
+        self._starts: dict[tuple[str, Lock], asyncio.Task[_Started]] = {}  # Least recently used first.
+        self._evictions: set[asyncio.Task[None]] = set()
+        self._permits_by_user: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_STARTS_PER_USER)
+        )
+
+    async def get_templates(self, user: str, lock: Lock, writable_directory: Path) -> Templates:
+        """Build and start the environment if necessary. A failure is raised again until `forget_failure`."""
+        call_later = asyncio.get_running_loop().call_later
+        while True:
+            if (start := self._starts.pop((user, lock), None)) is None:
+                start = asyncio.create_task(self._start_environment(user, lock, writable_directory))
+                start.add_done_callback(lambda _: call_later(FAILURE_SECONDS, self.forget_failure, user, lock))
+            self._starts[user, lock] = start
+            started = await asyncio.shield(start)
+            if self._starts.get((user, lock)) is start:  # Otherwise it was evicted before this task resumed.
+                return started.templates
+
+    def count_bytes(self) -> int:
+        return sum(started.templates.byte_count for started in self._list_started().values())
+
+    def forget_failure(self, user: str, lock: Lock) -> None:
+        if (start := self._starts.get((user, lock))) and start.done() and (user, lock) not in self._list_started():
+            del self._starts[user, lock]
+
+    def evict_templates(self) -> bool:
+        """Stop the least recently used environment that is not in use, or return False if there is none."""
+        for key, started in self._list_started().items():
+            if not started.templates.is_in_use:
+                del self._starts[key]
+                self._evictions.add(eviction := asyncio.create_task(started.resources.aclose()))
+                eviction.add_done_callback(self._evictions.discard)
+                return True
+        return False
+
+    async def close(self) -> None:
+        for start in self._starts.values():
+            start.cancel()
+        await asyncio.gather(*self._starts.values(), *self._evictions, return_exceptions=True)
+        for started in self._list_started().values():
+            await started.resources.aclose()
+
+    def _list_started(self) -> dict[tuple[str, Lock], _Started]:
+        finished = {key: start for key, start in self._starts.items() if start.done() and not start.cancelled()}
+        return {key: start.result() for key, start in finished.items() if not start.exception()}
+
+    async def _start_environment(self, user: str, lock: Lock, writable_directory: Path) -> _Started:
+        async with self._permits_by_user[user], AsyncExitStack() as resources:
+            prefix = await resources.enter_async_context(self._store.open_environment(lock))
+            while not await self._is_within_limits() and self.evict_templates():
+                await asyncio.wait(self._evictions)
+            templates = Templates(self._settings, environment := UserEnvironment(user, prefix, writable_directory))
+            resources.callback(shutil.rmtree, environment.cache_directory, ignore_errors=True)
+            resources.push_async_callback(templates.close)
+            await templates.get_template()
+            return _Started(templates, resources.pop_all())
+
+    async def _is_within_limits(self) -> bool:
+        return await self._store.evict_environments() and len(self._list_started()) < MAX_STARTED_COUNT
