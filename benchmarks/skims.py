@@ -20,7 +20,7 @@ from benchmarks.timing import format_times, run_query, wait_until
 from livehist.testing.nanoaod import write_nanoaod
 
 EVENTS_PER_FILE = 100_000
-DISTINCT_FILE_COUNT = 4
+DISTINCT_FILE_COUNT = 16  # ROOT stores repeated pages only once, so compare with no more files than this.
 MIN_MET = 20
 ZSTD_LEVEL = 2  # ROOT passes twice its own level to zstd.
 SELECTED_PREFIXES = ("event", "MET_", "nJet", "Jet_", "nMuon", "Muon_", "nElectron", "Electron_")
@@ -51,7 +51,7 @@ def summarize_events(events):
 
 
 def link_inputs(directory, data_directory, file_count):
-    """Return `file_count` paths, which repeat a few files, and the summary that their skim must have."""
+    """Return `file_count` paths, which may repeat files, and the summary that their skim must have."""
     if not list(data_directory.glob("*.root")):
         for index in range(DISTINCT_FILE_COUNT):
             path = data_directory / f"{index}.root"
@@ -99,7 +99,7 @@ def main(
     root_python: Path | None = None,
     output_format: str = "rntuple",
     all_columns: bool = False,
-    file_count: int = 32,
+    file_count: int = DISTINCT_FILE_COUNT,
     core_count: int = 4,
     repeat_count: int = 3,
 ):

@@ -235,10 +235,12 @@ def test_existing_friend_files_are_attached_at_registration(client):
         client.register_dataset("misaligned", "main/*.root", friends={"extra": "extra/weights_8.root"})
 
 
-def test_entry_list_reads_only_the_baskets_of_its_events(client):
+def test_entry_list_reads_only_the_baskets_of_its_events(client, tmp_path):
     ids = [3, 7, 101, 1999, 6000, 7950]
     full_view = run_query(client, lambda events: {"selected": livehist.EntryList(np.isin(events.id.to_numpy(), ids))})
     selected = full_view.outputs["selected"]
+    livehist.export_view(full_view, tmp_path / "result.json")
+    assert '["main", "main/3.root", 1950, 1951]' in (tmp_path / "result.json").read_text()
     view = run_query(client, list_columns, entries=selected, speculation=False)
     assert view.outputs["id"] == list_covered_ids(view.coverage) == list_covered_ids(selected) == ids
     assert view.event_count == view.total_event_count == len(selected) == len(ids)
@@ -308,3 +310,64 @@ def test_invalid_outputs_are_refused_by_name(sites, tmp_path, analysis, message)
     with pytest.raises(livehist.QueryFailedError, match=message):
         livehist.run_local(analysis, sites["fnal"] / "main/0.root", derived_directory=tmp_path)
     assert not list(tmp_path.iterdir())
+
+
+def test_stored_friend_in_another_file_is_read_once_attached(tmp_path):
+    path = Path(__file__).parents[1] / "root_files/external_friend.root"
+    factors = np.arange(uproot.open(path)["Events"].num_entries) / 2
+    write_tree(tmp_path / "factors.root", {"sf": factors})
+    friends = {"Factors": tmp_path / "factors.root"}
+    assert livehist.run_local(lambda events: events.sf.tolist(), path, friends=friends).outputs == factors.tolist()
+    with pytest.raises(livehist.QueryFailedError, match=r"in several friends; select one, as in events\['Other.sf'\]"):
+        livehist.run_local(lambda events: events.sf, path, friends=friends | {"Other": friends["Factors"]})
+
+
+def test_compiled_and_coffea_analyses_read_friends_and_selected_entries(sites, tmp_path):
+    from coffea.nanoevents import BaseSchema
+
+    @livehist.jit
+    def sum_scores(events):
+        total = 0.0
+        for event in events:
+            for score in event.Jet_score:
+                total += score + event.id
+        return total
+
+    def process(events):
+        return {"skim": livehist.Snapshot(events, "nano"), "sum": ak.sum(events.Jet_score + events.id)}
+
+    path = sites["fnal"] / "main/0.root"
+    run = functools.partial(livehist.run_local, paths=path, derived_directory=tmp_path)
+    run(add_score)
+    options = {"friends": "bdt", "entries": [("local", str(path), 1, 3), ("local", str(path), 1001, 1002)]}
+    assert run(lambda events: sum_scores(events), **options).outputs == 3 + 2 * 5 + 2003
+    analysis = livehist.coffea.ProcessorAnalysis(process, BaseSchema)
+    assert run(analysis, **options).outputs == {"skim": {"nano": 3}, "sum": 2016}
+
+
+def test_nested_records_are_stored_in_every_format_and_root_reads_them(sites, tmp_path):
+    encodings = [("ttree", "lzma"), ("ttree", "zstd"), ("rntuple", "zstd"), ("rntuple", "lz4"), ("parquet", "zlib")]
+
+    def skim_records(events):
+        jets = ak.zip({"pt": events.Jet_pt, "tagged": events.Jet_pt > 5})
+        records = {"id": events.id, "Jet": jets, "Jet_high": events.Jet_pt[events.Jet_pt > 1990]}
+        return {item: livehist.Snapshot(records, "-".join(item), item[0], compression=item[1]) for item in encodings}
+
+    view = livehist.run_local(skim_records, sites["fnal"] / "main/0.root", derived_directory=tmp_path, chunk_size=800)
+    livehist.export_view(view, tmp_path / "result.json")
+    expected = build_lists(np.arange(FILE_EVENT_COUNT))
+    for item in encodings:
+        rows = read_rows(list((tmp_path / "-".join(item)).glob("part.*")))
+        assert (rows.Jet_pt if item[0] == "ttree" else rows.Jet.pt).tolist() == expected.tolist()
+    if (hadd_path := shutil.which("hadd")) is None:
+        pytest.skip("ROOT's hadd is not on PATH")
+    program = (
+        "import sys, ROOT\n"
+        "for path in sys.argv[1:]:\n"
+        "    frame = ROOT.RDataFrame('Events', path)\n"
+        "    names = ['id', 'Jet_high', 'Jet_pt' if 'ttree-' in path else 'Jet.pt']\n"
+        "    print(*(round(frame.Stats(name).GetMean() * frame.Stats(name).GetN()) for name in names))"
+    )
+    output = subprocess.check_output([Path(hadd_path).with_name("python"), "-c", program, *tmp_path.glob("*/*.root")])
+    values = ak.flatten(expected).to_numpy().astype(int)
+    assert list(map(int, output.split())) == [1999000, values[values > 1990].sum(), values.sum()] * 4

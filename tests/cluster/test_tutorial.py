@@ -1,4 +1,4 @@
-"""The code blocks of docs/tutorial.md, as written, in an empty directory."""
+"""The code blocks of the tutorials, as written, in an empty directory."""
 
 import os
 import re
@@ -6,16 +6,18 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 import uproot
 
-TUTORIAL = (Path(__file__).parents[2] / "docs/tutorial.md").read_text()
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 
-def list_code_blocks(language):
-    return re.findall(rf"^```{language}\n(.*?)^```", TUTORIAL, re.MULTILINE | re.DOTALL)
+def list_code_blocks(language, page="tutorial.md"):
+    return re.findall(rf"^```{language}\n(.*?)^```", (DOCS_DIRECTORY / page).read_text(), re.MULTILINE | re.DOTALL)
 
 
-def test_tutorial_runs_as_written(tmp_path):
+@pytest.fixture
+def run_command(tmp_path):
     environment = {name: value for name, value in os.environ.items() if not name.startswith(("LIVEHIST_", "XDG_"))}
     environment |= {"HOME": str(tmp_path), "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
 
@@ -24,6 +26,10 @@ def test_tutorial_runs_as_written(tmp_path):
             arguments, cwd=tmp_path, env=environment, stdin=subprocess.DEVNULL, text=True, timeout=280
         )
 
+    return run_command
+
+
+def test_tutorial_runs_as_written(tmp_path, run_command):
     analysis, *session = list_code_blocks("python")
     (tmp_path / "analysis.py").write_text(analysis)
     (tmp_path / "session.py").write_text("\n".join(session))
@@ -36,3 +42,17 @@ def test_tutorial_runs_as_written(tmp_path):
     output = run_command(sys.executable, "session.py")
     assert "complete 320000 of 320000" in output
     assert "{'dy': (160000, 320000)}" in output
+
+
+def test_skim_tutorial_runs_as_written(tmp_path, run_command):
+    expected = 'print("scored", len(pairs), "of which", (model.predict(training_data) >= 0.5).sum(), "pass")'
+    (tmp_path / "session.py").write_text("\n".join([*list_code_blocks("python", "skim-tutorial.md"), expected]))
+    try:
+        run_command("sh", "-ec", "\n".join(list_code_blocks("sh", "skim-tutorial.md")))
+        kept_line, scored_line, events_line, expected_line = run_command(sys.executable, "session.py").splitlines()
+    finally:
+        run_command("livehist", "cluster", "down")
+    counts = [uproot.open(path)["Events"]["nMuon"].array(library="np") for path in tmp_path.glob("data/*/dy/*.root")]
+    assert kept_line == f"kept {sum((item == 2).sum() for item in counts)} of 320000"
+    assert scored_line == expected_line
+    assert events_line.count("'mass'") == 3

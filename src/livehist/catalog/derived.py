@@ -14,7 +14,7 @@ from livehist.tasks import run_all, run_gil_bound
 SMALL_PART_BYTES = 2 << 20
 MAX_COMBINED_BYTES = 32 << 20
 MAX_COMBINED_ROW_COUNT = 1_000_000
-MAX_COMBINED_PART_COUNT = 200
+MAX_COMBINED_PART_COUNT = 64  # One executor reads them in turn, while the query waits.
 
 # Returns None if the parts have to stay as they are.
 Combine = Callable[[Target, list[DerivedPart]], Coroutine[None, None, FileRecord | None]]
@@ -46,7 +46,7 @@ def _can_extend(group: list[DerivedPart], part: DerivedPart, is_friend: bool) ->
     last, files = group[-1], [item.file for item in (*group, part)]
     return (
         part.encoding is not None
-        and (part.encoding, part.schema_key) == (last.encoding, last.schema_key)
+        and (part.encoding, part.type_key) == (last.encoding, last.type_key)
         and (not is_friend or (part.source_key, part.start) == (last.source_key, last.start + last.file.entry_count))
         and max(last.file.size, part.file.size) < SMALL_PART_BYTES
         and len(files) <= MAX_COMBINED_PART_COUNT

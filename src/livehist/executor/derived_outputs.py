@@ -11,6 +11,7 @@ from typing import Any
 import awkward as ak
 from pyroaring import BitMap
 
+from livehist.events.sources import ReadCachedRuns
 from livehist.errors import OutputError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.columns import ChunkColumns
@@ -31,6 +32,25 @@ from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.mapping import prefix_error
 
 _VISITED_CLASSES = (Rows, EntryList, dict)
+
+
+class _MemorySource:
+    """Implements `Source`."""
+
+    read_cached_runs: ReadCachedRuns | None = None
+
+    def __init__(self, content: Buffer, index: Buffer | None = None) -> None:
+        self._content = memoryview(content)
+        self._index = index
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        return [self._content[offset : offset + size] for offset, size in ranges]
+
+    def read_index(self) -> Buffer | None:
+        return self._index
+
+    def close(self) -> None:
+        """It has no handle."""
 
 
 class DerivedOutputs:
@@ -77,7 +97,9 @@ class DerivedOutputs:
         """Write the rows of all friends of the chunk's file to one file."""
         reader, parts = EventReader(), []
         for index, part in enumerate(self._chunk.file.friends):
-            columns = reader.open_chunk(open_part(index), part.file, 0, part.file.entry_count)
+            origin = open_part(index)  # It may be at another site, so it is read whole, not column by column.
+            source = _MemorySource(origin.read_ranges([(0, part.file.size)])[0], origin.read_index())
+            columns = reader.open_chunk(source, part.file, 0, part.file.entry_count)
             parts.append({name: columns.read_layout(name) for name in columns.branch_names})
         self._store_columns(
             target, encoding, {name: ak.to_packed(ak.concatenate([part[name] for part in parts])) for name in parts[0]}
@@ -115,10 +137,7 @@ class DerivedOutputs:
     def _store_columns(self, target: Target, encoding: Encoding, columns: Columns) -> None:
         """The executor builds the index, because no process outside its sandbox may parse its file."""
         content = encode_columns(columns, encoding)
-
-        def read_ranges(ranges: Sequence[ByteRange]) -> list[Buffer]:
-            return [content[offset : offset + size] for offset, size in ranges]
-
+        read_ranges = _MemorySource(content).read_ranges
         index = build_index(SourceFile(read_ranges, len(content), target.name), encoding.tree, b"")
         label = "part.parquet" if encoding.format == "parquet" else "part.root"
         self._send_file(

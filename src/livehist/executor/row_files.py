@@ -2,10 +2,13 @@
 
 import io
 from collections.abc import Iterator
+from typing import Any
 
 import awkward as ak
 import numpy as np
 import uproot
+import xxhash
+from cachetools import LRUCache, cached
 
 from livehist.errors import OutputError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
@@ -15,12 +18,20 @@ CLUSTER_ROW_COUNT = DEFAULT_CHUNK_SIZE
 
 Columns = dict[str, ak.Array]
 
+_CACHED_PAGE_COUNT = 8
 _PARQUET_CODECS = {"zstd": "zstd", "lz4": "lz4", "zlib": "gzip", "none": None}
 
 
 class _MemoryFile(io.BytesIO):
     def close(self) -> None:
         """uproot closes its file, which would discard the content."""
+
+
+def _create_codec(encoding: Encoding) -> Any:
+    """An RNTuple repeats a collection's offsets for each of its branches. This codec compresses them only once."""
+    codec = getattr(uproot, encoding.compression.upper())(encoding.compression_level)
+    codec.compress = cached(LRUCache(_CACHED_PAGE_COUNT), key=xxhash.xxh3_128_digest)(codec.compress)
+    return codec
 
 
 def _flatten_records(columns: Columns) -> Iterator[tuple[str, ak.Array]]:
@@ -65,15 +76,14 @@ def _write_ttree(directory: uproot.WritableDirectory, tree_name: str, columns: C
 
 
 def _write_rntuple(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
-    first_cluster, *other_clusters = _split_clusters(columns)
+    first_cluster, *other_clusters = map(ak.Array, _split_clusters(columns))  # uproot would sort the keys of a dict.
     ntuple = directory.mkrntuple(tree_name, first_cluster)
     for cluster in other_clusters:
         ntuple.extend(cluster)
 
 
 def _write_root(file: _MemoryFile, columns: Columns, encoding: Encoding) -> None:
-    is_compressed = encoding.compression != "none"
-    codec = getattr(uproot, encoding.compression.upper())(encoding.compression_level) if is_compressed else None
+    codec = None if encoding.compression == "none" else _create_codec(encoding)
     with uproot.recreate(file, compression=codec) as directory:
         (_write_ttree if encoding.format == "ttree" else _write_rntuple)(directory, encoding.tree, columns)
 

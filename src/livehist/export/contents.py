@@ -12,6 +12,7 @@ import hist
 import numpy as np
 from hist.chunked import ChunkedHist
 
+from livehist.model.derived_values import SelectedEntries
 from livehist.errors import OutputError
 from livehist.model.queries import Status
 from livehist.model.view import View
@@ -71,6 +72,8 @@ def _unwrap_value(value: Any) -> Any:
             return attributes
         if attributes and not is_histogram(value):
             return {"contents": contents, "attributes": attributes}
+    if isinstance(value, SelectedEntries):
+        return list(value)
     is_wrapper = isinstance(value, Column | Extremum | TopK) or type(value).__name__ in _WRAPPER_CLASS_NAMES
     return value.value if is_wrapper else value
 

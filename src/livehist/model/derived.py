@@ -40,7 +40,7 @@ class Target(Struct, frozen=True, array_like=True, order=True):
 class DerivedPart(Struct, frozen=True, array_like=True):
     """A file that is durable in each of its replicas. It was computed from entry `start` on of the chunk with `rank`.
 
-    `source_key` is the content key of the chunk's file. Parts with equal `encoding` and `schema_key` can be combined;
+    `source_key` is the content key of the chunk's file. Parts with equal `encoding` and `type_key` can be combined;
     a file of the output directory has neither.
     """
 
@@ -49,7 +49,7 @@ class DerivedPart(Struct, frozen=True, array_like=True):
     start: int
     source_key: bytes
     encoding: Encoding | None = None
-    schema_key: bytes = b""
+    type_key: bytes = b""
 
 
 # A target whose chunks have selected no rows has no parts.

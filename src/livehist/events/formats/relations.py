@@ -42,7 +42,9 @@ def list_friends(main_tree: Any) -> list[Friend]:
             name, file_name, tree_name = (str(element.member(key)) for key in ("fName", "fTitle", "fTreeName"))
             if file_name and file_name != _read_original_name(main_tree.file):
                 origin = f"the friend {name!r} in {strip_credentials(file_name)}"
-                yield Friend(name, None, f"may come from {origin}, but a friend in another file cannot be read")
+                yield Friend(
+                    name, None, f"may come from {origin}, which must be attached at registration with friends="
+                )
                 continue
             paths = [tree_name, posixpath.join(posixpath.dirname(tree.object_path), tree_name)]
             friend = next((directory[path] for path in paths if path in directory), None)

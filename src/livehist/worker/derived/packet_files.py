@@ -6,6 +6,9 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+import xxhash
+from livehist.events.index import FileIndex
+from livehist.model.codec import encode
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.events.index import IndexBuilder
 from livehist.executor.protocol import AppendBlock, RunPacket, SealFile, WriteRequest
@@ -26,6 +29,11 @@ class DerivedStorage(NamedTuple):
 
     store: DerivedStore
     replicate_file: Callable[[FileRecord], Awaitable[FileRecord]] | None = None
+
+
+def _compute_type_key(index: FileIndex) -> bytes:
+    """Unlike `schema_key`, it does not depend on how the columns are stored, which differs for empty ones."""
+    return xxhash.xxh3_128_digest(encode([(branch.name, branch.form) for branch in index.get_schema().branches]))
 
 
 class PacketFiles:
@@ -84,13 +92,14 @@ class PacketFiles:
         async def seal_file() -> None:
             try:
                 file = await upload.seal_file(name, index)
+                type_key = _compute_type_key(index)
                 if storage.replicate_file is not None:
                     file = await storage.replicate_file(file)
             except Exception as error:  # After any failure, the partial must not be delivered without this file.
                 self._error = error
             else:
                 source_key = chunk.file.content_key
-                parts.append(DerivedPart(file, chunk.rank, chunk.start, source_key, request.encoding, index.schema_key))
+                parts.append(DerivedPart(file, chunk.rank, chunk.start, source_key, request.encoding, type_key))
 
         self._tasks.append(asyncio.create_task(seal_file()))
 
