@@ -15,6 +15,7 @@ import uproot
 
 import livehist
 from livehist.errors import InvalidRequestError, ReadError
+from livehist.export.contents import format_json
 
 FILE_EVENT_COUNT, BASKET_EVENT_COUNT, EVENT_COUNT = 2000, 100, 8000
 SKIM_IDS = list(range(0, EVENT_COUNT, 3))
@@ -235,12 +236,11 @@ def test_existing_friend_files_are_attached_at_registration(client):
         client.register_dataset("misaligned", "main/*.root", friends={"extra": "extra/weights_8.root"})
 
 
-def test_entry_list_reads_only_the_baskets_of_its_events(client, tmp_path):
+def test_entry_list_reads_only_the_baskets_of_its_events(client):
     ids = [3, 7, 101, 1999, 6000, 7950]
     full_view = run_query(client, lambda events: {"selected": livehist.EntryList(np.isin(events.id.to_numpy(), ids))})
     selected = full_view.outputs["selected"]
-    livehist.export_view(full_view, tmp_path / "result.json")
-    assert '["main", "main/3.root", 1950, 1951]' in (tmp_path / "result.json").read_text()
+    assert '["main", "main/3.root", 1950, 1951]' in format_json(selected)
     view = run_query(client, list_columns, entries=selected, speculation=False)
     assert view.outputs["id"] == list_covered_ids(view.coverage) == list_covered_ids(selected) == ids
     assert view.event_count == view.total_event_count == len(selected) == len(ids)
@@ -320,6 +320,15 @@ def test_stored_friend_in_another_file_is_read_once_attached(tmp_path):
     assert livehist.run_local(lambda events: events.sf.tolist(), path, friends=friends).outputs == factors.tolist()
     with pytest.raises(livehist.QueryFailedError, match=r"in several friends; select one, as in events\['Other.sf'\]"):
         livehist.run_local(lambda events: events.sf, path, friends=friends | {"Other": friends["Factors"]})
+
+
+def test_friend_with_other_event_numbers_is_refused(tmp_path):
+    write_tree(tmp_path / "main.root", {"event": np.arange(200)})
+    write_tree(tmp_path / "friend.root", {"event": np.r_[:150, 199:149:-1], "x": np.ones(200)})
+    options = {"paths": tmp_path / "main.root", "friends": {"extra": tmp_path / "friend.root"}}
+    assert livehist.run_local(lambda events: ak.sum(events.x), max_events=150, **options).outputs == 150
+    with pytest.raises(livehist.QueryFailedError, match="friend 'extra' is misaligned: its branch 'event' differs"):
+        livehist.run_local(lambda events: ak.sum(events.x), **options)
 
 
 def test_compiled_and_coffea_analyses_read_friends_and_selected_entries(sites, tmp_path):

@@ -106,6 +106,12 @@ def run_analysis(
     unset_names: Annotated[
         list[str] | None, Option("--unset-env", metavar="NAME", help="A variable that stays unset. Repeatable.")
     ] = None,
+    friends: Annotated[
+        list[str] | None, Option("--friend", metavar="NAME", help="A Friend that an earlier query stored. Repeatable.")
+    ] = None,
+    output_directory: Annotated[
+        str | None, Option(help="A relative path. The files that the analysis writes there become a data set.")
+    ] = None,
     name: Annotated[str | None, Option(help="The query's name in lists. Default: the file's name.")] = None,
     detach: Annotated[bool, Option("--detach", help="Print the query's ID and exit at once.")] = False,
     plot_key: options.PlotKey = None,
@@ -132,6 +138,8 @@ def run_analysis(
         modules=modules or (),
         environment=environment,
         requirements=requirements,
+        friends=friends or (),
+        output_directory=output_directory,
         **omit_unset(max_events=max_events, fraction=fraction, sample=sample, chunk_size=chunk_size),
         **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
     )

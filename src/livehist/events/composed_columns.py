@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from livehist.errors import InvalidRequestError
 from livehist.events.columns import ChunkColumns
 from livehist.events.fetcher import RunFetcher
 from livehist.events.file_cache import FileCache
@@ -19,6 +20,8 @@ from livehist.events.schema import MAX_SCHEMA_COUNT, Branch, Schema
 from livehist.events.sources import Source
 from livehist.model.entries import join_entries, list_entries
 from livehist.model.files import ColumnPrediction, FileRecord
+
+EVENT_NUMBER_BRANCHES = ("event", "eventNumber")
 
 OpenFriend = Callable[[int], Source]  # Takes an index of `FileRecord.friends`.
 
@@ -117,6 +120,7 @@ class ComposedColumns(ChunkColumns):
         self.schema, self._origin_by_name = _compose_schemas(self.file_schema, schemas)
         self.schema_key = (index.schema_key, *((name, item.schema_key) for name, item in indexes.items()))
         self.branch_names = self.schema.names
+        self._aligned_friends: set[str] = set()
 
     @property
     def bytes_read(self) -> int:
@@ -149,4 +153,19 @@ class ComposedColumns(ChunkColumns):
             return super()._read_structured(branch)
         self._check_refusal(branch.name)
         with self._guard_read():
+            if branch.name in self._origin_by_name:
+                self._check_alignment(self._origin_by_name[branch.name][0])
             return _concatenate_layouts([reader.read_layout(name) for reader in readers])
+
+    def _check_alignment(self, friend: str) -> None:
+        """Equal entry counts do not prove that files were paired correctly, so compare any event numbers."""
+        if friend in self._aligned_friends:
+            return
+        for name in EVENT_NUMBER_BRANCHES:
+            if name in self.file_schema and f"{friend}.{name}" in self._origin_by_name:
+                numbers = _concatenate_layouts([reader.read_layout(name) for reader in self._readers_by_friend[friend]])
+                if not ak.all(self.read_column(name) == ak.Array(numbers)):
+                    raise InvalidRequestError(
+                        f"friend {friend!r} is misaligned: its branch {name!r} differs from that of {self.file.name}"
+                    )
+        self._aligned_friends.add(friend)

@@ -11,7 +11,6 @@ from typing import Any
 import awkward as ak
 from pyroaring import BitMap
 
-from livehist.events.sources import ReadCachedRuns
 from livehist.errors import OutputError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.columns import ChunkColumns
@@ -19,6 +18,7 @@ from livehist.events.composed_columns import OpenFriend
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.reader import EventReader
+from livehist.events.sources import ReadCachedRuns
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
 from livehist.executor.row_files import Columns, encode_columns
 from livehist.executor.sources import ReadChannel

@@ -12,8 +12,8 @@ import hist
 import numpy as np
 from hist.chunked import ChunkedHist
 
-from livehist.model.derived_values import SelectedEntries
 from livehist.errors import OutputError
+from livehist.model.derived_values import SelectedEntries
 from livehist.model.queries import Status
 from livehist.model.view import View
 from livehist.outputs.column import Column

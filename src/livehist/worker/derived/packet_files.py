@@ -7,13 +7,13 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import xxhash
-from livehist.events.index import FileIndex
-from livehist.model.codec import encode
+
 from livehist.errors import InvalidRequestError, UnavailableError
-from livehist.events.index import IndexBuilder
+from livehist.events.index import FileIndex, IndexBuilder
 from livehist.executor.protocol import AppendBlock, RunPacket, SealFile, WriteRequest
 from livehist.file_service.derived_store import DerivedStore, Upload
 from livehist.model.chunks import Chunk
+from livehist.model.codec import encode
 from livehist.model.derived import DerivedPart, Target, build_file_name, check_target_name, merge_parts
 from livehist.model.files import FileRecord
 from livehist.worker.executors.interface import PacketResult
