@@ -64,7 +64,7 @@ REDUCED_LIMITS = {
     "livehist.submaster.output_collector.FLUSH_BUDGET_BYTES": 10_000_000,
     "livehist.master.machine.BATCH_BUDGET_BYTES": 30_000_000,
     "livehist.scheduling.grants.MAX_UNFINISHED_CHUNKS": 12,
-    "livehist.master.queries.stored_query.MAX_BLOB_COUNT": 3,
+    "livehist.master.queries.commit_draft.MAX_BLOB_COUNT": 3,
     "livehist.scheduling.constants.MAX_READERS_PER_STALLED_SLOT": 1,
     "livehist.storage.blobs.quorum_writer.SMALL_BLOB_BYTES": 100,
     "livehist.storage.blobs.replica_reads.SMALL_BLOB_BYTES": 100,

@@ -21,6 +21,7 @@ from livehist.system.spool import release_pages, store_buffers, track_memory
 SEGMENT_TILE_COUNT = 1024
 SEGMENT_LENGTH = SEGMENT_TILE_COUNT * TILE_LENGTH
 _TILE_OFFSETS = np.arange(0, SEGMENT_LENGTH, TILE_LENGTH)
+_MAX_BATCH_LENGTH = 4  # Addends that are decoded together, with one hand-over of the GIL per step.
 _MAX_GATHERED_FRACTION = 0.75  # With more filled tiles, omitting the others saves less than the copy costs.
 
 TileMask = NDArray[np.bool_]  # Of `SEGMENT_TILE_COUNT` items.
@@ -107,18 +108,22 @@ class ArraySegment:
 
 def sum_segments(segments: Sequence[ArraySegment], mask: TileMask | None = None) -> Tiles:
     """Return the sum in new memory. `mask` must include the tiles of all `segments`, and is their union by default."""
-    mask = functools.reduce(np.logical_or, (segment.mask for segment in segments)) if mask is None else mask
-    total = ExactArray(TILE_LENGTH * int(np.count_nonzero(mask)))
-    for segment in sorted(segments, key=lambda segment: segment.content.record.decoded_size, reverse=True):
-        values = _pad_last_tile(decode_arrays([segment.content])[0])
-        if values.length < total.length:
-            rows = Rows(_TILE_OFFSETS[: values.length // TILE_LENGTH], TILE_LENGTH)
-            total.add_rows(TILE_LENGTH * np.flatnonzero(segment.mask[mask]), values, rows)
-        elif total.buffers or total.carries is not None or values.carries is not None:
-            total.add(values)
-        else:
-            total = values if segment.content.record.packed_sizes else values.copy()
-        segment.release_pages()
+    if mask is None:
+        mask = functools.reduce(np.logical_or, {segment.mask.tobytes(): segment.mask for segment in segments}.values())
+    total = ExactArray(TILE_LENGTH * mask.tobytes().count(True))
+    segments = sorted(segments, key=lambda segment: segment.content.record.decoded_size, reverse=True)
+    for start in range(0, len(segments), _MAX_BATCH_LENGTH):
+        batch = segments[start : start + _MAX_BATCH_LENGTH]
+        arrays = map(_pad_last_tile, decode_arrays([segment.content for segment in batch]))
+        for segment, values in zip(batch, arrays, strict=True):
+            if values.length < total.length:
+                rows = Rows(_TILE_OFFSETS[: values.length // TILE_LENGTH], TILE_LENGTH)
+                total.add_rows(TILE_LENGTH * np.flatnonzero(segment.mask[mask]), values, rows)
+            elif total.buffers or total.carries is not None or values.carries is not None:
+                total.add(values)
+            else:
+                total = values if segment.content.record.packed_sizes else values.copy()
+            segment.release_pages()
     return Tiles(mask, total)
 
 

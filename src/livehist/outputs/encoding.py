@@ -27,7 +27,7 @@ from livehist.outputs.migration import migrate_version_1
 from livehist.outputs.nodes import Segment, check_format
 from livehist.outputs.plain import decode_integer, encode_integer
 from livehist.outputs.sections import SectionReader, compute_padded_size, pad_sections
-from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH, SegmentedArray, map_in_threads, release_sparse_payloads
+from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH, SegmentedArray, release_sparse_payloads
 from livehist.system.checksum import compute_checksum
 from livehist.system.spool import MIN_SPILLED_BYTES, allocate_buffer, release_pages, store_buffers
 
@@ -193,16 +193,15 @@ class _FieldReader:
 
     def read_segments(self, reader: SectionReader) -> None:
         """The segments stay encoded. All are validated here, so that no merge can fail halfway."""
-        segments = []
         for array, record in self._segment_records:
             mask = np.unpackbits(np.frombuffer(record.tile_mask, np.uint8)).view(np.bool_)
             tile_limit = count_tiles(array.length - record.index * SEGMENT_LENGTH)
             check_format(tile_limit > 0 and not mask[tile_limit:].any(), "segment position")
             check_format(0 < int(np.count_nonzero(mask)) == count_tiles(record.array.length), "tile count")
             data = reader.read_section(compute_padded_size(record.array.list_section_sizes()))
-            segments.append(ArraySegment.from_buffer(mask, record.array, data, record.checksum))
-            array.append_addends(record.index, (segments[-1],))
-        map_in_threads(ArraySegment.validate, segments)
+            segment = ArraySegment.from_buffer(mask, record.array, data, record.checksum)
+            segment.validate()
+            array.append_addends(record.index, (segment,))
 
     def _create_segmented_array(self, record: _SegmentedArrayRecord) -> SegmentedArray:
         array = SegmentedArray(record.length, {})

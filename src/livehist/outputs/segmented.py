@@ -7,7 +7,6 @@ import itertools
 import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
 
 import numpy as np
 
@@ -25,28 +24,15 @@ from livehist.outputs.exact import ZERO_OFFSET, ExactArray
 from livehist.outputs.kernels import Floats, Offsets, Rows
 from livehist.system.spool import count_retained_bytes, has_memory
 
-T = TypeVar("T")
-R = TypeVar("R")
-
 MIN_SEGMENTED_LENGTH = 2**15
 WINDOW_LENGTH = 16 * SEGMENT_LENGTH  # Rows that change their position are added through a dense array of this length.
 _MAX_WINDOW_COUNT = 8  # Longer arrays have longer windows, since each window may decode every source segment.
 _MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
 _MAX_DEFERRED_COUNT = 32
-_MAX_THREAD_COUNT = min(4, os.cpu_count() or 1)
-_MIN_SEGMENTS_PER_THREAD = 4
+_THREAD_COUNT = min(4, os.cpu_count() or 1)
+_MIN_PARALLEL_ADDENDS = 3  # With fewer per segment, handing over the GIL costs more than threads gain.
 
 Addends = tuple[ArraySegment, ...]
-
-
-def map_in_threads(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
-    """Apply `function`, which handles one segment mostly without the GIL, to each of `items`."""
-    thread_count = min(_MAX_THREAD_COUNT, len(items) // _MIN_SEGMENTS_PER_THREAD)
-    if thread_count < 2:
-        return list(map(function, items))
-    # A shared pool would make small results wait behind large ones, and would not survive a fork.
-    with ThreadPoolExecutor(thread_count, "segments") as pool:
-        return list(pool.map(function, items))
 
 
 class SegmentedArray(ExactArray):
@@ -67,8 +53,7 @@ class SegmentedArray(ExactArray):
         """Return `array` as segments that may share its memory."""
         if isinstance(array, SegmentedArray):
             return array
-        tiles_by_index = ((index, _gather_tiles(array, index)) for index in _list_indexes(array.length))
-        return cls(array.length, {index: (tiles.encode(dense=True),) for index, tiles in tiles_by_index if tiles})
+        return cls(array.length, {index: (tiles.encode(dense=True),) for index, tiles in _iter_tiles(array)})
 
     @classmethod
     def pack_array(cls, array: ExactArray) -> "SegmentedArray":
@@ -77,11 +62,7 @@ class SegmentedArray(ExactArray):
             array._pack_addends()
             return array
 
-        def pack_segment(index: int) -> ArraySegment | None:
-            return (tiles := _gather_tiles(array, index)) and tiles.pack(8 * array.length)
-
-        segments = map_in_threads(pack_segment, _list_indexes(array.length))
-        return cls(array.length, {index: (segment,) for index, segment in enumerate(segments) if segment})
+        return cls(array.length, {index: (tiles.pack(8 * array.length),) for index, tiles in _iter_tiles(array)})
 
     def to_dense(self) -> ExactArray:
         return self.get_slice(0, self.length)
@@ -150,12 +131,9 @@ class SegmentedArray(ExactArray):
 
     def to_canonical_terms(self, term_count: int) -> list[Floats]:
         terms = [np.zeros(self.length) for _ in range(term_count)]
-
-        def write_segment(index: int) -> None:
+        for index in list(self.addends_by_index):
             for term, part in zip(terms, self._read_segment(index).to_canonical_terms(term_count), strict=True):
                 term[index * SEGMENT_LENGTH :][:SEGMENT_LENGTH] = part
-
-        map_in_threads(write_segment, list(self.addends_by_index))
         return terms
 
     def list_segments(self) -> list[tuple[int, ArraySegment]]:
@@ -200,7 +178,15 @@ class SegmentedArray(ExactArray):
         def replace_segment(index: int) -> None:
             self.addends_by_index[index] = (convert(self.addends_by_index[index]),)
 
-        map_in_threads(replace_segment, [index for index, items in self.addends_by_index.items() if predicate(items)])
+        indexes = [index for index, segments in self.addends_by_index.items() if predicate(segments)]
+        if sum(len(self.addends_by_index[index]) >= _MIN_PARALLEL_ADDENDS for index in indexes) < 2 * _THREAD_COUNT:
+            for index in indexes:
+                replace_segment(index)
+            return
+        with ThreadPoolExecutor(
+            _THREAD_COUNT, "segments"
+        ) as pool:  # In a shared pool, small sums would wait for large ones.
+            list(pool.map(replace_segment, indexes))
 
 
 def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
@@ -259,9 +245,11 @@ def _list_indexes(length: int) -> range:
     return range(-(-length // SEGMENT_LENGTH))
 
 
-def _gather_tiles(array: ExactArray, index: int) -> Tiles | None:
-    start = index * SEGMENT_LENGTH
-    return Tiles.gather_filled(array.get_slice(start, min(start + SEGMENT_LENGTH, array.length)))
+def _iter_tiles(array: ExactArray) -> Iterator[tuple[int, Tiles]]:
+    """Yield the index and the tiles of each segment that is not zero."""
+    for index, start in enumerate(range(0, array.length, SEGMENT_LENGTH)):
+        if tiles := Tiles.gather_filled(array.get_slice(start, min(start + SEGMENT_LENGTH, array.length))):
+            yield index, tiles
 
 
 def _estimate_size(segments: Addends) -> int:

@@ -23,7 +23,6 @@ from livehist.outputs.kernels import CONTIGUOUS, Offsets, Rows, find_filled_rows
 from livehist.outputs.moments import convert_from_moments, convert_to_moments
 from livehist.outputs.nodes import check_size, iter_orders
 from livehist.outputs.plain import decode_plain, encode_plain
-from livehist.outputs.segmented import map_in_threads
 
 _AXIS_CLASS_BY_KIND: dict[Any, Any] = {
     "regular": bh.axis.Regular,
@@ -241,11 +240,8 @@ def _write_fixed_bins(node: HistogramNode, bins: Any) -> None:
     assert bins.flags.f_contiguous  # Otherwise `ravel` would copy.
     field_count, flat_bins = STORAGE_BY_NAME[node.storage].field_count, bins.ravel("F")
     bin_count = SEGMENT_LENGTH // field_count
-
-    def write_window(start: int) -> None:
+    for start in range(0, len(flat_bins), bin_count):
         flat_bins[start : start + bin_count] = _round_bins(node, start * field_count, (start + bin_count) * field_count)
-
-    map_in_threads(write_window, range(0, len(flat_bins), bin_count))
 
 
 def _write_rows(node: HistogramNode, bins: Any, categories: list[Sequence[Category]]) -> None:
@@ -257,13 +253,10 @@ def _write_rows(node: HistogramNode, bins: Any, categories: list[Sequence[Catego
         index_by_category = dict(zip(categories[axis_index], itertools.count()))
         bin_indexes.append([index_by_category[key[position]] for key in node.row_by_key])
     row_count = max(1, _ROW_WINDOW_LENGTH // node.row_length)
-
-    def write_window(start: int) -> None:
+    for start in range(0, len(node.row_by_key), row_count):
         rows = _round_bins(node, start * node.row_length, (start + row_count) * node.row_length)
         window_indexes = [indexes[start : start + row_count] for indexes in bin_indexes]
         bins[*window_indexes, ...] = rows.reshape(-1, *bins.shape[len(bin_indexes) :])
-
-    map_in_threads(write_window, range(0, len(node.row_by_key), row_count))
 
 
 def build_histogram(node: HistogramNode) -> Any:

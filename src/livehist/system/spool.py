@@ -6,7 +6,6 @@ called `configure_spool` has no budget. See journal/segmented-partials.md.
 
 import logging
 import math
-import mmap
 import threading
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
@@ -18,7 +17,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.model.codec import Buffer, count_bytes
-from livehist.system.linux import call_libc
 from livehist.system.spool_files import SpoolFiles, SpoolMapping
 
 _SLICE_BYTES = 4 << 20
@@ -91,10 +89,10 @@ def _spill_buffer(size: int, content: Sequence[Buffer] = ()) -> memoryview | Non
         return None
 
 
-def _is_spilled(buffer: Any) -> bool:
+def _find_mapping(buffer: Any) -> SpoolMapping | None:
     while (owner := buffer.obj if isinstance(buffer, memoryview) else getattr(buffer, "base", None)) is not None:
         buffer = owner
-    return isinstance(buffer, SpoolMapping)
+    return buffer if isinstance(buffer, SpoolMapping) else None
 
 
 def count_retained_bytes(buffers: Iterable[Buffer]) -> int:
@@ -105,16 +103,14 @@ def count_retained_bytes(buffers: Iterable[Buffer]) -> int:
 
 def release_pages(buffer: Buffer) -> None:
     """Remove a spilled `buffer` from the resident set until its next use. Its contents stay valid."""
-    if _is_spilled(buffer):
-        array = np.frombuffer(buffer, np.uint8)
-        misalignment = array.ctypes.data % mmap.PAGESIZE
-        call_libc("madvise", array.ctypes.data - misalignment, len(array) + misalignment, mmap.MADV_DONTNEED)
+    if len(buffer) and (mapping := _find_mapping(buffer)):
+        mapping.release_pages(buffer)
 
 
 def iter_slices(buffers: Iterable[Buffer]) -> Iterator[memoryview]:
     """Yield the bytes of `buffers`: of a spilled one in slices, of which only the current one is resident."""
     for view in (memoryview(buffer) for buffer in buffers):
-        if _is_spilled(view):
+        if _find_mapping(view):
             for start in range(0, view.nbytes, _SLICE_BYTES):
                 yield (part := view.cast("B")[start : start + _SLICE_BYTES])
                 release_pages(part)

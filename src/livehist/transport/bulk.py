@@ -34,8 +34,10 @@ def split_segments(payload: Sequence[Buffer]) -> list[Buffer]:
             segments += (data[start : start + MAX_SEGMENT_BYTES] for start in range(0, len(data), MAX_SEGMENT_BYTES))
         elif segments and isinstance(last := segments[-1], bytearray) and len(last) + view.nbytes <= MAX_SEGMENT_BYTES:
             last += view
+            release_pages(view)
         elif view.nbytes:
             segments.append(bytearray(view))
+            release_pages(view)
     return segments
 
 

@@ -10,11 +10,12 @@ from livehist.errors import OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import EndQuery, MasterMachine
+from livehist.master.queries.commit_draft import CommitDraft
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.queries import Status
-from livehist.outputs.partial import Partial, merge_partials
+from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import get_time, run_in_thread_if_large
@@ -43,7 +44,7 @@ class Committer:
         self._end_commit: Commit | None = None
         self._wakeup = asyncio.Event()
         self._next_commit_at = -math.inf
-        self._commit_seconds = 0.0  # The duration of the last commit.
+        self._save_seconds = 0.0  # For the replication and the transaction of the last commit.
 
     def set_plan(self, plan: ChunkPlan) -> None:
         self.job.set_plan(plan)
@@ -126,47 +127,65 @@ class Committer:
         return not ledger.pending and all(holder.reported.is_final for holder in ledger.holders.values() if holder.held)
 
     async def _wait_until_due(self) -> None:
-        has_postponed = False
         while self._end_command is None and not self._has_all_batches():
             delay = self._next_commit_at - get_time() if self._batches else None
             if delay is not None and delay <= 0.001:
                 is_exempt = self.backlog_bytes <= SMALL_BLOB_BYTES or not self.query.state.coverage
-                if not (is_exempt or has_postponed) and self._are_last_batches_sealed():
-                    # A live commit would delay the last one by up to its own duration.
-                    self._next_commit_at = get_time() + min(
-                        self._commit_seconds, MAX_VIEW_GAP_SECONDS - self._commit_seconds
-                    )
-                    has_postponed = True
-                    continue
                 if is_exempt or self._queue.try_acquire(self._wakeup, self._next_commit_at):
                     return
                 delay = None
-            self._wakeup.clear()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(delay):
-                    await self._wakeup.wait()
+            await self._wait_for_wakeup(delay)
         self._queue.release(self._wakeup)  # The last commit does not wait.
 
-    async def _commit_batches(self) -> None:
+    async def _wait_for_wakeup(self, timeout: float | None) -> None:
+        self._wakeup.clear()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._wakeup.wait()
+
+    async def _add_batches(self, draft: CommitDraft) -> None:
         batches, self._batches = self._batches, []
-        event_count_by_site, self._event_count_by_site = self._event_count_by_site, Counter()
-        byte_count = self.backlog_bytes
+        draft.event_count_by_site.update(self._event_count_by_site)
+        self._event_count_by_site.clear()
+        await run_in_thread_if_large(self.backlog_bytes + draft.previous.byte_count, draft.add_batches, batches)
+
+    async def _fill_draft(self, draft: CommitDraft) -> int:
+        """Add the waiting batches, and return the part of `backlog_bytes` that is in `draft`.
+
+        Saving a large live total would delay the final one. So if the last batches are on their way, this waits for
+        them, for at most the time that it can gain, and merges each as it arrives.
+        """
+        deadline = get_time() + min(self._save_seconds, MAX_VIEW_GAP_SECONDS - self._save_seconds)
+        while True:
+            byte_count = self.backlog_bytes
+            if self._batches:
+                await self._add_batches(draft)
+            is_waiting = byte_count > SMALL_BLOB_BYTES and get_time() < deadline - 0.001 and self._end_command is None
+            if self._has_all_batches():
+                if not self._batches:
+                    return byte_count
+            elif not (is_waiting and self._are_last_batches_sealed()):
+                return byte_count
+            elif not self._batches:
+                await self._wait_for_wakeup(deadline - get_time())
+
+    async def _commit_batches(self) -> None:
         is_first = not self.query.state.coverage
         interval = max(self.job.spec.options.view_interval, len(self._machine.jobs) / MAX_COMMITS_PER_SECOND)
-        self._next_commit_at = (started_at := get_time()) + interval
+        self._next_commit_at = get_time() + interval
         try:
             with metrics.COMMIT_SECONDS.time():
-                delta = await run_in_thread_if_large(byte_count, merge_partials, batches)
-                batches.clear()
-                coverage = delta.coverage.copy()
-                await self.query.commit_delta(delta, event_count_by_site)
+                draft = await self.query.create_draft()
+                byte_count = await self._fill_draft(draft)
+                saved_from = get_time()
+                await self.query.commit_draft(draft)
             self._publisher.record_targets(self.query)
         except OutputError as error:
             await self.query.commit_status(Status.FAILED, str(error))
             return
-        self._commit_seconds = get_time() - started_at
+        self._save_seconds = get_time() - saved_from
         self.backlog_bytes -= byte_count
-        self._machine.remove_chunks(self.job.spec.id, coverage)
+        self._machine.remove_chunks(self.job.spec.id, draft.total.coverage - draft.previous.coverage)
         if is_first:
             self.query.record_event("first view")
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import ProtocolError, UnavailableError
+from livehist.master.queries.commit_draft import CommitDraft
 from livehist.master.queries.records import (
     DEFINITION_PREFIX,
     RECORD_FORMAT_VERSION,
@@ -25,7 +26,7 @@ from livehist.master.queries.records import (
     check_record_version,
 )
 from livehist.model.client_messages import ViewHeader
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.codec import decode, encode
 from livehist.model.derived import list_part_files
 from livehist.model.message import Done, Message
 from livehist.model.queries import LogRecord, QueryInfo, Status
@@ -37,9 +38,6 @@ from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import get_time, run_in_thread_if_large
 
-MAX_BLOB_COUNT = 32
-CHECKPOINT_SIZE_RATIO = 2
-SMALL_CHECKPOINT_BYTES = 256 * 1024
 MAX_LOG_RECORDS = 1000
 MAX_STORED_LOG_CHARACTERS = 16 * 1024
 MAX_TIMELINE_EVENTS = 100
@@ -197,28 +195,22 @@ class StoredQuery:
             info = replace(self.state.info, shared_with=sorted(readers | {user} if may_read else readers - {user}))
             await self._write_state(replace(self.state, info=info), commit)
 
-    async def commit_delta(self, delta: Partial, event_count_by_site: dict[str, int]) -> None:
-        """Add `delta`, which is consumed. Raises `OutputError`, with nothing committed, if its schema differs."""
-        previous = await self.load_total()
-        byte_count = previous.byte_count + delta.byte_count
-        is_checkpoint = (
-            previous.byte_count <= CHECKPOINT_SIZE_RATIO * delta.byte_count + SMALL_CHECKPOINT_BYTES
-            or len(self.state.blobs) >= MAX_BLOB_COUNT
-        )
-        total, content, self.heap_bytes = await run_in_thread_if_large(
-            byte_count, _add_delta, previous, delta, is_checkpoint
-        )
+    async def create_draft(self) -> CommitDraft:
+        return CommitDraft(await self.load_total(), len(self.state.blobs))
+
+    async def commit_draft(self, draft: CommitDraft) -> None:
+        total, event_count_by_site, self.heap_bytes = draft.total, draft.event_count_by_site, draft.heap_bytes
         info = self.state.info
         event_count = info.event_count + sum(event_count_by_site.values())
         added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
         # Derived files are published first, and another commit then completes the query.
         status = Status.COMPLETE if event_count == info.total_event_count and not total.derived else Status.RUNNING
         with self._announce_view(total, status):
-            blob = await self._blobs.put(self.id, content)
+            blob = await self._blobs.put(self.id, draft.content)
             try:
                 while get_time() < self.next_commit_at:
                     await asyncio.sleep(PUBLICATION_POLL_SECONDS)
-                blobs = [*(() if is_checkpoint else self.state.blobs), blob]
+                blobs = [*(() if draft.is_checkpoint else self.state.blobs), blob]
                 await self._commit_state(
                     replace(self.state, coverage=total.coverage, blobs=blobs),
                     total,
@@ -281,10 +273,3 @@ class StoredQuery:
         lengths = itertools.accumulate(len(record.text) for record in reversed(self.logs))
         count = sum(length <= MAX_STORED_LOG_CHARACTERS for length in lengths)
         return list(self.logs)[len(self.logs) - count :]
-
-
-def _add_delta(previous: Partial, delta: Partial, is_checkpoint: bool) -> tuple[Partial, list[Buffer], int]:
-    """Return the new total, the content of the commit's blob, and the total's heap bytes."""
-    total = delta if is_checkpoint else previous.copy()
-    total.merge(previous if is_checkpoint else delta)
-    return total, delta.encode(), total.count_heap_bytes()
