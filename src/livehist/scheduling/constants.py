@@ -25,7 +25,7 @@ PREEMPTION_LEAD_SECONDS = 0.25
 # Sizes, in seconds per slot.
 RUN_SECONDS = 0.25
 PACKET_SECONDS = 0.5
-MAX_PACKETS_PER_SECOND = 50  # Of a site. A large site's packets are longer, since each costs its sub-master 3 ms.
+MAX_PACKETS_PER_SECOND = 100  # Of a site. A large site's packets are longer, since each costs its sub-master 3 ms.
 REFILL_SECONDS = 0.4  # A worker gets a packet that would start within this time.
 MAX_RUN_SECONDS = 2.0
 PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the time to transfer its partial.

@@ -86,9 +86,9 @@ class Estimator:
             self.estimate = Estimate(median, self._transfer_seconds / self._weight, is_measured=True)
 
     def estimate_slowdown(self, child: str) -> float:
-        """Return 1 unless the last two samples of `child` exceed the estimate by `SLOWDOWN_FACTOR`."""
+        """Return 1 unless the last two samples of `child` both exceed the estimate by more than their noise."""
         slowdown = min(self._samples_by_child.get(child, (0.0,))) / self.estimate.seconds_per_weight
-        return slowdown if slowdown > constants.SLOWDOWN_FACTOR else 1.0
+        return slowdown if slowdown > constants.SLOWDOWN_FACTOR / 2 else 1.0
 
     def estimate_rate(self, child: str) -> float:
         """Return the slot seconds per weight at `child`."""

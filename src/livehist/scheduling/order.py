@@ -39,7 +39,7 @@ class FairQueue(Generic[M]):
         self.members: list[M] = []
         self._get_priority = get_priority
         self._virtual_times: dict[M, float] = {}  # Also of former members that are ahead of `_clock`.
-        self._clock = 0.0  # The highest tag that a charged member has reached.
+        self._clock = 0.0  # The highest tag that a charged member has reached, ignoring the last tenth.
 
     def get_tag(self, member: M) -> float:
         return self._virtual_times[member] - self._get_priority(member)
@@ -65,14 +65,17 @@ class FairQueue(Generic[M]):
     def charge_member(self, member: M, seconds: float) -> None:
         self.members.remove(member)
         self._virtual_times[member] += seconds
-        self._clock = max(self._clock, self.get_tag(member))
         bisect.insort(self.members, member, key=self.get_tag)
+        outlier_count = len(self.members) // 10
+        self._clock = max(self._clock, min(self.get_tag(member), self.get_tag(self.members[-1 - outlier_count])))
 
     def sort_members(self) -> None:
-        """Limit every member's lag, and apply changes of priority."""
+        """Limit every member's lag and lead, and apply changes of priority."""
         times = self._virtual_times
         self._virtual_times = {member: time for member, time in times.items() if time > self._clock}
-        self._virtual_times.update((item, max(times[item], self._compute_min_time(item))) for item in self.members)
+        for member in self.members:
+            max_time = self._clock + self._get_priority(member) + constants.MAX_LAG_SECONDS
+            self._virtual_times[member] = min(max(times[member], self._compute_min_time(member)), max_time)
         self.members.sort(key=self.get_tag)
 
     def _compute_min_time(self, member: M) -> float:

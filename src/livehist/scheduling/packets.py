@@ -18,8 +18,11 @@ J = TypeVar("J", bound=PlannedJob)
 
 
 class _Unfinished(NamedTuple):
-    chunk_count: int
-    slot_seconds: float
+    """`slot_seconds` must pass before the worker can start another chunk."""
+
+    chunk_count: int = 0
+    slot_seconds: float = 0.0
+    charged_seconds: float = 0.0
 
 
 class PacketScheduler(Generic[J]):
@@ -48,18 +51,19 @@ class PacketScheduler(Generic[J]):
     def update_unfinished(self, job: J, worker: Child, site_slot_count: int) -> None:
         """Charge the job in advance for up to one packet of its unfinished chunks at `worker`."""
         unfinished = self._unfinished[worker.name]
-        charged_seconds, seconds = unfinished.pop(job, _Unfinished(0, 0.0)).slot_seconds, 0.0
+        previous, current = unfinished.pop(job, _Unfinished()), _Unfinished()
         if chunk_count := len(job.compute_unfinished(worker.name)):
-            seconds = job.table.sum_weights(job.compute_queued(worker.name)) * job.estimator.estimate_rate(worker.name)
-            # Only the first of the started runs has to end before another chunk can start.
-            seconds += job.get_backlog(worker.name).started_seconds * 2 / (worker.slot_count + 1)
+            queued = job.table.sum_weights(job.compute_queued(worker.name)) * job.estimator.estimate_rate(worker.name)
+            started, slot_count = job.get_backlog(worker.name).started_seconds, min(chunk_count, worker.slot_count)
             # The lower bounds limit the number of jobs at a worker, whatever their estimates.
-            min_seconds = constants.RUN_SECONDS / (2 if job.estimator.estimate.is_measured else 1)
-            slot_count = min(chunk_count, worker.slot_count)
-            seconds = min(max(seconds, min_seconds * slot_count), self._compute_packet_seconds() * slot_count)
-            unfinished[job] = _Unfinished(chunk_count, seconds)
-        if seconds != charged_seconds:
-            self.order.charge_job(job, (seconds - charged_seconds) / max(1, site_slot_count))
+            min_seconds = slot_count * constants.RUN_SECONDS / (2 if job.estimator.estimate.is_measured else 1)
+            current = unfinished[job] = _Unfinished(
+                chunk_count,
+                max(min_seconds, queued + started * 2 / (worker.slot_count + 1)),  # Until the first run ends.
+                max(min_seconds, min(queued + started, self._compute_packet_seconds() * slot_count)),
+            )
+        if seconds := current.charged_seconds - previous.charged_seconds:
+            self.order.charge_job(job, seconds / max(1, site_slot_count))
 
     def select_job(self, worker: Child) -> J | None:
         """Return the first job whose chunks for `worker` would start within `REFILL_SECONDS`."""

@@ -53,6 +53,10 @@ class Candidate:
     def slot_share(self) -> float:
         return self.slot_count / (1 + self.contention)
 
+    @property
+    def is_slow(self) -> bool:
+        return self.slowdown > constants.SLOWDOWN_FACTOR
+
     def add_slot_seconds(self, seconds: float) -> None:
         self.slot_seconds = max(0.0, self.slot_seconds + seconds)
         self.finish_seconds = self.delay_seconds + self.slot_seconds / self.slot_share
@@ -95,7 +99,7 @@ class Placement:
     def iter_duplicates(self, overdue: BitMap) -> Iterator[tuple[str, BitMap]]:
         """Divide `overdue` among the candidates that would start them at once. The first claim wins."""
         job = self._job
-        targets = [item for item in self._targets if item.slowdown == 1 and item.contention < 1]
+        targets = [item for item in self._targets if not item.is_slow and item.contention < 1]
         for target in sorted(targets, key=lambda item: (not item.local.intersect(overdue), item.finish_seconds)):
             holder = job.ledger.holders.get(target.name)
             chunks = overdue if holder is None else overdue - holder.held
@@ -226,12 +230,13 @@ class Placement:
         """Return how many more chunks `target` may read from `source`."""
         job = self._job
         is_stalled = bool(source.started) and source.started.issubset(job.get_backlog(source.name).overdue)
-        if is_stalled or source.slowdown > 1 or not source.is_responsive:
+        if is_stalled or source.is_slow or not source.is_responsive:
             served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
             return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
         # A source that has other jobs serves only chunks that cost it much more to process.
         min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + min(1.0, source.load)
-        if self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
+        is_saturated = target.load > max(constants.UNCROWDED_USER_COUNT, source.load / 2)
+        if is_saturated or source.slowdown * self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
             return 0
         if job.estimator.estimate.is_measured:
             return MAX_EXAMINED_CHUNKS

@@ -177,10 +177,10 @@ class SlotScheduler:
         *_, last = filter(active_queues.__contains__, self._order)
         if self._order.compute_lead(queue, last) <= constants.PREEMPTION_LEAD_SECONDS:
             return False
-        # A suspended run occupies memory, so a job of similar length waits for a run that ends on time.
+        # A suspended run occupies memory, so a job of similar length waits for a run of ordinary length.
         is_shorter = queue.priority > last.priority + constants.PREEMPTION_LEAD_SECONDS
         for run in reversed(last.runs):
-            if not run.is_suspended and (is_shorter or run.active_seconds > last.estimator.packet_seconds):
+            if not run.is_suspended and (is_shorter or run.active_seconds > constants.MAX_RUN_SECONDS):
                 self._suspend_run(run)
                 return True
         return False
