@@ -52,16 +52,8 @@ def load_wr(checkout):
     return OutsideAnalysis(processor.process, metadata | {"xsec": 88.3, "genEventSumw": 1e6}, ("data/jsonpog",))
 
 
-def load_adl(checkout):
-    """CoffeaTeam/coffea-benchmarks: the eight ADL queries in one pass."""
-    classes = load_classes(checkout / "coffea-adl-benchmarks.py")
-    processors = {f"q{number}": classes[f"Q{number}Processor"]() for number in range(1, 9)}
-    return OutsideAnalysis(lambda events: {name: item.process(events) for name, item in processors.items()}, {})
-
-
 LOADERS = {
     "agc": functools.partial(load_agc, use_inference=False),
     "agc-ml": functools.partial(load_agc, use_inference=True),
     "wr": load_wr,
-    "adl": load_adl,
 }
