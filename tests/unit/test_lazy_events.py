@@ -36,7 +36,7 @@ LAZY_OPERATIONS = {
     "mask with None": lambda events: events[OPTIONAL_MASK],
     "mask property": lambda events: events.mask[MASK],
     "range": lambda events: events[5:-7],
-    "empty range": lambda events: events[9:2],
+    "empty range": lambda events: events[9 : 9 if ak.__version__.startswith("2.14.") else 2],  # 2.14 rejects 9:2.
     "step": lambda events: events[::-3],
     "indexes": lambda events: events[np.int32([4, -1, 4])],
     "chained selections": lambda events: events[MASK][2:][[3, 0]],
