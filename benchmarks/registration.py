@@ -19,29 +19,29 @@ from benchmarks.datasets import evict_page_cache
 from benchmarks.read_matrix import run_servers
 from benchmarks.timing import format_times, time_call
 from livehist.events.files import scan_file
-from livehist.model.catalog_messages import Hashing
+from livehist.model.catalog_messages import ScanDepth
 from tests.storage_servers import XrootdServer
 
 EVENTS_PER_URL = 1000
 
 
-def measure_scan(path, hashing, is_cold):
+def measure_scan(path, depth, is_cold):
     """Return the milliseconds, the milliseconds of CPU time and the megabytes read."""
     if is_cold:
         evict_page_cache(path)
     with tempfile.TemporaryDirectory() as index_directory:
         byte_count, cpu_time = psutil.Process().io_counters().read_chars, time.process_time()
-        seconds, _ = time_call(scan_file, str(path), path.name, "Events", index_directory, hashing)
+        seconds, _ = time_call(scan_file, str(path), path.name, "Events", index_directory, depth)
         byte_count, cpu_time = psutil.Process().io_counters().read_chars - byte_count, time.process_time() - cpu_time
     return 1e3 * seconds, 1e3 * cpu_time, byte_count / 1e6
 
 
 def measure_file(path, repeat_count):
-    for hashing in (Hashing.IMMEDIATE, Hashing.DEFERRED):
+    for depth in (ScanDepth.CONTENT, ScanDepth.INDEX, ScanDepth.HEADER):
         for cache_state in ("evicted", "cached"):
-            rows = [measure_scan(path, hashing, cache_state == "evicted") for _ in range(repeat_count)]
+            rows = [measure_scan(path, depth, cache_state == "evicted") for _ in range(repeat_count)]
             medians = "{:.0f} ms, {:.0f} ms of CPU time, {:.2f} MB".format(*map(statistics.median, np.transpose(rows)))
-            print(f"{path.name}, {hashing.value} hashing, {cache_state}: {medians}", flush=True)
+            print(f"{path.name}, {depth.name.lower()}, {cache_state}: {medians}", flush=True)
 
 
 def measure_urls(directory, options):

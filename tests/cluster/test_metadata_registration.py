@@ -8,9 +8,10 @@ import numpy as np
 import pytest
 
 import livehist
+from livehist.deploy.files import get_index_directory
 from livehist.errors import IncompleteResultError, InvalidRequestError, NotFoundError, RegistrationError
 from tests.storage_servers import start_https_server
-from tests.unit.test_deferred_hashing import VALUES, edit_in_place, write_large_file
+from tests.unit.test_deferred_hashing import VALUES, edit_in_place, has_stored_index, write_large_file, write_wide_file
 
 
 @pytest.fixture(scope="module")
@@ -73,6 +74,14 @@ def test_files_are_queried_at_once_and_hashed_later_by_another_leader(directory,
         assert [item.file for item in error.value.view.missing] == [name]
         assert len(client.verify_dataset(dataset)) == 1
     assert client.register_dataset("edited", f"{server.url}/late.root", wait_for_hashes=True).unhashed_file_count == 0
+
+
+def test_index_is_built_and_stored_at_its_first_use(directory, client):
+    paths = [write_wide_file(directory / "east/wide" / name) for name in ("a.root", "b.root")]
+    query = client.submit(lambda events: int(np.sum(events.x)), "wide/*.root", max_events=10)
+    assert query.result(timeout=120).outputs == 45
+    index_directory = get_index_directory(directory / "state", "east")
+    assert [has_stored_index(path, index_directory) for path in paths] == [True, False]
 
 
 def test_replicas_are_compared_in_full_and_replace_each_other(directory, client):

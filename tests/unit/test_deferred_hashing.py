@@ -11,14 +11,18 @@ import uproot
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+import livehist
 from livehist.catalog.friends import ComputedFriend
 from livehist.catalog.selections import select_entries
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
+from livehist.events.compression import decompress_prefix
 from livehist.events.files import scan_file
 from livehist.events.identity import END_BYTES, SAMPLE_BYTES, awaits_hashing, have_conflict
+from livehist.events.index_store import IndexStore
 from livehist.events.sources import SMALL_FILE_BYTES
 from livehist.local.files import describe_datasets, parse_paths
-from livehist.model.catalog_messages import Hashing
+from livehist.local.run import _get_local_pool
+from livehist.model.catalog_messages import ScanDepth
 from livehist.model.entries import FileSelection, encode_entries
 from tests.event_files import invert_byte, open_chunk, read_column
 from tests.storage_servers import start_https_server
@@ -32,6 +36,23 @@ def write_large_file(path):
         file.mktree("Events", {"x": VALUES})
     os.utime(path, (1e9, 1e9))
     return path
+
+
+def write_wide_file(path):
+    """The tree's record has 300 branches and over 2 MiB, and the file is large."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with uproot.recreate(path, compression=None) as file:
+        types = dict.fromkeys(["x", *(f"unused_{index}" for index in range(299))], "i8")
+        tree = file.mktree("Events", types, initial_basket_capacity=400)
+        for values in (VALUES[:3], VALUES[3:10]):
+            tree.extend(dict.fromkeys(types, values))
+    os.truncate(path, 2 * SMALL_FILE_BYTES)
+    os.utime(path, (1e9, 1e9))
+    return path
+
+
+def has_stored_index(location, index_directory):
+    return bool(IndexStore(str(location), "Events", index_directory).load().index)
 
 
 def edit_in_place(path):
@@ -50,8 +71,8 @@ def index_directory(tmp_path):
     return str(tmp_path / "index")
 
 
-def build_record(location, index_directory, hashing=Hashing.DEFERRED):
-    return scan_file(str(location), "a.root", "Events", index_directory, hashing)[0]
+def build_record(location, index_directory, depth=ScanDepth.HEADER):
+    return scan_file(str(location), "a.root", "Events", index_directory, depth)[0]
 
 
 def check_values(location, record, index_directory):
@@ -68,7 +89,29 @@ def test_scan_reads_only_metadata(path, index_directory, monkeypatch):
     check_values(path, record, None)
 
 
-@pytest.mark.parametrize("later_scan", [None, *Hashing])
+def test_header_of_a_wide_tree_gives_the_same_record_as_its_index(tmp_path, index_directory):
+    record = build_record(path := write_wide_file(tmp_path / "wide.root"), index_directory)
+    assert record.cluster_boundaries == (0, 3, 10)
+    assert not has_stored_index(path, index_directory)
+    assert build_record(path, index_directory, ScanDepth.INDEX) == record
+    assert has_stored_index(path, index_directory)
+
+
+def test_run_local_indexes_only_the_files_that_it_reads(tmp_path):
+    paths = [write_wide_file(tmp_path / name) for name in ("a.root", "b.root")]
+    assert livehist.run_local(lambda events: int(np.sum(events.x)), paths, max_events=10).outputs == 45
+    assert [has_stored_index(path, _get_local_pool(os.getpid()).index_directory) for path in paths] == [True, False]
+
+
+@pytest.mark.parametrize("codec", [uproot.ZSTD, uproot.ZLIB, uproot.LZMA])
+def test_prefix_of_a_truncated_frame(codec):
+    content = VALUES[:500_000].tobytes()
+    payload = bytes(uproot.compression.compress(content, codec(1)))
+    assert decompress_prefix(payload[: len(payload) // 2], 200_000) == content[:200_000]
+    assert content.startswith(decompress_prefix(payload[:1000], 200_000))
+
+
+@pytest.mark.parametrize("later_scan", [None, *ScanDepth])
 def test_edit_is_refused_whatever_was_scanned_later(path, index_directory, later_scan):
     record = build_record(path, index_directory)
     edit_in_place(path)
@@ -90,7 +133,7 @@ def test_hashing_also_protects_the_earlier_record(path, index_directory, monkeyp
     stamp = b"first"
     monkeypatch.setattr("livehist.events.backends.local._encode_stamp", lambda _: stamp)
     record = build_record(path, index_directory)
-    assert build_record(path, index_directory, Hashing.BACKGROUND).revisions[:-1] == record.revisions
+    assert build_record(path, index_directory, ScanDepth.BACKGROUND_CONTENT).revisions[:-1] == record.revisions
     stamp = b"touched"
     check_values(path, record, index_directory)
     edit_in_place(path)
@@ -108,7 +151,7 @@ def test_files_with_one_fingerprint_are_compared_in_full(path, index_directory):
 
 def test_friends_and_entry_lists_outlast_hashing_and_refuse_an_uncompared_copy(path, index_directory):
     key = build_record(path, index_directory).content_key
-    hashed = build_record(path, index_directory, Hashing.BACKGROUND)
+    hashed = build_record(path, index_directory, ScanDepth.BACKGROUND_CONTENT)
     assert ComputedFriend("f", [[replace(hashed, alignment=(key, 0))]]).attach_parts(hashed, len(VALUES)).friends
     selections = [FileSelection("source", "a.root", key, encode_entries(BitMap([1])))]
     for dataset in ("source", "other"):

@@ -9,14 +9,14 @@ from msgspec.structs import replace
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import describe_file
 from livehist.events.index import FileIndex, IndexBuilder
-from livehist.events.index_store import decode_record
+from livehist.events.index_store import IndexStore, decode_record
 from livehist.events.planning import plan_prefetch
 from livehist.events.runs import MAX_REQUEST_BYTES
 from livehist.file_service import read_queue, remote, scanner, scanner_pool
 from livehist.file_service.patterns import make_relative
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
-from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, Hashing, ReadRanges
+from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges, ScanDepth
 from livehist.model.codec import encode
 from livehist.model.files import ColumnPrediction, StorageRoot
 from livehist.testing.generator import write_file
@@ -72,6 +72,27 @@ def test_index_and_predicted_blocks_take_one_call(network, file, tmp_path):
     assert read_index(ColumnPrediction(names, 0, 101)) == [index]
     with pytest.raises(ReadError, match="unexpected request"):
         read_index(ColumnPrediction(names, 20, 10))
+
+
+def test_lost_index_is_rebuilt_once_for_concurrent_readers(network, file, tmp_path, monkeypatch):
+    tasks = []
+
+    async def run_task_in_process(pool, task):
+        tasks.append(task)
+        return scanner.run_task(task)
+
+    async def read_indexes():
+        arguments = network, "server:1", "disk", file, ColumnPrediction(frozenset(), 0, 20)
+        return await asyncio.gather(*(remote.read_remote_index(*arguments) for _ in range(3)))
+
+    monkeypatch.setattr(scanner_pool.ScannerPool, "run_task", run_task_in_process)
+    expected, store = (
+        asyncio.run(read_indexes()),
+        IndexStore(str(tmp_path / "disk/a.root"), "Events", str(tmp_path / "index")),
+    )
+    store.save(replace(store.load(), index=memoryview(b"of another version")))
+    assert asyncio.run(read_indexes()) == expected
+    assert len(tasks) == 1
 
 
 def test_changed_file_is_not_served(network, file, tmp_path):
@@ -156,7 +177,7 @@ def test_killed_or_hung_scanner_fails_only_its_running_task(file, tmp_path, monk
         if expected_error is None:
             process.kill()
         elif expected_error == "no result within":
-            result = await pool.run_task(scanner_pool.DescribeTask(task.root, "a.root", "Events", Hashing.DEFERRED))
+            result = await pool.run_task(scanner_pool.DescribeTask(task.root, "a.root", "Events", ScanDepth.HEADER))
             assert expected_error in result.error
         else:
             asyncio.get_running_loop().call_later(0.05, process.kill)
@@ -258,7 +279,7 @@ def test_crash_among_concurrent_urls_fails_only_its_own_task(tmp_path, monkeypat
     (tmp_path / "sitecustomize.py").write_text(CRASH_HOOK)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     results = scan_urls(
-        [scanner_pool.DescribeTask(None, name, "Events", Hashing.DEFERRED) for name in ("a", "crash", "b")]
+        [scanner_pool.DescribeTask(None, name, "Events", ScanDepth.HEADER) for name in ("a", "crash", "b")]
     )
     assert [result.error for result in results] == ["a", "the scanner process ended with status 7", "b"]
     assert capfd.readouterr().err.count("crashing") == 2
@@ -276,7 +297,7 @@ def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_
     with start_https_server(tmp_path, monkeypatch, require_program) as server:
         write_file(server.directory / "a.root", seed=1, file_index=0, event_count=10)
         task = scanner_pool.DescribeTask(
-            root=None, name=f"{server.url}/a.root", tree="Events", hashing=Hashing.REPEATED
+            root=None, name=f"{server.url}/a.root", tree="Events", depth=ScanDepth.REPEATED_CONTENT
         )
         [result] = scan_urls([task], [str(tmp_path / "hidden")])
     assert result.file.entry_count == 10

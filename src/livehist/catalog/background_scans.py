@@ -13,7 +13,7 @@ from livehist.catalog.manifests import list_read_problems, list_replicas
 from livehist.errors import LivehistError
 from livehist.events.identity import awaits_hashing
 from livehist.events.index import INTERPRETATION_VERSION
-from livehist.model.catalog_messages import Hashing
+from livehist.model.catalog_messages import ScanDepth
 from livehist.model.files import FileRecord, is_url
 from livehist.tasks import get_time, run_gil_bound
 
@@ -64,7 +64,7 @@ async def rescan_dataset(catalog: Catalog, entry: CatalogEntry) -> None:
             if not catalog.is_current(entry):
                 return
             unreachable_roots, descriptions = await catalog.create_scan().describe_replicas(
-                selected_files[start : start + FILES_PER_SCAN], Hashing.BACKGROUND, url_cache
+                selected_files[start : start + FILES_PER_SCAN], ScanDepth.BACKGROUND_CONTENT, url_cache
             )
             problems += unreachable_roots + list_read_problems(descriptions)
             for root, item in descriptions.items():

@@ -37,7 +37,7 @@ from livehist.errors import (
 from livehist.events.identity import awaits_hashing
 from livehist.events.index import INTERPRETATION_VERSION
 from livehist.file_service.patterns import normalize_pattern
-from livehist.model.catalog_messages import AwaitScan, Hashing
+from livehist.model.catalog_messages import AwaitScan, ScanDepth
 from livehist.model.client_messages import (
     CheckedFiles,
     CheckFiles,
@@ -401,12 +401,12 @@ class Catalog:
         patterns = await run_gil_bound(_decode_patterns, payload)
         previous = self._entries.get(name)
         previous_files = [] if previous is None else await self._load_previous_files(previous, patterns)
-        hashing = Hashing.IMMEDIATE if message.wait_for_hashes else Hashing.DEFERRED
+        depth = ScanDepth.CONTENT if message.wait_for_hashes else ScanDepth.HEADER
         with self.url_indexes.open_cache(previous.index_table_blob if previous else "", previous_files) as url_cache:
             files = await find_files_with_friends(
                 patterns,
                 lambda items: scan.find_files(
-                    items, self._known_roots, allow_duplicates or bool(items[0].friend), url_cache, hashing
+                    items, self._known_roots, allow_duplicates or bool(items[0].friend), url_cache, depth
                 ),
             )
             if not allow_missing:

@@ -24,7 +24,7 @@ from livehist.catalog.url_indexes import UrlCache
 from livehist.errors import RegistrationError, UnavailableError
 from livehist.file_service.patterns import is_absolute, prefer_literal_names
 from livehist.file_service.remote import call_with_probes
-from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Hashing, Listing, ScanSite
+from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanDepth, ScanSite
 from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
@@ -107,16 +107,16 @@ class ClusterScan:
         known_roots: Collection[str],
         allow_duplicates: bool,
         url_cache: UrlCache | None = None,
-        hashing: Hashing = Hashing.DEFERRED,
+        depth: ScanDepth = ScanDepth.HEADER,
     ) -> list[FileRecord]:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
         listings = await self._match_patterns(patterns)
         raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
-        descriptions = await self._describe_files(files_by_root, listings, hashing, url_cache)
+        descriptions = await self._describe_files(files_by_root, listings, depth, url_cache)
         uncompared = await run_gil_bound(list_uncompared_files, descriptions)
-        for root, hashed in (await self._describe_files(uncompared, listings, Hashing.IMMEDIATE, url_cache)).items():
+        for root, hashed in (await self._describe_files(uncompared, listings, ScanDepth.CONTENT, url_cache)).items():
             names = {name for name, _ in uncompared[root]}
             descriptions[root].files = [file for file in descriptions[root].files if file.name not in names]
             descriptions[root].extend(hashed)
@@ -128,17 +128,17 @@ class ClusterScan:
         listings = await self._match_patterns(patterns)
         problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
-        descriptions = await self._describe_files(files_by_root, listings, Hashing.DEFERRED)
+        descriptions = await self._describe_files(files_by_root, listings, ScanDepth.INDEX)
         readable_patterns = await run_gil_bound(select_readable_files, files_by_root, descriptions)
         return CheckedFiles(readable_patterns, problems + sorted(list_read_problems(descriptions)))
 
     async def verify_files(self, files: Sequence[FileRecord]) -> list[str]:
         """Return a message for each replica of `files` that is unreachable, unreadable or changed."""
-        problems, descriptions = await self.describe_replicas(files, Hashing.REPEATED)
+        problems, descriptions = await self.describe_replicas(files, ScanDepth.REPEATED_CONTENT)
         return problems + await run_gil_bound(find_changes, files, descriptions)
 
     async def describe_replicas(
-        self, files: Sequence[FileRecord], hashing: Hashing, url_cache: UrlCache | None = None
+        self, files: Sequence[FileRecord], depth: ScanDepth, url_cache: UrlCache | None = None
     ) -> tuple[list[str], dict[str, Descriptions]]:
         """Return a message for each storage root of `files` that is unreachable, and the descriptions of the others."""
         files_by_root: FilesByRoot = defaultdict(list)
@@ -147,7 +147,7 @@ class ClusterScan:
                 files_by_root[root].append((name, file.tree))
         problems = await self._locate_roots(files_by_root.keys() - {EXTERNAL_ROOT}, require_all_sites=False)
         listings = await self._list_files([], [root for root in files_by_root if root in self._site_by_root])
-        return problems, await self._describe_files(files_by_root, listings, hashing, url_cache)
+        return problems, await self._describe_files(files_by_root, listings, depth, url_cache)
 
     async def _locate_roots(self, required_roots: Collection[str], require_all_sites: bool) -> list[str]:
         """Assign each storage root to a site. Return a message for each site and root that stays unreachable."""
@@ -228,7 +228,7 @@ class ClusterScan:
         return {root: listing for payload in payloads for root, listing in decode(payload, dict[str, Listing]).items()}
 
     async def _describe_files(
-        self, files: FilesByRoot, listings: Mapping[str, Listing], hashing: Hashing, url_cache: UrlCache | None = None
+        self, files: FilesByRoot, listings: Mapping[str, Listing], depth: ScanDepth, url_cache: UrlCache | None = None
     ) -> dict[str, Descriptions]:
         """Describe `files` under the roots of `listings`, in batches."""
         descriptions = {root: Descriptions() for root in listings}
@@ -239,7 +239,7 @@ class ClusterScan:
             listing = listings[root]
             size = (
                 listing.server_count * BACKGROUND_FILES_PER_SERVER
-                if hashing is Hashing.BACKGROUND
+                if depth is ScanDepth.BACKGROUND_CONTENT
                 else listing.batch_size
             )
             url_count = MAX_BATCH_INDEX_BYTES // (self._max_index_bytes or ASSUMED_INDEX_BYTES)
@@ -257,7 +257,7 @@ class ClusterScan:
         async def describe_batches(site: str, batches: Iterator[FilesByRoot]) -> None:
             for batch in batches:
                 requests = {root: [FileRequest(*file, known_files.get(file)) for file in batch[root]] for root in batch}
-                payload = await self._call_site(site, ScanSite("describe", list(batch), hashing), encode(requests))
+                payload = await self._call_site(site, ScanSite("describe", list(batch), depth), encode(requests))
                 for root, result in decode(payload, dict[str, Descriptions]).items():
                     self._max_index_bytes = max([self._max_index_bytes, *map(len, result.indexes.values())])
                     if url_cache is not None:

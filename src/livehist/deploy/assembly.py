@@ -99,6 +99,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     store = _open_derived_store(config)
     environment_directory = Path(config.state_directory, "environments")
     environment_directory.mkdir(exist_ok=True)  # Only an existing directory can be hidden from executors.
+    file_service = _create_file_service(config, store.root, resources, column_cache)
     root_directory = RootDirectory(network, lambda: server.get_parent_address())
 
     def create_executors(fetch_artifacts: FetchArtifacts) -> ExecutorPool:
@@ -116,6 +117,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             environment_store=EnvironmentStore(
                 environment_directory, config.package_index, config.environment_cache_bytes
             ),
+            request_index=file_service.index_requests.request_index,
             readable_paths=config.readable_paths,
             account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,
@@ -130,7 +132,6 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     async def combine(request: CombineParts) -> FileRecord:
         return await combine_parts(pool, request)
 
-    file_service = _create_file_service(config, store.root, resources, column_cache)
     await file_service.start()
     server: WorkerServer = WorkerServer(
         name=config.name,

@@ -4,6 +4,7 @@ import lzma
 import re
 import struct
 import threading
+import zlib
 from collections.abc import Callable
 
 import deflate
@@ -20,6 +21,7 @@ DECOMPRESSION_ERRORS = (
     deflate.DeflateError,
     lz4.block.LZ4BlockError,
     lzma.LZMAError,
+    zlib.error,
     zstandard.ZstdError,
 )
 LZMA_FRAME_START = re.compile(rb"XZ\0.{6}\xfd7zXZ\0", re.DOTALL)
@@ -72,6 +74,19 @@ _DECOMPRESSOR_BY_TAG: dict[bytes, Callable[[memoryview, int, memoryview], None]]
     b"XZ": _decompress_lzma,
     b"L4": _decompress_lz4,
 }
+
+
+def decompress_prefix(payload: bytes, size: int) -> bytes:
+    """Return up to `size` unverified bytes of the first frame of `payload`, which may be truncated. LZ4 gives none."""
+    frame = payload[_HEADER.size :][: _HEADER.unpack_from(payload)[1] >> 8]
+    match payload[:2]:
+        case b"ZS":
+            return zstandard.ZstdDecompressor().stream_reader(frame).read(size)
+        case b"ZL":
+            return zlib.decompressobj().decompress(frame, size)
+        case b"XZ":
+            return lzma.LZMADecompressor().decompress(frame, size)
+    return b""
 
 
 def decompress_into(payload: memoryview, uncompressed_size: int, destination: memoryview) -> None:

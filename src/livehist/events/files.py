@@ -11,12 +11,12 @@ from collections.abc import Iterator
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import DirectoryEntry, get_backend
 from livehist.events.formats.interface import ReadRanges, SourceFile
-from livehist.events.formats.parser import build_index
+from livehist.events.formats.parser import build_index, read_cluster_boundaries
 from livehist.events.identity import drop_stamp_revision
 from livehist.events.index import FileIndex
 from livehist.events.index_store import StoredIndex, decode_record
 from livehist.events.sources import BuildIndex, FileSource, join_location
-from livehist.model.catalog_messages import Hashing
+from livehist.model.catalog_messages import ScanDepth
 from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import has_wildcards, is_http_url, is_xrootd_url, split_parameters, strip_credentials
 
@@ -101,7 +101,7 @@ def scan_file(
     name: str,
     tree: str,
     index_directory: str | None,
-    hashing: Hashing,
+    depth: ScanDepth,
     indexer: BuildIndex | None = None,
 ) -> tuple[FileRecord, StoredIndex]:
     """Identify the file at `location` and store its basket index. With `indexer`, the file is not parsed."""
@@ -109,17 +109,26 @@ def scan_file(
     def index_file(read_ranges: ReadRanges, size: int, fingerprint: bytes) -> FileIndex:
         return build_index(SourceFile(read_ranges, size, strip_credentials(location)), tree, fingerprint)
 
-    source = FileSource(location, tree, index_directory, hashing=hashing, build_index=indexer or index_file)
+    def read_boundaries(read_ranges: ReadRanges, size: int) -> tuple[int, ...]:
+        return read_cluster_boundaries(SourceFile(read_ranges, size, strip_credentials(location)), tree)
+
+    source = FileSource(
+        location,
+        tree,
+        index_directory,
+        depth=depth,
+        build_index=indexer or index_file,
+        read_boundaries=read_boundaries if depth is ScanDepth.HEADER else None,
+    )
     source.close()
-    index = decode_record(source.identity.index, FileIndex)
-    assert index is not None
+    boundaries = (decode_record(source.identity.index, FileIndex) or source.identity).cluster_boundaries
     file = FileRecord(
         name=name,
         tree=tree,
         size=source.handle.size,
-        entry_count=index.cluster_boundaries[-1],
+        entry_count=boundaries[-1],
         fingerprint=source.identity.fingerprint,
-        cluster_boundaries=tuple(dict.fromkeys(index.cluster_boundaries)),
+        cluster_boundaries=tuple(dict.fromkeys(boundaries)),
         revisions=source.list_revisions(),
     )
     return file, source.identity
@@ -129,4 +138,4 @@ def describe_file(
     location: str, name: str, tree: str, index_directory: str | None, *, indexer: BuildIndex | None = None
 ) -> FileRecord:
     """Scan and hash the file at `location`. Return a record that is equal for all of its copies."""
-    return drop_stamp_revision(scan_file(location, name, tree, index_directory, Hashing.IMMEDIATE, indexer)[0])
+    return drop_stamp_revision(scan_file(location, name, tree, index_directory, ScanDepth.CONTENT, indexer)[0])

@@ -27,6 +27,7 @@ class StoredIndex(msgspec.Struct, frozen=True, array_like=True):
 
     `revision` is a content revision once the file has been hashed, and only then does `index` have checksums.
     `first_stamp` is the stamp that this content had before it was touched or restored, if that has happened.
+    `cluster_boundaries` stand in for an index that is left for its first use.
     """
 
     stamp: bytes
@@ -34,6 +35,7 @@ class StoredIndex(msgspec.Struct, frozen=True, array_like=True):
     revision: bytes
     index: memoryview
     first_stamp: bytes = b""
+    cluster_boundaries: tuple[int, ...] = ()
 
 
 # Indexes that have no index directory, or an unwritable one.

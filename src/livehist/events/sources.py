@@ -9,7 +9,7 @@ import urllib.parse
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeGuard
 
-import msgspec
+from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
@@ -31,7 +31,7 @@ from livehist.events.index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.events.runs import BlockRun, RunRequest, list_ranges
 from livehist.events.schema import Layout
-from livehist.model.catalog_messages import Hashing
+from livehist.model.catalog_messages import ScanDepth
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import is_http_url, split_parameters, strip_credentials
@@ -39,6 +39,8 @@ from livehist.model.urls import is_http_url, split_parameters, strip_credentials
 ReadCachedRuns = Callable[[RunRequest], list[Buffer]]  # Returns one entry of the column cache per run.
 # Takes a function that reads the file, the file's size and its fingerprint.
 BuildIndex = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int, bytes], FileIndex]
+# Takes the first two of those. Returns the cluster boundaries, unless that saves little over building the index.
+ReadBoundaries = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int], tuple[int, ...]]
 
 # Reading this much takes about as long as the seeks or round trips for a file's metadata, so it is hashed at once.
 SMALL_FILE_BYTES = 16 << 20
@@ -58,7 +60,7 @@ class Source(Protocol):
         """Return the bytes of each (offset, size), or raise `ReadError`."""
 
     def read_index(self) -> Buffer | None:
-        """Return the encoded basket index, if one is stored."""
+        """Return the encoded basket index, if a valid one is stored."""
 
     def close(self) -> None: ...
 
@@ -81,7 +83,8 @@ def _encode_index(index: FileIndex | None) -> memoryview:
 class FileSource:
     """A `Source` for a path or URL. Every read returns bytes of the revision that was opened, or raises.
 
-    With `build_index`, a file without a valid index is indexed. It is hashed as `hashing` or `expected` requires.
+    With `build_index`, a file without a valid index is indexed, unless `read_boundaries` suffices. It is hashed as
+    `depth` or `expected` requires.
     `stored_index` is an encoded `StoredIndex` for a location that has no `index_directory`.
     """
 
@@ -94,8 +97,9 @@ class FileSource:
         index_directory: str | None,
         *,
         expected: FileRecord | None = None,
-        hashing: Hashing = Hashing.DEFERRED,
+        depth: ScanDepth = ScanDepth.HEADER,
         build_index: BuildIndex | None = None,
+        read_boundaries: ReadBoundaries | None = None,
         stored_index: Buffer = b"",
     ) -> None:
         self.location = location if is_url(location) else os.path.abspath(location)
@@ -106,9 +110,11 @@ class FileSource:
         try:
             if expected is not None and expected.size != self.handle.size:
                 raise self._build_change_error(f"its size is {self.handle.size} bytes, expected {expected.size}")
-            stored = None if hashing is Hashing.REPEATED else self._load_identity(stored_index)
+            stored = None if depth is ScanDepth.REPEATED_CONTENT else self._load_identity(stored_index)
             needs_hash = has_content_revision(revisions) if expected else not self._can_defer_hashing()
-            self.identity = self._identify_file(stored, build_index, needs_hash or hashing is not Hashing.DEFERRED)
+            self.identity = self._identify_file(
+                stored, build_index, read_boundaries, needs_hash or depth >= ScanDepth.CONTENT
+            )
             if expected is not None:
                 self._check_identity(expected)
         except BaseException:
@@ -165,37 +171,54 @@ class FileSource:
         return not is_registration and stored.fingerprint == compute_fingerprint(self.handle)
 
     def _identify_file(
-        self, stored: StoredIndex | None, build_index: BuildIndex | None, needs_hash: bool
+        self,
+        stored: StoredIndex | None,
+        build_index: BuildIndex | None,
+        read_boundaries: ReadBoundaries | None,
+        needs_hash: bool,
     ) -> StoredIndex:
         """Return `stored` if it is current and sufficient. Otherwise read what is needed, and store the result."""
         is_current = stored is not None and self._is_current(stored, build_index is not None)
-        is_hashed = stored is not None and is_content_revision(stored.revision)
-        if stored and is_current and (is_hashed or not needs_hash) and (not build_index or _decode_index(stored)):
-            return stored
+        if stored and is_current and (is_content_revision(stored.revision) or not needs_hash):
+            has_boundaries = read_boundaries and stored.cluster_boundaries
+            if build_index is None or has_boundaries or _decode_index(stored):
+                return stored
         _wait_until_stamp_is_valid(self.handle)
         size = self.handle.size
         is_downloaded = needs_hash and is_url(self.location) and size <= SMALL_FILE_BYTES
         handle = PreloadedFile(self.handle, [(0, size)] if is_downloaded else list_sampled_ranges(size))
-        fingerprint, revision = compute_fingerprint(handle), b""
-        if stored is None or stored.fingerprint != fingerprint:
-            stored = None
-        elif is_hashed:
-            needs_hash = True
-            if not is_current:
-                revision = self._create_hasher(handle).finish_revision()
-                is_current = revision == stored.revision
-        index = _decode_index(stored) if stored and is_current else None
-        if index is None and build_index is not None:
-            index = build_index(lambda ranges: handle.read_ranges(self._check_ranges(ranges)), size, fingerprint)
-            revision = b""  # The new index lacks checksums.
+
+        def read_ranges(ranges: Sequence[ByteRange]) -> list[Buffer]:
+            return handle.read_ranges(self._check_ranges(ranges))
+
+        identity = self._revalidate_identity(handle, stored, is_current)
+        is_hashed, index = is_content_revision(identity.revision), _decode_index(identity)
+        needs_hash |= is_hashed
+        if index is None and read_boundaries and not needs_hash and (boundaries := read_boundaries(read_ranges, size)):
+            identity = replace(identity, cluster_boundaries=boundaries)
+        elif index is None and build_index:
+            index, is_hashed = build_index(read_ranges, size, identity.fingerprint), False  # It lacks checksums.
             needs_hash |= bool(index.external_files)  # The stamp does not cover those.
-        if needs_hash and not revision:
+        revision = identity.revision
+        if needs_hash and not is_hashed:
             revision, index = self._hash_content(handle, index)
-        is_same_content = stored is not None and is_hashed and revision == stored.revision
-        first_stamp = (stored.first_stamp or stored.stamp) if stored and is_same_content else b""
-        identity = StoredIndex(handle.stamp, fingerprint, revision, _encode_index(index), first_stamp)
+        first_stamp = identity.first_stamp if revision == identity.revision else b""
+        identity = replace(identity, revision=revision, index=_encode_index(index), first_stamp=first_stamp)
         self._store.save(identity)
         return identity
+
+    def _revalidate_identity(self, handle: FileHandle, stored: StoredIndex | None, is_current: bool) -> StoredIndex:
+        """Return the part of `stored` that holds at the stamp of `handle`. A hashed file may only have been touched."""
+        identity = StoredIndex(handle.stamp, compute_fingerprint(handle), b"", memoryview(b""))
+        if stored is None or stored.fingerprint != identity.fingerprint:
+            return identity
+        if is_current:
+            return stored
+        if not is_content_revision(stored.revision):
+            return identity
+        if (revision := self._create_hasher(handle).finish_revision()) != stored.revision:
+            return replace(identity, revision=revision)
+        return replace(stored, stamp=handle.stamp, first_stamp=stored.first_stamp or stored.stamp)
 
     def _hash_content(self, handle: FileHandle, index: FileIndex | None) -> tuple[bytes, FileIndex | None]:
         """Return the revision, and `index` with checksums. Every read checks the stamp, so both are of one content."""
@@ -208,7 +231,7 @@ class FileSource:
             read_across_files, self.location, index, lambda ranges: hasher.read_ranges(self._check_ranges(ranges))
         )
         index, revision = index.add_checksums(read_blocks), hasher.finish_revision()
-        return revision, msgspec.structs.replace(index, segment_checksums=memoryview(hasher.segment_checksums))
+        return revision, replace(index, segment_checksums=memoryview(hasher.segment_checksums))
 
     def _reopen_file(self) -> None:
         """Replace a stale handle if the content is provably unchanged. `touch` and `chmod` change only the stamp."""
@@ -249,7 +272,7 @@ class FileSource:
         self.handle.start_readahead(ranges)
 
     def read_index(self) -> Buffer | None:
-        return self.identity.index or None
+        return self.identity.index if _decode_index(self.identity) else None
 
     def read_runs(self, runs: Sequence[BlockRun]) -> list[Buffer]:
         """Return the concatenated blocks of each run."""
@@ -263,7 +286,7 @@ class FileSource:
             if revision != self.identity.revision:
                 raise self._build_change_error("its content differs")
             index = hashed_index or index
-        self.identity = msgspec.structs.replace(self.identity, index=_encode_index(index))
+        self.identity = replace(self.identity, index=_encode_index(index))
         self._store.save(self.identity)
         return index
 

@@ -89,7 +89,10 @@ def _execute_request(channel: BlockingChannel) -> list[Buffer]:
     source = _open_file(request.opening, channel)
     if isinstance(request, ReadFileRanges):
         return [b"".join(source.read_ranges(request.ranges))]
-    return [source.read_index() or b""]
+    if (index := source.read_index()) is None and request.opening.location.index_directory:
+        with _sources_condition:  # The next call loads the index if it has been stored by then.
+            _sources.pop(request.opening, None)
+    return [index or b""]
 
 
 def _serve_call(channel: BlockingChannel) -> None:

@@ -115,7 +115,7 @@ class _TrackedFileSource(FileSource):
     """A local file. The reader recognizes the base class, and leaves prefetching to the kernel."""
 
     def __init__(self, location: FileLocation, file: FileRecord, daemon_source: DaemonSource) -> None:
-        self._tracker = daemon_source.tracker
+        self._daemon_source, self._tracker = daemon_source, daemon_source.tracker
         self.read_cached_runs = daemon_source.read_cached_runs if location.uses_column_cache else None
         with self._tracker:
             super().__init__(location.location, file.tree, location.index_directory, expected=file)
@@ -123,6 +123,12 @@ class _TrackedFileSource(FileSource):
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         with self._tracker:
             return super().read_ranges(ranges)
+
+    def read_index(self) -> Buffer | None:
+        """The daemon has a missing index built and stored."""
+        if (index := super().read_index()) is None and (index := self._daemon_source.read_index()) is not None:
+            self.identity = replace(self.identity, index=memoryview(index))
+        return index
 
     def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
         with self._tracker:  # It blocks while the disk's queue is full.

@@ -26,7 +26,7 @@ from livehist.events.index_store import encode_record
 from livehist.events.sources import join_location
 from livehist.file_service.patterns import is_absolute, make_relative
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
-from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
+from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
 from livehist.model.files import StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
 
@@ -64,11 +64,11 @@ def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple
 def _describe_url(task: DescribeTask) -> TaskResult:
     """A URL under no storage root has no index directory, so the catalog stores its stamp and its index."""
     url, known_file = task.name, task.known_file
-    if known_file is not None and (task.hashing is Hashing.DEFERRED or has_content_revision(known_file.revisions)):
+    if known_file is not None and (task.depth < ScanDepth.CONTENT or has_content_revision(known_file.revisions)):
         with contextlib.closing(get_backend(url).open_file(url)) as handle:
             if _STAMP_PREFIX + handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
                 return TaskResult(file=known_file)
-    file, stored = scan_file(url, url, task.tree, None, task.hashing)
+    file, stored = scan_file(url, url, task.tree, None, max(task.depth, ScanDepth.INDEX))
     return TaskResult(
         file=msgspec.structs.replace(file, stamp=_STAMP_PREFIX + stored.stamp), stored_index=encode_record(stored)
     )
@@ -78,14 +78,14 @@ def _describe_file(task: DescribeTask) -> TaskResult:
     if task.root is None:
         return _describe_url(task)
     location = join_location(task.root.location, task.name)
-    return TaskResult(file=scan_file(location, task.name, task.tree, task.root.index_directory, task.hashing)[0])
+    return TaskResult(file=scan_file(location, task.name, task.tree, task.root.index_directory, task.depth)[0])
 
 
 def run_task(task: ListTask | DescribeTask) -> TaskResult:
     try:
         if isinstance(task, ListTask):
             return TaskResult(matches=_match_patterns(task.root, task.patterns))
-        if task.hashing is not Hashing.BACKGROUND:
+        if task.depth is not ScanDepth.BACKGROUND_CONTENT:
             return _describe_file(task)
         # On Linux the nice value, which also sets the I/O priority, belongs to a thread. It cannot be lowered again.
         with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_BACKGROUND_NICE_INCREMENT,)) as pool:

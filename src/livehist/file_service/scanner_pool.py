@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from livehist.file_service.fork_client import ForkClient
-from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
+from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
 from livehist.model.files import FileRecord, StorageRoot, is_url
 
 SCANNER_IDLE_TIMEOUT = 0.5
@@ -31,7 +31,7 @@ class DescribeTask(Struct, tag=True):
     root: StorageRoot | None
     name: str
     tree: str
-    hashing: Hashing
+    depth: ScanDepth
     known_file: FileRecord | None = None
 
 
@@ -45,19 +45,20 @@ class TaskResult(Struct):
 
 
 class ScannerSlots:
-    """Limits the number of scanner processes. Background hashing has a slot of its own, and so delays no scan."""
+    """Limits the number of scanner processes. A query may be waiting for metadata, which no long task may delay."""
 
     def __init__(self, process_count: int) -> None:
-        self._default_slots = asyncio.Semaphore(process_count)
-        self._url_root_slots = asyncio.Semaphore(max(process_count, MAX_CONCURRENT_URL_SCANS))
+        self._long_task_slots = asyncio.Semaphore(process_count)
         self._background_slots = asyncio.Semaphore(1)
+        self._metadata_slots = asyncio.Semaphore(process_count)
+        self._url_root_metadata_slots = asyncio.Semaphore(max(process_count, MAX_CONCURRENT_URL_SCANS))
 
     def select_slots(self, task: ListTask | DescribeTask) -> asyncio.Semaphore:
         if isinstance(task, ListTask):
-            return self._default_slots
-        if task.hashing is Hashing.DEFERRED and task.root is not None and is_url(task.root.location):
-            return self._url_root_slots
-        return self._background_slots if task.hashing is Hashing.BACKGROUND else self._default_slots
+            return self._long_task_slots
+        if task.depth >= ScanDepth.CONTENT:
+            return self._background_slots if task.depth is ScanDepth.BACKGROUND_CONTENT else self._long_task_slots
+        return self._url_root_metadata_slots if task.root and is_url(task.root.location) else self._metadata_slots
 
 
 def encode_line(message: Struct) -> bytes:

@@ -1,6 +1,7 @@
 """The service through which other nodes list, describe and read the files under one node's storage roots."""
 
 import contextlib
+import functools
 import hashlib
 import math
 from collections.abc import Callable, Sequence
@@ -14,6 +15,7 @@ from livehist.events.index_store import decode_record
 from livehist.events.planning import MAX_PREFETCH_BYTES, plan_prefetch
 from livehist.events.runs import BlockRun, check_request_size, list_ranges, pack_buffers
 from livehist.events.sources import FileSource, join_location, open_source
+from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
@@ -24,13 +26,13 @@ from livehist.model.catalog_messages import (
     DescribeFiles,
     Descriptions,
     FileRequest,
-    Hashing,
     ListFiles,
     Listing,
     ProbeFileService,
     ReadIndex,
     ReadRanges,
     ReadRuns,
+    ScanDepth,
 )
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
@@ -41,6 +43,8 @@ from livehist.transport.interface import Reply, Request
 
 URLS_PER_PROCESS = 64
 FILES_PER_PROCESS = 16
+
+_NO_INDEX = b"".join(pack_buffers([b""]))
 
 
 class FileService:
@@ -62,6 +66,7 @@ class FileService:
         self.root_names = list(self._roots)
         self._process_count = process_count
         self._scanners = ScannerPool(process_count)
+        self.index_requests = IndexRequests(self._scanners)
         root_paths = [path for root in storage_roots for path in (root.location, root.index_directory) if path]
         self._url_scanner = UrlScanner(
             process_count, hidden_paths, [path for path in root_paths if not is_url(path)], url_policy
@@ -80,9 +85,9 @@ class FileService:
                 return Reply()
             case ListFiles(root):
                 return Reply(payload=[encode(await self._list_files(root, decode(request.payload, list[str])))])
-            case DescribeFiles(root, hashing):
+            case DescribeFiles(root, depth):
                 files = decode(request.payload, list[FileRequest])
-                return Reply(payload=[encode(await self._describe_files(root, files, hashing))])
+                return Reply(payload=[encode(await self._describe_files(root, files, depth))])
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
@@ -94,12 +99,11 @@ class FileService:
                     root, file, byte_count, lambda source: pack_buffers(self._read_runs(source, file, runs))
                 )
             case ReadIndex(root, file, prediction) if 0 <= prediction.start <= prediction.stop:
-                return await self._read_file(
-                    root, file, MAX_PREFETCH_BYTES, lambda source: self._read_index(source, file, prediction)
-                )
+                return await self._serve_index(root, file, prediction)
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
     def close(self) -> None:
+        self.index_requests.close()
         self._scanners.close()
         self._url_scanner.stop_fork_servers()
         for queue in self._read_queues.values():
@@ -131,11 +135,11 @@ class FileService:
         batch_size = self._count_scanners(task.root) * (FILES_PER_PROCESS if task.root else URLS_PER_PROCESS)
         return Listing(result.matches, batch_size, task.root is None or not is_http_url(task.root.location))
 
-    async def _describe_files(self, root_name: str, files: list[FileRequest], hashing: Hashing) -> Descriptions:
+    async def _describe_files(self, root_name: str, files: list[FileRequest], depth: ScanDepth) -> Descriptions:
         root = self._get_scan_root(root_name, [file.name for file in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions = Descriptions()
-        tasks = [DescribeTask(root, name, tree, hashing, known_file) for name, tree, known_file in files]
+        tasks = [DescribeTask(root, name, tree, depth, known_file) for name, tree, known_file in files]
         remaining_tasks = iter(tasks)
 
         def add_result(task: DescribeTask, result: TaskResult) -> None:
@@ -161,7 +165,7 @@ class FileService:
                 add_result(task, result)
 
         count = min(self._count_scanners(root), len(tasks))
-        if root is None and hashing in (Hashing.DEFERRED, Hashing.BACKGROUND):
+        if root is None and depth < ScanDepth.CONTENT:
             count = min(count, math.ceil(len(tasks) / MAX_CONCURRENT_URL_SCANS))
         await run_all(
             describe_remaining_files() if root else describe_urls(tasks[index::count]) for index in range(count)
@@ -176,8 +180,15 @@ class FileService:
 
     def _read_index(self, source: FileSource, file: FileRecord, prediction: ColumnPrediction) -> list[Buffer]:
         if (index := decode_record(encoded := source.read_index() or b"", FileIndex)) is None:
-            return pack_buffers([b""])
+            return [_NO_INDEX]
         return pack_buffers([encoded, *self._read_runs(source, file, plan_prefetch(index, prediction))])
+
+    async def _serve_index(self, root_name: str, file: FileRecord, prediction: ColumnPrediction) -> Reply:
+        read = functools.partial(self._read_index, file=file, prediction=prediction)
+        if (reply := await self._read_file(root_name, file, MAX_PREFETCH_BYTES, read)).payload != [_NO_INDEX]:
+            return reply
+        await self.index_requests.request_index(self._roots[root_name], file)
+        return await self._read_file(root_name, file, MAX_PREFETCH_BYTES, read)
 
     async def _read_file(
         self, root_name: str, file: FileRecord, expected_byte_count: int, read: Callable[[FileSource], list[Buffer]]

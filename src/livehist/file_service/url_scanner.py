@@ -26,7 +26,7 @@ from livehist.file_service.scanner_pool import (
     TaskResult,
     encode_line,
 )
-from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Hashing
+from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
 from livehist.system.access_rules import list_credential_paths, list_home_directories
 
 FORK_SERVER_IDLE_TIMEOUT = 300.0
@@ -51,8 +51,8 @@ class UrlScan(Struct):
 
 def _choose_thread_count(tasks: Sequence[ListTask | DescribeTask]) -> int:
     """Hashing a large file is limited by bandwidth, and buffers tens of megabytes."""
-    is_deferred = isinstance(tasks[0], DescribeTask) and tasks[0].hashing is Hashing.DEFERRED
-    return min(len(tasks), MAX_CONCURRENT_URL_SCANS) if is_deferred else 1
+    is_metadata_scan = isinstance(tasks[0], DescribeTask) and tasks[0].depth < ScanDepth.CONTENT
+    return min(len(tasks), MAX_CONCURRENT_URL_SCANS) if is_metadata_scan else 1
 
 
 async def _fork_child(client: ForkClient, sockets: Sequence[socket.socket]) -> socket.socket:

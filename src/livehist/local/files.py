@@ -1,5 +1,6 @@
 """The files of a `run_local` call, described as the catalog would describe them."""
 
+import contextlib
 import glob
 import os
 from collections.abc import Iterable, Mapping
@@ -10,9 +11,10 @@ from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, 
 from livehist.catalog.manifests import assign_trees, combine_replicas, list_uncompared_files
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import expand_url, list_files, scan_file
+from livehist.events.identity import awaits_hashing
 from livehist.events.sources import join_location
 from livehist.file_service.patterns import make_relative, prefer_literal_names
-from livehist.model.catalog_messages import EXTERNAL_ROOT, MAX_CONCURRENT_URL_SCANS, Descriptions, Hashing
+from livehist.model.catalog_messages import EXTERNAL_ROOT, MAX_CONCURRENT_URL_SCANS, Descriptions, ScanDepth
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
 
@@ -74,14 +76,21 @@ def parse_paths(paths: Patterns | Mapping[str, Any], tree: str) -> dict[str, Dat
     return {DEFAULT_DATASET: parse_dataset(DEFAULT_DATASET, paths, tree)}
 
 
+def index_file(location: str, file: FileRecord, index_directory: str) -> None:
+    """Build and store the index of `file` if `describe_datasets` has left it for its first use."""
+    if awaits_hashing(file.revisions):
+        with contextlib.suppress(ReadError):  # The chunk reports it.
+            scan_file(location, file.name, file.tree, index_directory, ScanDepth.INDEX)
+
+
 def _describe_files(trees: Mapping[str, str], root: str | None, index_directory: str) -> dict[str, Descriptions]:
-    def describe_file(name: str, hashing: Hashing = Hashing.DEFERRED) -> FileRecord:
-        return scan_file(locate_file(name, root), name, trees[name], index_directory, hashing)[0]
+    def describe_file(name: str, depth: ScanDepth = ScanDepth.HEADER) -> FileRecord:
+        return scan_file(locate_file(name, root), name, trees[name], index_directory, depth)[0]
 
     with ThreadPoolExecutor(MAX_CONCURRENT_URL_SCANS) as pool:
         files = list(pool.map(describe_file, trees))
         names = [name for name, _ in list_uncompared_files({EXTERNAL_ROOT: Descriptions(files)})[EXTERNAL_ROOT]]
-        files += pool.map(lambda name: describe_file(name, Hashing.IMMEDIATE), names)
+        files += pool.map(lambda name: describe_file(name, ScanDepth.CONTENT), names)
     return {EXTERNAL_ROOT: Descriptions(list({file.name: file for file in files}.values()))}
 
 

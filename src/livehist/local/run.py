@@ -37,7 +37,7 @@ from livehist.local.derived import (
     load_friend,
     locate_dataset,
 )
-from livehist.local.files import Patterns, describe_datasets, locate_file, parse_paths
+from livehist.local.files import Patterns, describe_datasets, index_file, locate_file, parse_paths
 from livehist.local.splits import assign_splits
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, Chunk, ChunkPlan
 from livehist.model.derived import DerivedPart, PartsByTarget, Target
@@ -155,14 +155,19 @@ class _LocalRun:
         self.missing_chunks_by_reason: dict[str, BitMap] = {}
         self._pool, self._job, self._root = pool, job, root
         self._pending = {chunk.index: chunk for chunk in sorted(plan.chunks, key=lambda chunk: chunk.rank)}
+        self._indexed_files: set[FileRecord] = set()
         self._attempt_counts = [0] * len(plan.chunks)
 
     def process_chunks(self) -> None:
         while chunks := list(itertools.islice(self._pending.values(), _PACKET_CHUNK_COUNT)):
-            self._add_result(self._pool.run_packet(RunPacket(self._job, chunks, list(map(self._locate_chunk, chunks)))))
+            self._add_result(self._pool.run_packet(RunPacket(self._job, chunks, list(map(self._prepare_file, chunks)))))
 
-    def _locate_chunk(self, chunk: Chunk) -> FileLocation | None:
-        return FileLocation(locate_file(chunk.file.replicas[0], self._root), self._pool.index_directory)
+    def _prepare_file(self, chunk: Chunk) -> FileLocation | None:
+        location = locate_file(chunk.file.replicas[0], self._root)
+        if chunk.file not in self._indexed_files:
+            self._indexed_files.add(chunk.file)
+            index_file(location, chunk.file, self._pool.index_directory)
+        return FileLocation(location, self._pool.index_directory)
 
     def _add_result(self, result: PacketResult) -> None:
         if result.partial is None and not result.failures:

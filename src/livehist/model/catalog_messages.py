@@ -14,13 +14,14 @@ EXTERNAL_ROOT = ""
 MAX_CONCURRENT_URL_SCANS = 16
 
 
-class Hashing(enum.Enum):
-    """Whether a scan reads every byte of a file."""
+class ScanDepth(enum.IntEnum):
+    """How much of a file a scan must read. A small file, or one that its stamp cannot identify, is always hashed."""
 
-    DEFERRED = "deferred"  # Only if the file is small, or its stamp cannot identify it.
-    IMMEDIATE = "immediate"  # Unless it has been hashed at its current stamp.
-    BACKGROUND = "background"  # The same, one file at a time per node, at the lowest priority.
-    REPEATED = "repeated"  # Always.
+    HEADER = 0  # What a `FileRecord` needs. A large basket index under a storage root is left for its first use.
+    INDEX = 1
+    CONTENT = 2  # Every byte, unless the file has been hashed at its current stamp.
+    BACKGROUND_CONTENT = 3  # The same, one file at a time per node, at the lowest priority.
+    REPEATED_CONTENT = 4  # Every byte in any case.
 
 
 class ListFiles(Message):
@@ -50,7 +51,7 @@ class DescribeFiles(Message):
     """To a file service. The payload is an encoded `list[FileRequest]`; the response's is `Descriptions`."""
 
     root: str
-    hashing: Hashing = Hashing.DEFERRED
+    depth: ScanDepth = ScanDepth.HEADER
 
 
 class Descriptions(Struct):
@@ -105,7 +106,7 @@ class ScanSite(Message):
 
     step: Literal["probe", "list", "describe"]
     roots: list[str]
-    hashing: Hashing = Hashing.DEFERRED
+    depth: ScanDepth = ScanDepth.HEADER
     submaster_address: str = ""
 
 

@@ -19,6 +19,7 @@ _CLASS_FLAG = 0x80000000
 _NEW_CLASS_TAG = 0xFFFFFFFF
 _TAG_OFFSET = 2
 _LONG_STRING_MARKER = 255
+_LAYOUT_ERRORS = (ValueError, LookupError, struct.error)
 
 DTYPE_BY_LEAF_CLASS = {
     b"TLeafO": "bool",
@@ -258,33 +259,51 @@ def _read_branch(
     return True
 
 
-def _read_branches(reader: _RecordReader, tree_entry_count: int) -> list[FlatBranch]:
+def _read_branches(reader: _RecordReader, branch_count: int, tree_entry_count: int) -> list[FlatBranch]:
     branch_by_leaf_tag: dict[int, FlatBranch] = {}
     headers, expected_headers = [], iter(_previous_headers.copy())
-    for _ in range(reader.read_fields(_BRANCH_ARRAY)[0]):
+    for _ in range(branch_count):
         header = next(expected_headers, None)
         if header is None or not _read_branch(reader, header, branch_by_leaf_tag, tree_entry_count):
             header = _parse_header(reader, branch_by_leaf_tag)
             _require(_read_branch(reader, header, branch_by_leaf_tag, tree_entry_count))
         headers.append(header)
-    _previous_headers[:] = headers
+    _previous_headers[:branch_count] = headers
     return list(branch_by_leaf_tag.values())
 
 
-def parse_flat_tree(record: bytes, key_size: int) -> FlatTree | None:
-    """Parse the decompressed `record` of a TTree. Return None if it is corrupt or needs the general parser."""
+def _read_tree_header(reader: _RecordReader) -> tuple[int, int]:
+    """Return the numbers of entries and of branches."""
+    reader.read_fields(_TREE_START)
+    for _ in ("TNamed", "TAttLine", "TAttFill", "TAttMarker"):
+        reader.skip_object()
+    entry_count, cluster_range_count = reader.read_fields(_TREE_FIELDS)
+    reader.position += 2 * (1 + 8 * cluster_range_count)  # fClusterRangeEnd, fClusterSize
+    reader.skip_object()  # fIOFeatures
+    return entry_count, reader.read_fields(_BRANCH_ARRAY)[0]
+
+
+def count_branches(record_prefix: bytes) -> int:
+    """Return 0 if the start of the record is corrupt or needs the general parser."""
+    try:
+        return _read_tree_header(_RecordReader(record_prefix, 0))[1]
+    except _LAYOUT_ERRORS:
+        return 0
+
+
+def parse_flat_tree(record: bytes, key_size: int, branch_limit: int | None = None) -> FlatTree | None:
+    """Parse the decompressed `record` of a TTree. Return None if it is corrupt or needs the general parser.
+
+    With `branch_limit`, `record` may end after that many branches.
+    """
     reader = _RecordReader(record, key_size)
     try:
-        reader.read_fields(_TREE_START)
-        for _ in ("TNamed", "TAttLine", "TAttFill", "TAttMarker"):
-            reader.skip_object()
-        entry_count, cluster_range_count = reader.read_fields(_TREE_FIELDS)
-        reader.position += 2 * (1 + 8 * cluster_range_count)  # fClusterRangeEnd, fClusterSize
-        reader.skip_object()  # fIOFeatures
-        branches = _read_branches(reader, entry_count)
-        reader.skip_object()  # fLeaves
-        reader.read_fields(_NO_RELATIONS)
+        entry_count, branch_count = _read_tree_header(reader)
+        branches = _read_branches(reader, min(branch_count, branch_limit or branch_count), entry_count)
+        if branch_limit is None:
+            reader.skip_object()  # fLeaves
+            reader.read_fields(_NO_RELATIONS)
         _require(len({branch.name for branch in branches}) == len(branches))
         return FlatTree(entry_count, branches, _build_block_table(branches))
-    except (ValueError, LookupError, struct.error):
+    except _LAYOUT_ERRORS:
         return None

@@ -3,7 +3,7 @@
 import contextlib
 import io
 from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, Protocol, runtime_checkable
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
@@ -37,6 +37,12 @@ class ParsedTree(Protocol):
     """The metadata of a TTree, RNTuple or Parquet table."""
 
     def fill_index(self, builder: IndexBuilder) -> None: ...
+
+
+@runtime_checkable
+class BoundarySampler(Protocol):
+    def sample_boundaries(self) -> list[int]:
+        """Return the cluster boundaries if a small part of the metadata determines them, and otherwise none."""
 
 
 class ColumnReader(ParsedTree, Protocol):

@@ -8,7 +8,7 @@ import msgspec
 
 from livehist.errors import InternalReadError, InvalidRequestError, ReadError
 from livehist.events.compression import DECOMPRESSION_ERRORS, LZMA_FRAME_START
-from livehist.events.formats.interface import ParsedTree, SourceFile, UnsupportedTypeError
+from livehist.events.formats.interface import BoundarySampler, ParsedTree, SourceFile, UnsupportedTypeError
 from livehist.events.index import FileIndex, IndexBuilder
 
 # What livehist's own parsers raise for corrupt input.
@@ -58,6 +58,13 @@ def _detect_lzma(file: SourceFile, index: FileIndex) -> bool:
         return False
     ranges = [(offset, min(size, _CODEC_SAMPLE_BYTES)) for offset, size in index.sample_blocks(_CODEC_SAMPLE_COUNT)]
     return any(map(LZMA_FRAME_START.search, file.read_ranges(ranges)))
+
+
+def read_cluster_boundaries(file: SourceFile, tree: str) -> tuple[int, ...]:
+    """Return the boundaries that the index will have, or none unless the start of a large record gives them."""
+    with translate_errors(file.name):
+        parsed = parse_tree(file, tree)
+        return tuple(parsed.sample_boundaries()) if isinstance(parsed, BoundarySampler) else ()
 
 
 def build_index(file: SourceFile, tree: str, fingerprint: bytes) -> FileIndex:

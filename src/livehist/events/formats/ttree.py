@@ -10,14 +10,23 @@ import awkward as ak
 from msgspec.structs import replace
 
 from livehist.events.basket_keys import SerializedEntries
+from livehist.events.compression import decompress_prefix
 from livehist.events.formats import branch_types
-from livehist.events.formats.flat_tree import FlatTree, parse_flat_tree
+from livehist.events.formats.flat_tree import FlatTree, count_branches, parse_flat_tree
 from livehist.events.formats.interface import UnsupportedTypeError, translate_type_errors
 from livehist.events.formats.relations import Friend, add_aliases, list_friends
 from livehist.events.formats.tree_record import read_basket_file_name, read_embedded_baskets
 from livehist.events.forms import UNKNOWN_FORM, parse_form
 from livehist.events.index import IndexBuilder
 from livehist.events.schema import VECTOR_HEADER_SIZE, WILDCARD_NAME, Branch, Layout, Leaf, Stream
+
+# A record of this size takes tens of milliseconds to decompress and parse. If it is that of a wide tree, its first
+# branches define the cluster boundaries. Reads are correct at any boundaries.
+MIN_SAMPLED_RECORD_BYTES = 2 << 20
+MIN_SAMPLED_TREE_WIDTH = 256
+SAMPLED_BRANCH_COUNT = 32
+_TREE_HEADER_BYTES = 16 << 10
+_CODEC_BLOCK_BYTES = 129 << 10  # zstd decodes only whole blocks.
 
 
 @functools.lru_cache(maxsize=256)
@@ -197,7 +206,28 @@ class ParsedTTree:
             friends.append(friend._replace(name=name))
         return friends, branch_by_path
 
+    def _read_record_prefix(self, size: int) -> bytes:
+        key, start = self._key, self._key.data_cursor.index
+        stop = start + min(key.data_compressed_bytes, size + _CODEC_BLOCK_BYTES)
+        payload = bytes(key.file.chunk(start, stop).raw_data)
+        return decompress_prefix(payload, size) if key.is_compressed else payload[:size]
+
+    def sample_boundaries(self) -> list[int]:
+        record_size = self._key.data_uncompressed_bytes
+        if record_size < MIN_SAMPLED_RECORD_BYTES:
+            return []
+        if (branch_count := count_branches(self._read_record_prefix(_TREE_HEADER_BYTES))) < MIN_SAMPLED_TREE_WIDTH:
+            return []
+        prefix = self._read_record_prefix(_TREE_HEADER_BYTES + 2 * SAMPLED_BRANCH_COUNT * record_size // branch_count)
+        tree = parse_flat_tree(prefix, self._key.fKeylen, SAMPLED_BRANCH_COUNT)
+        return _find_cluster_boundaries(tree.entry_count, tree.list_distinct_stops()) if tree else []
+
     def fill_index(self, builder: IndexBuilder) -> None:
+        self._index_branches(builder)
+        # A file's chunks must not depend on whether it had an index when it was registered.
+        builder.cluster_boundaries = self.sample_boundaries() or builder.cluster_boundaries
+
+    def _index_branches(self, builder: IndexBuilder) -> None:
         record, _ = self._key.get_uncompressed_chunk_cursor()
         if flat_tree := parse_flat_tree(bytes(record.raw_data), self._key.fKeylen):
             _index_flat_tree(flat_tree, builder)

@@ -42,7 +42,7 @@ from livehist.worker.executors.runs import Run
 from livehist.worker.executors.supervision import PacketSupervisor
 from livehist.worker.executors.transfer_limit import TransferLimit
 from livehist.worker.reads.friends import FriendReader
-from livehist.worker.reads.service import ReadService
+from livehist.worker.reads.service import ReadService, RequestIndex
 from livehist.worker.root_directory import RootDirectory
 
 logger = logging.getLogger(__name__)
@@ -86,6 +86,7 @@ class ExecutorPool:
         readable_paths: Sequence[str] = (),
         account_owner: str | None = None,
         column_cache: ColumnCache | None = None,
+        request_index: RequestIndex | None = None,
         derived_storage: DerivedStorage | None = None,
         root_directory: RootDirectory | None = None,
         environment_store: EnvironmentStore | None = None,
@@ -93,7 +94,7 @@ class ExecutorPool:
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
-        self._reads = ReadService(self._roots, network, fetch_artifacts, slot_count, column_cache)
+        self._reads = ReadService(self._roots, network, fetch_artifacts, slot_count, column_cache, request_index)
         self._friend_reader = FriendReader(self._reads, self._roots, root_directory)
         self._derived_storage = derived_storage
         code_root = Path(scratch_directory).resolve() / "code"

@@ -1,5 +1,6 @@
 """The two ways in which a daemon reads a replica: through another node's file service, or through a reader process."""
 
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from livehist.events.backends.interface import ByteRange
@@ -32,17 +33,22 @@ class ServedReplica:
 
 @dataclass
 class LocatedReplica:
-    """A path or URL."""
+    """A path or URL. `request_index` has a missing index built."""
 
     opening: OpenFile
     readers: ReaderPool
     fetch_artifacts: FetchArtifacts
+    request_index: Callable[[], Awaitable[None]] | None
 
     @property
     def file(self) -> FileRecord:
         return self.opening.file
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
+        buffers = await self._call_reader(ReadFileIndex(self.opening))
+        if buffers[0] or self.request_index is None:
+            return buffers
+        await self.request_index()
         return await self._call_reader(ReadFileIndex(self.opening))
 
     async def read_runs(self, runs: list[BlockRun]) -> list[Buffer]:

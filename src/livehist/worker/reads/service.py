@@ -1,9 +1,10 @@
 """Serves executors' reads from the column cache, and fills it from replicas on demand or ahead of need."""
 
 import asyncio
+import functools
 import itertools
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from weakref import WeakValueDictionary
 
@@ -21,7 +22,7 @@ from livehist.executor.file_reader import OpenFile, TranscodeRuns
 from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
-from livehist.model.files import ColumnPrediction, StorageRoot, is_url
+from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.model.queries import Job
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
@@ -33,6 +34,7 @@ PREFETCH_DEPTH = 4  # Chunks after the running one.
 MAX_PREFETCHES_PER_SLOT = 6
 _REMEMBERED_PREFETCH_COUNT = 4096
 
+RequestIndex = Callable[[StorageRoot, FileRecord], Awaitable[None]]
 _PrefetchKey = tuple[str, int, str]  # (job ID, chunk index, replica)
 
 logger = logging.getLogger(__name__)
@@ -60,10 +62,12 @@ class ReadService:
         fetch_artifacts: FetchArtifacts,
         slot_count: int,
         cache: ColumnCache | None,
+        request_index: RequestIndex | None = None,
     ) -> None:
         self.predictor = ColumnPredictor()
         self._roots = roots
         self._network = network
+        self._request_index = request_index
         self._fetch_artifacts = fetch_artifacts
         self._cache = cache or ColumnCache(slot_count)
         self._readers = ReaderPool(slot_count)
@@ -132,7 +136,12 @@ class ReadService:
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
     ) -> Replica:
         if location is not None:
-            return LocatedReplica(OpenFile(job.id, location, chunk.file), self._readers, self._fetch_artifacts)
+            request_index = None
+            if self._request_index and (root := self._roots.get(chunk.file.replicas[0])):
+                request_index = functools.partial(self._request_index, root, chunk.file)
+            return LocatedReplica(
+                OpenFile(job.id, location, chunk.file), self._readers, self._fetch_artifacts, request_index
+            )
         assert self._network is not None
         return ServedReplica(chunk.file, self._network, servers[chunk.file.replicas[0]])
 
