@@ -1,6 +1,7 @@
 """Skims of NanoAOD-like files: livehist against RDataFrame's Snapshot, with the same codec and number of cores.
 
 The input is in the page cache. livehist fsyncs two copies of every file; RDataFrame writes one and does not fsync it.
+livehist's daemons run beside its slots, so compare the CPU times, or confine both engines with `taskset`.
 """
 
 import functools
@@ -20,7 +21,7 @@ from benchmarks.timing import format_times, run_query, wait_until
 from livehist.testing.nanoaod import write_nanoaod
 
 EVENTS_PER_FILE = 100_000
-DISTINCT_FILE_COUNT = 16  # ROOT stores repeated pages only once, so compare with no more files than this.
+DISTINCT_FILE_COUNT = 16
 MIN_MET = 20
 ZSTD_LEVEL = 2  # ROOT passes twice its own level to zstd.
 SELECTED_PREFIXES = ("event", "MET_", "nJet", "Jet_", "nMuon", "Muon_", "nElectron", "Electron_")
@@ -65,7 +66,18 @@ def link_inputs(directory, data_directory, file_count):
     return paths, {key: sum(summaries[i % len(originals)][key] for i in range(file_count)) for key in summaries[0]}
 
 
-def run_skim(client, analysis, expected):
+def append_cpu_seconds(function, *arguments):
+    """Return the tuple that `function` returns, with the CPU time that all descendant processes used during it."""
+
+    def measure_seconds():
+        own_times, processes = psutil.Process().cpu_times(), psutil.Process().children(recursive=True)
+        return sum(own_times[2:4]) + sum(sum(process.cpu_times()[:4]) for process in processes)
+
+    start = measure_seconds()
+    return *function(*arguments), measure_seconds() - start
+
+
+def run_skim(client, analysis):
     """Return the seconds, the bytes of one copy, and the peak memory of all of the cluster's processes."""
     start, query, peak_bytes = time.time(), client.submit(analysis, "input"), 0
     while not (info := query.get_info()).status.is_final:
@@ -76,10 +88,7 @@ def run_skim(client, analysis, expected):
             continue
         time.sleep(1)
     query.result()
-    assert run_query(client, summarize_events, "skim")[1] == expected
-    byte_count = client.get_dataset("skim").byte_count
-    client.delete_dataset("skim")
-    return info.committed_at - start, byte_count, peak_bytes
+    return info.committed_at - start, client.get_dataset("skim").byte_count, peak_bytes
 
 
 def run_rdataframe(root_python, paths, columns, output_format, core_count, expected):
@@ -109,20 +118,30 @@ def main(
     with tempfile.TemporaryDirectory(dir=data_directory) as directory:
         paths, expected = link_inputs(Path(directory), data_directory, file_count)
         names = uproot.open(paths[0])["Events"].keys()
-        columns = [name for name in names if all_columns or name.startswith(SELECTED_PREFIXES)]
+        # Fillers repeat each other, and ROOT stores equal pages only once.
+        columns = [
+            name for name in names if all_columns or (name.startswith(SELECTED_PREFIXES) and "filler" not in name)
+        ]
         analysis = functools.partial(skim_events, columns=columns, output_format=output_format)
         runs, peer_runs = [], []
         with livehist.LocalCluster({"site": directory}, 2, core_count // 2) as cluster, cluster.connect() as client:
-            client.register_dataset("input", "*.root", allow_duplicates=True)
+            client.register_dataset("input", "*.root", allow_duplicates=True, wait_for_hashes=True)
             for _ in range(repeat_count):
-                runs.append(run_skim(client, analysis, expected))
+                runs.append(append_cpu_seconds(run_skim, client, analysis))
+                assert run_query(client, summarize_events, "skim")[1] == expected
+                client.delete_dataset("skim")
                 wait_until(lambda: not any(cluster.state_directory.glob("*/*/derived/files/*")))
                 if root_python is not None:
-                    peer_runs.append(run_rdataframe(root_python, paths, columns, output_format, core_count, expected))
+                    peer_runs.append(
+                        append_cpu_seconds(
+                            run_rdataframe, root_python, paths, columns, output_format, core_count, expected
+                        )
+                    )
     print(f"{expected['rows']:,} rows of {len(columns)} columns as {output_format}, on {core_count} cores")
     for name, results in (("livehist", runs), ("RDataFrame", peer_runs)):
         if results:
-            print(f"{name}: {format_times([result[0] for result in results])}, {results[0][1] / 1e6:,.0f} MB")
+            seconds, byte_counts, *_, cpu_seconds = zip(*results, strict=True)
+            print(f"{name}: {format_times(seconds)}, CPU {format_times(cpu_seconds)}, {byte_counts[0] / 1e6:,.0f} MB")
     print(f"Peak memory of the cluster (PSS): {max(run[2] for run in runs) / 1e6:,.0f} MB")
 
 

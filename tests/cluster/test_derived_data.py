@@ -146,10 +146,12 @@ def test_lost_copy_is_restored_and_corrupt_copy_is_not_downloaded(cluster, clien
     shutil.rmtree(second.parents[2])
     assert run_query(client, list_columns, "copies").outputs == {"id": SKIM_IDS[:334]}
     cluster.restart_node(node_name)
-    wait_until(second.exists)
+    wait_until(lambda: not client.verify_dataset("copies"))
     content = first.read_bytes()
     second.write_bytes(content[:-1] + b"?")
     assert [path.read_bytes() for path in client.download_dataset("copies", tmp_path / "intact")] == [content]
+    (problem,) = client.verify_dataset("copies")
+    assert f"derived@{node_name}: it has changed" in problem
     first.write_bytes(content[:-1] + b"?")
     with pytest.raises(ReadError, match="cannot download"):
         client.download_dataset("copies", tmp_path / "corrupt")
@@ -227,6 +229,7 @@ def test_friend_must_cover_the_events_and_belong_to_the_user(cluster, client):
 def test_existing_friend_files_are_attached_at_registration(client):
     client.register_dataset("weighted", "main/*.root", friends={"extra": "extra/*.root"})
     client.refresh_dataset("weighted")
+    assert client.verify_dataset("weighted") == []
     ids = np.arange(EVENT_COUNT)
     expected = {"id": ids.tolist(), "weight": (ids / 2).tolist(), "extra.id": (-ids).tolist()}
     assert run_query(client, list_columns, "weighted", {"names": list(expected)}, chunk_size=900).outputs == expected

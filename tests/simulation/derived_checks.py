@@ -46,7 +46,8 @@ class DerivedChecker:
         self._files_by_query_id[query.id] = files
 
     def record_dataset(self, query, manifest_content):
-        self._world.counts["data set published"] += 1
+        is_known = query.id in self._dataset_files_by_query_id
+        self._world.counts["data set relocated" if is_known else "data set published"] += 1
         files = decode(manifest_content, Manifest).files
         self._check_files(files, query.plan.list_ranges(query.plan.all_chunks), f"the data set of {query.id}")
         self._dataset_files_by_query_id[query.id] = files
@@ -70,6 +71,11 @@ class DerivedChecker:
             }
             if names != expected:
                 leaks.append(f"{root} has {sorted(names - expected)} and lacks {sorted(expected - names)}")
+        for file in (file for files in self._dataset_files_by_query_id.values() for file in files):
+            if len(names_by_root.keys() & file.replicas) == 1 and all(
+                host.role == "worker" for host in hosts if host.store.root.name in file.replicas
+            ):
+                leaks.append(f"{file.name} has no new second copy")
         return leaks
 
     def _list_referenced_files(self, root):

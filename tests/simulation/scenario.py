@@ -57,6 +57,8 @@ DERIVED_SEEDS = range(2_000_000, 3_000_000)
 DERIVED_STEPS = ("derived file synced", "parts combined")
 DERIVED_LIMITS = {
     "livehist.master.derived.collector.SWEEP_INTERVAL_SECONDS": 4.0,
+    "livehist.master.derived.relocation.MAX_ABSENCE_SECONDS": 2.0,
+    "livehist.catalog.catalog.SUPERSEDED_RETENTION_SECONDS": 5.0,
     "livehist.catalog.derived.MAX_COMBINED_PART_COUNT": 6,
 }
 # A cluster of ten nodes reaches these limits only if they are lower than in production.

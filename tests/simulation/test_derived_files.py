@@ -6,7 +6,7 @@ import pytest
 
 from livehist.master.queries.table import QueryTable
 from livehist.worker.derived.replication import Replicator
-from tests.simulation.runner import run_seed
+from tests.simulation.runner import Simulation, run_seed
 from tests.simulation.scenario import DERIVED_SEEDS
 
 QUICK_SEED_COUNT = 30
@@ -30,6 +30,22 @@ def test_rows_equal_coverage_under_faults():
         if count >= QUICK_SEED_COUNT and EXPECTED_LABELS.issubset(counts):
             break
     assert not EXPECTED_LABELS.difference(counts)
+
+
+def test_files_of_a_destroyed_worker_get_a_new_second_copy(monkeypatch):
+    run_queries = Simulation._run_queries
+
+    async def destroy_worker_after_queries(simulation):
+        await run_queries(simulation)
+        await simulation._wait_for_cleanup()
+        host = max(simulation._world.list_hosts("worker"), key=lambda host: len(host.store.files))
+        host.is_destroyed = True
+        host.process.kill()
+
+    monkeypatch.setattr(Simulation, "_run_queries", destroy_worker_after_queries)
+    outcomes = list(map(run_seed, DERIVED_SEEDS[: QUICK_SEED_COUNT // 2]))
+    assert [outcome.error for outcome in outcomes if outcome.error] == []
+    assert any(outcome.counts["data set relocated"] for outcome in outcomes)
 
 
 @pytest.mark.parametrize(

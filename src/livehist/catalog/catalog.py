@@ -6,6 +6,7 @@ import difflib
 import functools
 import itertools
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any
 from weakref import WeakValueDictionary
@@ -457,4 +458,8 @@ class Catalog:
 
     async def _verify_dataset(self, info: DatasetInfo, scan: ClusterScan) -> Verification:
         manifest = await self.get_manifest(info.manifest_blob)
-        return Verification(truncate_problems(await scan.verify_files(manifest.files), MAX_VERIFICATION_PROBLEMS))
+        files_by_friend = defaultdict(list, {"": manifest.files})  # A friend may be another tree of its main file.
+        for part in (part for file in manifest.files for part in file.friends):
+            files_by_friend[part.name].append(part.file)
+        problems = [problem for files in files_by_friend.values() for problem in await scan.verify_files(files)]
+        return Verification(truncate_problems(problems, MAX_VERIFICATION_PROBLEMS))

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 from livehist.errors import ReadError, UnavailableError
-from livehist.events.index import FileIndex
+from livehist.events.index import FileIndex, IndexBuilder
 from livehist.events.index_store import decode_record
 from livehist.file_service.derived_store import DerivedStore
 from livehist.file_service.remote import read_remote_index, read_remote_ranges
@@ -75,8 +75,8 @@ class DerivedService:
     async def _copy_file(self, file: FileRecord, address: str) -> None:
         source = self._network, address, file.replicas[0], file
         encoded_index, *_ = await read_remote_index(*source, ColumnPrediction(frozenset(), 0, 0))
-        if (index := decode_record(encoded_index, FileIndex)) is None:
-            raise ReadError(f"{file.replicas[0]} has no index of {file.name}")
+        # An upgrade may have outdated the index. Executors ignore an empty one, and build their own.
+        index = decode_record(encoded_index, FileIndex) or IndexBuilder().build_index(b"", tree="")
         upload = self._store.create_upload()
         for byte_range in split_blocks(file.size):
             await upload.append_block(await read_remote_ranges(*source, [byte_range]))

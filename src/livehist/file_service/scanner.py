@@ -21,12 +21,13 @@ from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import expand_url, list_files, scan_file
 from livehist.events.identity import has_content_revision
-from livehist.events.index import INTERPRETATION_VERSION
-from livehist.events.index_store import encode_record
-from livehist.events.sources import join_location
+from livehist.events.index import INTERPRETATION_VERSION, FileIndex
+from livehist.events.index_store import IndexStore, decode_record, encode_record
+from livehist.events.sources import BuildIndex, join_location
 from livehist.file_service.patterns import is_absolute, make_relative
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
+from livehist.model.derived import is_derived_root
 from livehist.model.files import StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
 
@@ -74,11 +75,29 @@ def _describe_url(task: DescribeTask) -> TaskResult:
     )
 
 
+def _reuse_stored_index(store: IndexStore) -> BuildIndex:
+    """A derived file comes from user code, so only executors may parse it."""
+    stored = store.load()
+
+    def get_index(_read_ranges: object, _size: int, _fingerprint: bytes) -> FileIndex:
+        if stored is None or (index := decode_record(stored.index, FileIndex)) is None:
+            raise ReadError("it has changed, or its stored index is lost or outdated")
+        return index
+
+    return get_index
+
+
 def _describe_file(task: DescribeTask) -> TaskResult:
     if task.root is None:
         return _describe_url(task)
     location = join_location(task.root.location, task.name)
-    return TaskResult(file=scan_file(location, task.name, task.tree, task.root.index_directory, task.depth)[0])
+    index_directory = task.root.index_directory
+    indexer = (
+        _reuse_stored_index(IndexStore(location, task.tree, index_directory))
+        if is_derived_root(task.root.name)
+        else None
+    )
+    return TaskResult(file=scan_file(location, task.name, task.tree, index_directory, task.depth, indexer)[0])
 
 
 def run_task(task: ListTask | DescribeTask) -> TaskResult:

@@ -5,20 +5,20 @@ running. The job that wrote it had ended by then, so no partial that names it ca
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from livehist.catalog.catalog import Catalog
 from livehist.catalog.friends import list_with_friends
-from livehist.errors import LivehistError, UnavailableError
+from livehist.errors import LivehistError, ProtocolError, UnavailableError
+from livehist.master.derived.relocation import Relocator
 from livehist.master.derived.stores import SiteStores
 from livehist.master.queries.table import QueryTable
 from livehist.model.codec import Buffer, decode
 from livehist.model.derived import list_part_files, parse_query_id
-from livehist.model.derived_messages import CopyFile, CountStoredFiles, DeleteStoredFiles, ListStoredFiles, StoreRequest
+from livehist.model.derived_messages import CountStoredFiles, DeleteStoredFiles, ListStoredFiles, StoreRequest
 from livehist.model.files import FileRecord
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import get_time, run_all
@@ -44,6 +44,7 @@ class Collector:
         self._catalog = catalog
         self._table = table
         self._stores = stores
+        self._relocator = Relocator(catalog, stores)
         self._permits = asyncio.Semaphore(MAX_CONCURRENT_STORES)
         # By query ID: its referrers when its stores were last reconciled, and the file count that each should have.
         self._verified: dict[str, tuple[_Referrers, dict[str, int]]] = {}
@@ -59,6 +60,10 @@ class Collector:
             self._stores.unswept_query_ids -= ended_ids
             if ended_ids or state != previous_state or get_time() >= next_sweep_at:
                 is_complete = await self._sweep_stores()
+                with contextlib.suppress(UnavailableError, ProtocolError):  # Repeated after the next sweep.
+                    await self._relocator.relocate_files(
+                        {query_id: set(counts) for query_id, (_, counts) in self._verified.items()}
+                    )
                 previous_state = state
                 next_sweep_at = get_time() + (SWEEP_INTERVAL_SECONDS if is_complete else RETRY_SECONDS)
 
@@ -148,14 +153,8 @@ class Collector:
         return [file for file in files if parse_query_id(file.name) == query_id]
 
     async def _restore_copy(self, root: str, file: FileRecord, names_by_root: dict[str, set[str]]) -> bool:
-        holders = (replica for replica in file.replicas if file.name in names_by_root.get(replica, ()))
-        for holder, addresses in self._stores.locate_roots(holders).items():
-            try:
-                await self._call_store(root, CopyFile(replace(file, replicas=(holder,)), addresses[0]))
-                return True
-            except LivehistError as error:
-                logger.warning("cannot restore %s in %s: %s", file.name, root, error)
-        return False
+        holder = next((replica for replica in file.replicas if file.name in names_by_root.get(replica, ())), None)
+        return holder is not None and await self._stores.copy_file(file, holder, root)
 
     async def _call_store(self, root: str, message: StoreRequest) -> Buffer:
         async with self._permits:
