@@ -76,5 +76,7 @@ def test_missing_records_and_invalid_arguments_raise():
             livehist.jit(compute)(particles, 1)
     with pytest.raises(TypingError, match=r"FourVector takes the arguments \(pt, eta, phi, mass\)"):
         livehist.jit(lambda: FourVector(1.0, 2.0, 3.0, energy=4.0).pt)()
+    with pytest.raises(TypingError, match="a FourVector has no identity"):
+        livehist.jit(lambda: [item is not item for item in [FourVector()]])()
     with pytest.raises(TypeError, match=r"only in livehist\.jit"):
         FourVector()

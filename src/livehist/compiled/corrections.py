@@ -7,13 +7,13 @@ ASCII, the loop repeats the call through Python, which gives the library's own e
 import ctypes
 import functools
 import sys
+import threading
 from typing import Any
 
+import cachetools
 import numpy as np
 from llvmlite import binding, ir
 from numba.core import cgutils, types
-from numba.core.compiler_lock import global_compiler_lock
-from numba.core.registry import cpu_target
 from numba.core.typing.templates import AttributeTemplate, bound_function
 from numba.extending import infer_getattr, lower_builtin, register_model
 
@@ -32,6 +32,7 @@ _METHOD_SYMBOL = (
 )
 _VARIANT_TYPES = (types.int64, types.float64, types.unicode_type)
 _METHOD_TYPE = ir.FunctionType(FLOAT64, [INT64, INT64])  # The addresses of the object and the vector.
+_GUARD_NAME = "call_guarded"
 _GUARD_TYPE = ir.FunctionType(FLOAT64, [INT64, *_METHOD_TYPE.args])
 
 
@@ -66,18 +67,17 @@ def _find_symbol(name: str) -> int:
     return ctypes.cast(getattr(library, name, 0), ctypes.c_void_p).value or 0
 
 
-@functools.cache
-@global_compiler_lock
+@cachetools.cached({}, lock=threading.Lock())  # Concurrent first calls get the one engine that the cache keeps alive.
 def _compile_guard() -> Any:
-    """Return the address of a function that calls a C++ method, and returns NaN if it throws."""
-    library = cpu_target.target_context.codegen().create_library(__name__)
-    module = library.create_ir_module(__name__)
+    """Return an engine with the function `_GUARD_NAME`, which calls a C++ method and returns NaN if it throws."""
+    module = ir.Module()
+    module.triple = binding.get_process_triple()
 
     def declare_function(name: str, *argument_types: Any) -> Any:
         binding.add_symbol(name, _find_symbol(name))
         return ir.Function(module, ir.FunctionType(ir.VoidType(), argument_types), name)
 
-    guard = ir.Function(module, _GUARD_TYPE, "livehist_call_guarded")
+    guard = ir.Function(module, _GUARD_TYPE, _GUARD_NAME)
     guard.attributes.add("uwtable")  # llvmlite omits the personality of a function without attributes.
     guard.attributes.personality = declare_function("__gxx_personality_v0")
     entry, success, failure = (ir.IRBuilder(guard.append_basic_block()) for _ in range(3))
@@ -88,8 +88,10 @@ def _compile_guard() -> Any:
     failure.call(declare_function("__cxa_begin_catch", cgutils.voidptr_t), [failure.extract_value(landing_pad, 0)])
     failure.call(declare_function("__cxa_end_catch"), [])
     failure.ret(FLOAT64(np.nan))
-    library.add_ir_module(module)
-    return library.get_pointer_to_function(guard.name)
+    machine = binding.Target.from_triple(module.triple).create_target_machine(opt=0, jit=True)
+    engine = binding.create_mcjit_compiler(binding.parse_assembly(str(module)), machine)
+    engine.finalize_object()
+    return engine
 
 
 class CorrectionTable:
@@ -103,7 +105,7 @@ class CorrectionTable:
         method = _find_symbol(_METHOD_SYMBOL.format(len(class_name), class_name))
         if method and type(type(core)).__name__ == "pybind11_type":  # The C++ pointer follows the object header.
             instance = ctypes.c_int64.from_address(id(core) + object.__basicsize__).value
-            self._words[1:] = _compile_guard(), method, instance
+            self._words[1:] = _compile_guard().get_function_address(_GUARD_NAME), method, instance
 
 
 @infer_getattr

@@ -132,6 +132,13 @@ class _FourVectorModel(models.StructModel):
         super().__init__(manager, vector_type, [(name, types.float64) for name in _Vector._fields])
 
 
+def check_identity_test(function: Any, argument_types: Any) -> None:
+    """Refuse `is` between vectors, which numba would evaluate as false."""
+    is_identity_test = getattr(function, "typing_key", function) in (operator.is_, operator.is_not)
+    if is_identity_test and set(map(get_plain_type, argument_types)) == {_VECTOR_TYPE}:
+        raise errors.TypingError("a FourVector has no identity; compare indexes or the original records instead")
+
+
 def _load_coordinate(context: Any, builder: Any, operand: Operand, name: str) -> _Float:
     if operand.type == _VECTOR_TYPE:
         return _Float(builder, builder.extract_value(operand.value, _Vector._fields.index(name)))

@@ -13,10 +13,10 @@ from numba.core import cgutils, compiler, ir, typed_passes, types, untyped_passe
 from numba.core.analysis import compute_cfg_from_blocks
 from numba.core.compiler_machinery import register_pass
 
-from livehist.compiled import four_vectors  # noqa: F401 (It registers its operations with numba.)
 from livehist.compiled.arithmetic import CheckedLower, CheckedTypingContext, get_checked_ufunc_loops
 from livehist.compiled.array_types import ListIteratorType
 from livehist.compiled.direct_fill import emit_direct_fill, emit_select
+from livehist.compiled.four_vectors import check_identity_test
 from livehist.compiled.if_conversion import find_conditional_bodies
 from livehist.compiled.list_methods import find_borrowed_receivers, find_list_method
 from livehist.compiled.sorting import emit_sort, resolve_sort
@@ -32,6 +32,7 @@ _SHORT_LOOP_HINTS = (
 
 class _EventLoopTypingContext(CheckedTypingContext):
     def resolve_function_type(self, function: Any, arguments: Any, keywords: Any) -> Any:
+        check_identity_test(function, arguments)
         signature = resolve_sort(self, function, arguments, dict(keywords))
         return signature or super().resolve_function_type(function, arguments, keywords)
 
