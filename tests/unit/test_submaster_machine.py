@@ -1,6 +1,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 from prometheus_client import REGISTRY
 from pyroaring import BitMap
 
@@ -67,6 +68,15 @@ def test_file_that_was_costly_in_the_previous_query_starts_first():
     spec, plan = build_job("a" * 100)
     grant_chunks(machine, [worker], spec, plan.chunks, now=0.0, cost_factors={plan.chunks[70].file.name: 30.0})
     assert list(worker.assigned) == [70]
+
+
+def test_job_without_a_slot_shares_one_with_a_long_chunk_of_a_job_that_precedes_it():
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("a")
+    grant_chunks(machine, [worker], spec, plan.chunks, now=0.0).priority = 5.0
+    worker.send_report(JobReport(BitMap([0]), backlog=Backlog(started_seconds=20.0)), now=0.1)
+    other = grant_chunks(machine, [worker], replace(spec, id="other", user="other"), plan.chunks, now=0.1)
+    assert other.compute_unfinished("a") == BitMap([0])
 
 
 def test_master_recalls_chunks_from_the_queue_of_a_worker():

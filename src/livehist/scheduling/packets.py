@@ -1,7 +1,8 @@
 """Decides when a worker gets its next packet, from which job and with which chunks."""
 
 import itertools
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Generic, NamedTuple, TypeVar
 
@@ -29,17 +30,19 @@ class PacketScheduler(Generic[J]):
     def __init__(self) -> None:
         self.order: JobOrder[J] = JobOrder()
         self._unfinished: defaultdict[str, dict[J, _Unfinished]] = defaultdict(dict)  # By worker.
+        self._worker_counts: Counter[J] = Counter()  # Of the workers with unfinished chunks.
         self._offers: defaultdict[str, set[J]] = defaultdict(set)  # By worker: jobs that may have chunks for it.
 
     def remove_job(self, job: J) -> None:
         self.order.remove_job(job)
+        del self._worker_counts[job]
         for unfinished in self._unfinished.values():
             unfinished.pop(job, None)
         for offers in self._offers.values():
             offers.discard(job)
 
     def remove_worker(self, worker: str) -> None:
-        self._unfinished.pop(worker, None)
+        self._worker_counts.subtract(self._unfinished.pop(worker, {}).keys())
         self._offers.pop(worker, None)
 
     def offer_job(self, job: J, worker: str) -> bool:
@@ -62,6 +65,7 @@ class PacketScheduler(Generic[J]):
                 max(min_seconds, queued + started * 2 / (worker.slot_count + 1)),  # Until the first run ends.
                 max(min_seconds, min(queued + started, self._compute_packet_seconds() * slot_count)),
             )
+        self._worker_counts[job] += bool(current.chunk_count) - bool(previous.chunk_count)
         if seconds := current.charged_seconds - previous.charged_seconds:
             self.order.charge_job(job, seconds / max(1, site_slot_count))
 
@@ -119,13 +123,18 @@ class PacketScheduler(Generic[J]):
             for other, item in unfinished.items()
             if other is not job
         }
-        min_lead = margin * max(1.0, sum(slots_by_rival.values()) / worker.slot_count) ** 1.5
+        depth = sum(slots_by_rival.values()) / worker.slot_count
+        min_lead = margin * max(1.0, depth) ** 1.5
+        # A job with under half of its share of the workers shares a slot with a long chunk instead of waiting for it.
+        is_starved = 2 * self._worker_counts[job] * len(self._worker_counts) < len(self._offers)
+        max_wait = constants.MAX_RUN_SECONDS if is_starved and min_lead < constants.MAX_LAG_SECONDS else math.inf
         priority = self.order.get_priority(job) if self.order.get_lag(job) > margin else 0.0
         min_priority = priority - min_lead
         ahead = [
             item
             for other, item in unfinished.items()
             if self.order.get_priority(other) >= min_priority and self.order.compute_lead(job, other) <= min_lead
+            if other is job or item.slot_seconds <= max_wait * worker.slot_count
         ]
         has_free_slot = sum(item.chunk_count for item in ahead) < worker.slot_count
         max_seconds = constants.REFILL_SECONDS * worker.slot_count
