@@ -56,3 +56,18 @@ which is why large payloads have a pool of their own and idle connections do not
 its SYN retransmissions back off. After silent partitions of 1.5, 3.5, 8, 15 and 30 s, the first message arrived 0.53,
 0.74, 1.04, 0.91 and 0.94 s after the link returned. This kernel also accepts `TCP_RTO_MAX_MS` of 1 s; older ones were
 not measured.
+
+## Plain TLS, measured again
+
+With merging in segments and off the event loop, one thread per connection on `ssl.SSLSocket` was compared with the AES-GCM
+segments again: payloads of 24 MB, senders and receiver on the same four cores, three alternating runs. A busy receiver's main
+thread runs Python half of the time, as a leader's does.
+
+| Senders, receiver | TLS, MB/s | Segments, MB/s | TLS, CPU ms per MB | Segments, CPU ms per MB |
+| --- | --- | --- | --- | --- |
+| 1, idle | 490 to 909 | 587 to 1,708 | 1.0 to 1.3 | 0.3 to 0.7 |
+| 1, busy | 308 to 431 | 745 to 914 | 1.3 to 1.8 | 0.6 to 0.8 |
+| 6, idle | 356 to 438 | 2,006 to 2,341 | 2.3 to 4.4 | 0.7 |
+| 6, busy | 224 to 265 | 1,478 to 2,205 | 3.7 to 4.3 | 0.6 to 0.7 |
+
+Six sites at 1 Gbit/s deliver 750 MB/s, three times what plain TLS can take. The segments stay, now of up to 2 MiB.

@@ -1,0 +1,73 @@
+# Large results as segments
+
+## Problem
+
+A daemon held a partial as received, as decoded, as a sum with whole-array residuals, and as encoded again: five to seven
+copies. A 217 MB result made the kernel kill half of 60 workers, and results above 1 GiB were refused. From the sub-master on,
+the log, the WAN transfer, replication and the client's download each waited for the step before.
+
+## Design
+
+| Option | Verdict |
+| --- | --- |
+| A dense total, with segments added as they arrive | Not built. A broken stream would need an undo, and the master would still copy its total for each commit. |
+| Dense totals in mapped files | Not built. Writing through new 1 MB mappings took 2 ms per MB, against 0.27 with `write`. |
+| **Immutable encoded segments as the resting form** | A copy, a shard and a second encoding share the segments. A payload is verified whole before it is merged. Any segment can be in a file. |
+
+The output nodes did not change: `SegmentedArray` has the interface of `ExactArray`. While the heap budget allows, addends are
+summed at once. Otherwise they are only listed, and summed in one pass when the array is encoded, or when they reach four times
+its size. Summing spilled segments in pairs would unpack and pack the total once per addend.
+
+The price is CPU time for results that fitted in memory before. Milliseconds on one core for four 20 MB partials from an
+executor, best of two, 2d79583 against now:
+
+| Result | Dense encoding | Decode and merge | Pack the sum |
+| --- | --- | --- | --- |
+| One histogram | 0; 11 | 18; 26 | 19; 20 |
+| 50 histograms | 3; 15 | 26; 38 | 21; 22 |
+| 5,000 categories in random order | 7; 11 | 35; 77 | 12; 16 |
+| The same at 200 MB, spilled | 47; 89 | 631; 1,112 | 132; 410 |
+
+A 3 kB partial takes 5 µs more to encode and 8 µs more to decode.
+
+## Spilling
+
+Spilled buffers are mappings, so the transport and the blob store still see `memoryview`s, and the kernel decides when to use
+the disk. Each consumer unmaps the pages that it has used.
+
+- **One file per buffer failed twice.** In a virtual machine, 100 MB of new page cache cost 270 to 380 ms, and rewriting old
+  pages 14 to 40 ms. The leader needed 1 to 3 s to merge and pack 100 MB. Two descriptors per megabyte would also have
+  exhausted a limit of 20,000. Files now have 32 MB of slots, and are kept for 15 s.
+- **Unmapping only the used range** left up to 290 MB resident in a worker, since a fault also maps neighboring pages. Ranges
+  are now rounded to 2 MB: 55 MB of residue became 0 in a local replay.
+- A buffer first could take half of the remaining budget, and sub-masters peaked at 480 to 590 MB. With a quarter, and with
+  reduce-scatter, they peaked at 260 to 410 MB. The two changes were not measured apart.
+
+## Threads
+
+**Wrong guess:** that kernels without the GIL scale per segment. A contended hand-over of the GIL costs over 0.1 ms here, and
+most calls on a segment are no longer. Seconds for six packed 200 MB partials, with one thread and with four:
+
+| Step | One | Four |
+| --- | --- | --- |
+| Verify | 0.39 to 0.43 | 0.69 to 0.74 |
+| Round | 0.33 to 0.45 | 0.31 to 0.45 |
+| Sum and pack, decoding each addend by itself | 0.93 to 1.38 | 0.92 to 0.93 |
+| Sum and pack, decoding four addends per call | 1.32 to 1.71 | 0.67 to 1.12 |
+
+The machine was shared, and one-thread times varied by a factor of 2. Only sums of three or more addends use several threads.
+Keeping the GIL during an addition gained nothing. One kernel for a whole segment would scale, but it cannot call zstd for the tags.
+
+## Overlapping the steps of saving
+
+Streaming each segment through all hops was not built: a blob's name contains its checksum, and merging takes a fifth of the
+time of a transfer. Instead a payload travels ahead of its message. The sub-master sends a batch during its fsync (gain: 0.03 s
+at 20 MB, 0.15 s at 100 MB). A waiting client downloads a view during its replication, so it has a 22 MB result 0.1 s after
+the commit.
+
+A live commit that started just before the last batch arrived delayed the final one by 0.1 to 0.7 s, and by 1.2 to 2.7 s at
+200 MB. Postponing it left all merging for the end (0.36 s for seven batches). Now the commit's draft takes each batch as it
+arrives. Aborting a running replication was not tried, since the client's download would have to be aborted too.
+
+Plain TCP between two masters of the test cluster carried 38 to 66 MB/s on one stream and 69 to 113 MB/s on four. A 20 MB total
+crosses two such links, to the leader and to a follower, while the leader also serves the client.
