@@ -89,7 +89,7 @@ def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
     job.set_plan(plan)
     machine.review_job(job, now=0.2)
     site.send_report(JobReport(BitMap([1]), BitMap([2])), now=0.2)
-    assert (site.assigned, job.spec.chunk_count) == (BitMap([3]), 3)
+    assert (site.assigned, len(job.ledger.owned)) == (BitMap([3]), 3)
 
 
 @pytest.mark.parametrize(("chunk_seconds", "expects_recall"), [(1.0, True), (5.0, False)])

@@ -2,7 +2,6 @@
 
 import math
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.master.availability import Availability
@@ -46,7 +45,6 @@ class ClusterJob(PlannedJob):
     def set_plan(self, plan: ChunkPlan) -> None:
         self.plan, self.availability = plan, Availability(plan)
         self.ledger.remove_chunks(BitMap(range(len(plan.all_chunks), MAX_CHUNK_COUNT)))
-        self.spec = replace(self.spec, chunk_count=len(self.ledger.owned))
         self.table.set_event_counts(plan.compute_event_counts())
         self._total_weight = self.table.sum_weights(self.ledger.owned)
 

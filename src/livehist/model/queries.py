@@ -101,7 +101,6 @@ class Job(Struct, frozen=True):
     code: Code
     options: QueryOptions
     metadata_by_dataset: dict[str, dict[str, Any]]
-    chunk_count: int = 0
     combination: tuple[Target, Encoding] | None = None
 
 

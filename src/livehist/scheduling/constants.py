@@ -1,12 +1,13 @@
-"""Every tuning constant of the scheduler. journal/scheduling-model.md has the measurements."""
+"""The scheduler's tuning constants. journal/scheduling-model.md has the measurements.
+
+Bounds on its own memory and CPU time are in the modules that they bound.
+"""
 
 # Estimates. The weight of a chunk is its event count plus CHUNK_OVERHEAD_EVENTS.
 CHUNK_OVERHEAD_EVENTS = 5_000
 DEFAULT_SECONDS_PER_WEIGHT = 2.5e-7  # A scan of a few columns. An underestimate is corrected after one run.
-DEFAULT_STARTUP_SECONDS = 0.05
 TRANSFER_SECONDS_PER_BYTE = 2e-8  # The CPU time at each end of a transfer, and one job's part of a link.
 TRANSFER_SECONDS_PER_CHUNK = 0.003
-DEFAULT_CROSS_SITE_WAIT_SECONDS = 0.25  # Per chunk: connection set-up, round trips and TCP slow start.
 SAMPLE_COUNT = 32
 WORST_COST_FACTOR = 32  # The multiple of its estimate that a chunk may take.
 SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
@@ -32,10 +33,9 @@ PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the t
 
 # Placement.
 BALANCE_TOLERANCE = 0.2  # A move must lower a finish time by this fraction.
-WORKER_MOVE_SECONDS = 0.05  # A recall, a packet and a first read within a site.
-SITE_MOVE_SECONDS = 0.25  # The same between sites.
+WORKER_MOVE_SECONDS = 0.05  # A recall, a packet and a first read within a site. Also the default start-up time.
+SITE_MOVE_SECONDS = 0.25  # The same between sites. Also the default wait of a cross-site chunk.
 MIN_COMPUTE_TO_TRANSFER_RATIO = 1.5  # Below it, serving a chunk saves its node too little time.
 MAX_READERS_PER_STALLED_SLOT = 6  # Limits non-local reads from a slow node, whose disk may be the cause.
-REMOTE_WINDOW_SECONDS = 1.0  # A site's unfinished cross-site chunks occupy its link for this long, plus one chunk.
 PLANS_PER_FINISH_TIME = 8
 MAX_PLAN_INTERVAL_SECONDS = 0.4  # It grows with the cost of a plan at a large site.

@@ -29,10 +29,10 @@ class Estimator:
 
     def __init__(self) -> None:
         self.estimate = self.prior = DEFAULT_ESTIMATE
-        self.startup_seconds = constants.DEFAULT_STARTUP_SECONDS
+        self.startup_seconds = constants.WORKER_MOVE_SECONDS
         self.partial_bytes = 0
         self._samples: deque[float] = deque(maxlen=constants.SAMPLE_COUNT)
-        self._cross_site_waits = deque([constants.DEFAULT_CROSS_SITE_WAIT_SECONDS], constants.SAMPLE_COUNT)
+        self._cross_site_waits = deque([constants.SITE_MOVE_SECONDS], constants.SAMPLE_COUNT)
         self._samples_by_child: dict[str, tuple[float, float]] = {}  # The last two.
         self._weight, self._transfer_seconds = 0, 0.0
 

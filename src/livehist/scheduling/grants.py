@@ -23,7 +23,8 @@ def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, ma
     max_count = min(max_count, free_count)
     if remote := (assignable & job.non_local & readable) - local:
         estimate, weight = job.estimator.estimate, job.table.sum_weights(remote) / len(remote)
-        link_seconds = constants.REMOTE_WINDOW_SECONDS + weight * estimate.seconds_per_weight
+        # The unfinished chunks occupy the link for one chunk's time plus several refills.
+        link_seconds = 4 * constants.SITE_MOVE_SECONDS + weight * estimate.seconds_per_weight
         window = math.ceil(link_seconds / max(weight * estimate.transfer_seconds_per_weight, 1e-6))
         count = max(0, min(max_count, window - len(unfinished - local)))
         remote = BitMap(job.table.sort_by_weight(remote)[:count].tolist())

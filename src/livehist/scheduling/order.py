@@ -15,9 +15,7 @@ class OrderedJob(Protocol):
 
 
 J = TypeVar("J", bound=OrderedJob)
-M = TypeVar(
-    "M",
-)
+M = TypeVar("M")
 
 
 def compute_priority(cluster_seconds: float) -> float:
@@ -50,9 +48,8 @@ class FairQueue(Generic[M]):
     def add_member(self, member: M) -> None:
         """A new member starts at the median, since one member with slots to itself can advance the clock."""
         median = self.get_tag(self.members[len(self.members) // 2]) if self.members else self._clock
-        self._virtual_times[member] = max(
-            median, self._compute_min_time(member), self._virtual_times.get(member, median)
-        )
+        time = self._virtual_times.get(member, median)
+        self._virtual_times[member] = max(time, median, self._compute_min_time(member))
         bisect.insort(self.members, member, key=self.get_tag)
 
     def remove_member(self, member: M, may_return: bool) -> None:

@@ -64,9 +64,8 @@ class Planner(Generic[J]):
         for job in sorted(urgencies, key=urgencies.__getitem__, reverse=True):
             if self._budget <= 0:
                 break
-            self._due_times[job] = now + interval * max(
-                1.0, len(self._loads_by_job.get(job, ())) / CHILDREN_PER_INTERVAL
-            )
+            child_count = len(self._loads_by_job.get(job, ()))
+            self._due_times[job] = now + interval * max(1.0, child_count / CHILDREN_PER_INTERVAL)
             yield job
 
     def plan_job(

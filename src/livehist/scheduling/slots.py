@@ -15,33 +15,29 @@ from livehist.scheduling.chunk_queue import ChunkQueue, Packet, Run
 from livehist.scheduling.order import JobOrder
 
 
-@dataclass(slots=True)
-class StartRun:
+@dataclass
+class _RunCommand:
+    run: Run
+
+
+class StartRun(_RunCommand):
     """Execute `run`, and pass its result to the worker's `finish_run`."""
 
-    run: Run
+
+class CancelRun(_RunCommand):
+    """Interrupt `run`, whose slot is already free."""
 
 
-@dataclass(slots=True)
-class CancelRun:
-    run: Run
+class SuspendRun(_RunCommand):
+    """Stop the executor of `run`."""
 
 
-@dataclass(slots=True)
-class SuspendRun:
-    run: Run
+class ResumeRun(_RunCommand):
+    """Undo `SuspendRun`."""
 
 
-@dataclass(slots=True)
-class ResumeRun:
-    run: Run
-
-
-@dataclass(slots=True)
-class TruncateRun:
+class TruncateRun(_RunCommand):
     """End `run` after its current chunk, and pass the later ones to the worker's `finish_truncation`."""
-
-    run: Run
 
 
 @dataclass(slots=True)

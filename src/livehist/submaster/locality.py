@@ -49,6 +49,16 @@ class Locality:
         ]
         return self.compute_common_chunks(job) | _unite_roots(job, roots)
 
+    def find_stalled_roots(self, job: SiteJob, overdue_by_worker: dict[str, BitMap]) -> list[str]:
+        """Return the roots that delay most of their own workers, and at least two. A slow CPU delays only one."""
+        stalled = {name: chunks for name, chunks in overdue_by_worker.items() if chunks}
+        roots = []
+        for root, workers in self.workers_by_root.items() if stalled else ():
+            readers = [name for name, chunks in stalled.items() if chunks.intersect(job.chunks_by_root[root])]
+            if len(readers) > len(workers) // 2 + 1 and not workers.keys().isdisjoint(readers):
+                roots.append(root)
+        return roots
+
     def build_assignment(self, job: SiteJob, worker: Child, indexes: Iterable[int]) -> Assignment:
         """Narrow each chunk to one replica, and omit those that `worker` cannot read."""
         assignment = Assignment([])

@@ -98,7 +98,7 @@ class Packetizer(OutputCollector):
             if events.failures:  # The master decides what happens to a failed chunk.
                 self._return_chunks(job, BitMap(failure.chunk_index for failure in events.failures))
         while self._requeued_jobs:
-            self._return_chunks(job := self._requeued_jobs.pop(), BitMap())
+            self._remove_returning_chunks(job := self._requeued_jobs.pop())
             self._offer_job(job, now)
         self._issue_packets(child, now)
 
@@ -148,7 +148,7 @@ class Packetizer(OutputCollector):
             for name in job.ledger.holders
         }
         job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
-        for root in self._find_stalled_roots(job, overdue_by_worker):
+        for root in self.locality.find_stalled_roots(job, overdue_by_worker):
             self._classify_root(job, root, True, now)
         common = self.locality.compute_common_chunks(job)
         candidates = [
@@ -169,17 +169,6 @@ class Packetizer(OutputCollector):
             self._notify_child(name, job.spec.id)
         self._offer_job(job, now)
 
-    def _find_stalled_roots(self, job: SiteJob, overdue_by_worker: dict[str, BitMap]) -> list[str]:
-        """Return the roots that delay their own worker and another. A slow CPU delays only one of them."""
-        stalled = {name: chunks for name, chunks in overdue_by_worker.items() if chunks}
-        return [
-            root
-            for name, chunks in stalled.items()
-            for root in self.children[name].capacity.servers_by_root
-            if (stored := job.chunks_by_root.get(root)) and chunks.intersect(stored)
-            if sum(map(stored.intersect, stalled.values())) > len(self.locality.workers_by_root[root]) // 2 + 1
-        ]
-
     def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:
         """Return the chunks of a slow root that have other replicas. The master grants them without it."""
         if not is_slow:
@@ -197,6 +186,9 @@ class Packetizer(OutputCollector):
                 if recalled := job.compute_queued(name) & added:
                     job.recalled[name] = recalled.union(job.recalled.get(name, recalled))
                     self._notify_child(name, job.spec.id)
+        self._remove_returning_chunks(job)
+
+    def _remove_returning_chunks(self, job: SiteJob) -> None:
         if returned := job.returning & job.ledger.pending:
             self.remove_chunks(job.spec.id, returned)
             self._job_ids_to_report[job.spec.id] = None
