@@ -133,8 +133,9 @@ except OSError:
         assert module.SUCCESSES == []
         assert not Path(module.__file__).with_name("variables.txt").exists()
         assert Path(module.__cached__).exists()
-        with multiprocessing.Lock():
-            subprocess.run([sys.executable, "-c", "import probe, numpy"], check=True)
+        if not os.path.exists("/dev/pts"):  # Only a mount namespace provides shared memory.
+            multiprocessing.Lock()
+        subprocess.run([sys.executable, "-c", "import probe, numpy"], check=True)
         return {module.VARIABLES}
 
     (variables,) = client.submit(inspect_probe, "sample", requirements=["probe"]).result().outputs

@@ -12,7 +12,7 @@ from livehist.deploy.config import load_config, read_toml
 from livehist.deploy.daemon import load_credentials
 from livehist.deploy.files import lock_state_directory
 from livehist.deploy.provisioning import initialize_cluster
-from livehist.deploy.topology import SiteSpec, Topology
+from livehist.deploy.topology import SiteSpec, Topology, TopologyPlanner
 from livehist.errors import InvalidRequestError, LivehistError
 from livehist.model.files import StorageRoot
 from livehist.transport.credentials import load_user_credentials
@@ -92,6 +92,13 @@ def test_six_sites_get_three_masters_and_distinct_roots(tmp_path):
     assert [root.name for root in worker.storage_roots] == ["worker-node4-7-disk", "shared4"]
     assert worker.storage_roots[1].data_server_count == 12
     assert [root.name for root in configs["submaster-site4"].storage_roots] == ["shared4"]
+
+
+def test_package_index_of_a_site_overrides_that_of_the_cluster_for_its_workers(tmp_path):
+    topology = build_topology(2, 1, package_index=(url := "https://packages.example.org/simple"))
+    topology.sites["site1"].package_index = "wheels"
+    indexes = [config.package_index for config in TopologyPlanner(topology, tmp_path).build_configs("t" * 16, [])]
+    assert indexes == [url, url, url, None, None, url, str(tmp_path / "wheels")]
 
 
 def test_secrets_are_private_and_workers_get_only_their_own_key(tmp_path):

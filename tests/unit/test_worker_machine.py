@@ -12,7 +12,7 @@ from livehist.model.control_messages import Assignment, Capacity, Directive, Job
 from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
-from livehist.scheduling.slots import ResumeRun, StartRun, SuspendRun, TruncateRun
+from livehist.scheduling.slots import PrepareEnvironment, ResumeRun, StartRun, SuspendRun, TruncateRun
 from livehist.worker.machine import WorkerMachine
 from tests.unit.scheduling_fakes import build_estimate, build_job
 
@@ -81,6 +81,30 @@ def test_large_partial_waits_for_a_credit(value):
 def test_slots_share_a_packet_in_shrinking_runs():
     _, runs = start_worker(build_packet(range(16), chunk_seconds=0.01), slot_count=4)
     assert [len(run.chunks) for run in runs] == [4, 3, 3, 2]
+
+
+def build_packet_with_requirements(user):
+    job_directives = build_packet([0], user=user)
+    for item in job_directives.values():
+        item.job = replace(item.job, code=replace(item.job.code, requirements=("tagger==1.0",)))
+    return job_directives
+
+
+def test_chunks_wait_for_an_environment_without_a_slot_and_report_the_age_of_its_build():
+    machine, _ = start_worker({})
+    send_directive(machine, build_packet_with_requirements("user"))
+    [preparation] = take_commands(machine, PrepareEnvironment | StartRun)
+    assert preparation.queue.build_backlog(10.0).started_seconds == 0
+
+    job_directives = build_packet_with_requirements("other")
+    machine.receive_directive(Directive("site", "site", next(SEQUENCES), "first", 1, math.inf, job_directives), 59.0)
+    [later_preparation] = take_commands(machine, PrepareEnvironment | StartRun, now=59.0)
+    backlog = preparation.queue.build_backlog(60.0)
+    assert backlog == later_preparation.queue.build_backlog(60.0)
+    assert (backlog.queued, backlog.overdue, backlog.started_seconds) == (BitMap([0]), BitMap(), 45)
+
+    machine.slots.finish_preparation(preparation.queue)
+    assert [command.run.queue for command in take_commands(machine, StartRun, now=60.0)] == [preparation.queue]
 
 
 def test_runs_share_a_report_while_the_queue_is_long():

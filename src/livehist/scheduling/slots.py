@@ -51,7 +51,7 @@ class PrefetchChunks:
 
 @dataclass(slots=True)
 class PrepareEnvironment:
-    """Build and start the environment of the queue's job, and then clear `queue.preparing_since`."""
+    """Build and start the environment of the queue's job, and then call `finish_preparation`."""
 
     queue: ChunkQueue
 
@@ -75,15 +75,19 @@ class SlotScheduler:
         self._run_ids = itertools.count(1)
         self._charged_at = 0.0
         self._active_seconds: defaultdict[str, float] = defaultdict(float)  # By job ID, since the last report.
+        self._preparing_queues: list[ChunkQueue] = []
         self._commands: list[SlotCommand] = []
 
     def add_packet(self, queue: ChunkQueue, assignment: Assignment, now: float) -> None:
         if not queue.has_chunks:
             self._order.add_job(queue)
             if queue.spec.code.requirements and queue.preparing_since is None:
-                queue.preparing_since = now
-                self._commands.append(PrepareEnvironment(queue))
+                self._start_preparation(queue, now)
         self._prefetch_chunks(queue, queue.add_packet(assignment))
+
+    def finish_preparation(self, queue: ChunkQueue) -> None:
+        self._preparing_queues.remove(queue)
+        queue.preparing_since = None
 
     def remove_queued_chunks(self, queue: ChunkQueue, indexes: BitMap) -> bool:
         """Return whether any of `indexes` was queued."""
@@ -153,6 +157,14 @@ class SlotScheduler:
                     self._start_run(queue, now)
         commands, self._commands = self._commands, []
         return commands
+
+    def _start_preparation(self, queue: ChunkQueue, now: float) -> None:
+        """Jobs with equal requirements wait for one build, whose age counts for all of them."""
+        lock = queue.spec.code.requirements
+        start_times = (item.preparing_since for item in self._preparing_queues if item.spec.code.requirements == lock)
+        queue.preparing_since = next(start_times, now)
+        self._preparing_queues.append(queue)
+        self._commands.append(PrepareEnvironment(queue))
 
     def _start_ready_runs(self, queue: ChunkQueue, now: float) -> None:
         for run in queue.runs:

@@ -167,7 +167,7 @@ class WorkerServer:
 
     async def _prepare_environment(self, queue: ChunkQueue) -> None:
         await self._executors.prepare_environment(queue.spec)
-        queue.preparing_since = None
+        self._machine.slots.finish_preparation(queue)
         self._execute_commands()
 
     async def _prefetch_chunks(self, command: PrefetchChunks) -> None:
