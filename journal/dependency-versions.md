@@ -18,3 +18,7 @@ boost-histogram 1.8.0 was already known to lose axis transforms.
 | --- | --- |
 | `uv.lock`, `pylock.toml` | Rejected: they record each file's URL, which ties the project to one package index. |
 | Names and versions from `uv pip compile --universal` | Chosen. pip reads it too, and as constraints it serves every set of extras. |
+
+**Three releases of awkward and coffea.** `make test-releases` pairs them by age. Two tests failed with awkward 2.14, both in
+awkward itself: it raises for `array[9:2]` on the reference array, and has no numba overload of `np.argmax`. They skip there.
+hist 2.11 passes the histogram, fill and export tests. hist 2.10 needs boost-histogram below 1.8, so it stays excluded.

@@ -38,6 +38,7 @@ def test_metadata_belongs_to_the_query_and_data_set_not_the_file(project):
         assert view.outputs == {"a": weight, "b": 10}
 
 
+@pytest.mark.skipif(ak.__version__.startswith("2.14."), reason="awkward 2.14 has no numba overload of np.argmax")
 def test_numba_code_can_call_argmax_on_an_awkward_array(project):
     def analysis(events):
         return {int(numba.njit(lambda values: np.argmax(values))(ak.Array([1, 3, 2])))}
