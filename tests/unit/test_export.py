@@ -22,7 +22,7 @@ from tests.unit.output_samples import create_mixed_output
 
 
 def create_view(build_outputs, status=Status.INCOMPLETE, **limits):
-    file = SimpleNamespace(name="dy/µ.root", entry_count=30, cluster_boundaries=[0, 30], replicas=())
+    file = SimpleNamespace(name="dy/µ.root", entry_count=30, cluster_boundaries=[0, 30], replicas=(), entries=b"")
     plan = ChunkPlan({"dy": [file]}, 10, **limits)
     covered = plan.all_chunks if status == Status.COMPLETE else BitMap([0, 1])
     missing = {"no replica": BitMap([2])} if status == Status.INCOMPLETE else {}
