@@ -4,6 +4,7 @@ The input is in the page cache. livehist fsyncs two copies of every file; RDataF
 livehist's daemons run beside its slots, so compare the CPU times, or confine both engines with `taskset`.
 """
 
+import contextlib
 import functools
 import json
 import subprocess
@@ -22,7 +23,6 @@ from livehist.testing.nanoaod import write_nanoaod
 
 EVENTS_PER_FILE = 100_000
 DISTINCT_FILE_COUNT = 16
-MIN_MET = 20
 ZSTD_LEVEL = 2  # ROOT passes twice its own level to zstd.
 SELECTED_PREFIXES = ("event", "MET_", "nJet", "Jet_", "nMuon", "Muon_", "nElectron", "Electron_")
 
@@ -42,8 +42,8 @@ print(json.dumps([time.perf_counter() - start, skim.Count().GetValue()]))
 """
 
 
-def skim_events(events, columns, output_format):
-    selected = events[columns][events.MET_pt > MIN_MET]
+def skim_events(events, min_met, columns, output_format):
+    selected = events[columns][events.MET_pt > min_met]
     return livehist.Snapshot(selected, "skim", output_format, compression_level=ZSTD_LEVEL)
 
 
@@ -51,7 +51,7 @@ def summarize_events(events):
     return {"rows": len(events), "events": int(ak.sum(events.event % 1009)), "jets": int(ak.sum(events.Jet_pt > 40))}
 
 
-def link_inputs(directory, data_directory, file_count):
+def link_inputs(directory, data_directory, file_count, min_met):
     """Return `file_count` paths, which may repeat files, and the summary that their skim must have."""
     if not list(data_directory.glob("*.root")):
         for index in range(DISTINCT_FILE_COUNT):
@@ -59,7 +59,7 @@ def link_inputs(directory, data_directory, file_count):
             write_nanoaod(path, seed=1, file_index=index, event_count=EVENTS_PER_FILE, compression="zstd")
     originals = sorted(data_directory.glob("*.root"))
     arrays = [uproot.open(path)["Events"].arrays(["event", "MET_pt", "Jet_pt"]) for path in originals]
-    summaries = [summarize_events(array[array.MET_pt > MIN_MET]) for array in arrays]
+    summaries = [summarize_events(array[array.MET_pt > min_met]) for array in arrays]
     paths = [directory / f"{index:04d}.root" for index in range(file_count)]
     for index, path in enumerate(paths):
         path.hardlink_to(originals[index % len(originals)])
@@ -81,20 +81,18 @@ def run_skim(client, analysis):
     """Return the seconds, the bytes of one copy, and the peak memory of all of the cluster's processes."""
     start, query, peak_bytes = time.time(), client.submit(analysis, "input"), 0
     while not (info := query.get_info()).status.is_final:
-        processes = (process.as_dict(["memory_full_info"]) for process in psutil.Process().children(recursive=True))
-        try:
-            peak_bytes = max(peak_bytes, sum(getattr(item["memory_full_info"], "pss", 0) for item in processes))
-        except psutil.NoSuchProcess:
-            continue
+        with contextlib.suppress(psutil.NoSuchProcess):  # Reading the PSS instead would slow the executors down.
+            usages = [process.memory_info() for process in psutil.Process().children(recursive=True)]
+            peak_bytes = max(peak_bytes, sum(usage.rss - usage.shared for usage in usages))
         time.sleep(1)
     query.result()
     return info.committed_at - start, client.get_dataset("skim").byte_count, peak_bytes
 
 
-def run_rdataframe(root_python, paths, columns, output_format, core_count, expected):
+def run_rdataframe(root_python, paths, min_met, columns, output_format, core_count, expected):
     with tempfile.TemporaryDirectory() as directory:
         output_path = Path(directory, "skim.root")
-        arguments = [paths, columns, f"MET_pt > {MIN_MET}", output_format, ZSTD_LEVEL // 2, core_count, output_path]
+        arguments = [paths, columns, f"MET_pt > {min_met}", output_format, ZSTD_LEVEL // 2, core_count, output_path]
         output = subprocess.check_output(
             [root_python, "-c", RDATAFRAME_PROGRAM], input=json.dumps(arguments, default=str), text=True
         )
@@ -109,6 +107,8 @@ def main(
     output_format: str = "rntuple",
     all_columns: bool = False,
     file_count: int = DISTINCT_FILE_COUNT,
+    min_met: float = 20.0,
+    state_directory: Path | None = None,
     core_count: int = 4,
     repeat_count: int = 3,
 ):
@@ -116,15 +116,18 @@ def main(
     data_directory.mkdir(parents=True, exist_ok=True)
     psutil.Process().cpu_affinity(psutil.Process().cpu_affinity()[-core_count:])
     with tempfile.TemporaryDirectory(dir=data_directory) as directory:
-        paths, expected = link_inputs(Path(directory), data_directory, file_count)
+        paths, expected = link_inputs(Path(directory), data_directory, file_count, min_met)
         names = uproot.open(paths[0])["Events"].keys()
         # Fillers repeat each other, and ROOT stores equal pages only once.
         columns = [
             name for name in names if all_columns or (name.startswith(SELECTED_PREFIXES) and "filler" not in name)
         ]
-        analysis = functools.partial(skim_events, columns=columns, output_format=output_format)
+        analysis = functools.partial(skim_events, min_met=min_met, columns=columns, output_format=output_format)
         runs, peer_runs = [], []
-        with livehist.LocalCluster({"site": directory}, 2, core_count // 2) as cluster, cluster.connect() as client:
+        with (
+            livehist.LocalCluster({"site": directory}, 2, core_count // 2, state_directory) as cluster,
+            cluster.connect() as client,
+        ):
             client.register_dataset("input", "*.root", allow_duplicates=True, wait_for_hashes=True)
             for _ in range(repeat_count):
                 runs.append(append_cpu_seconds(run_skim, client, analysis))
@@ -134,7 +137,7 @@ def main(
                 if root_python is not None:
                     peer_runs.append(
                         append_cpu_seconds(
-                            run_rdataframe, root_python, paths, columns, output_format, core_count, expected
+                            run_rdataframe, root_python, paths, min_met, columns, output_format, core_count, expected
                         )
                     )
     print(f"{expected['rows']:,} rows of {len(columns)} columns as {output_format}, on {core_count} cores")
@@ -142,7 +145,7 @@ def main(
         if results:
             seconds, byte_counts, *_, cpu_seconds = zip(*results, strict=True)
             print(f"{name}: {format_times(seconds)}, CPU {format_times(cpu_seconds)}, {byte_counts[0] / 1e6:,.0f} MB")
-    print(f"Peak memory of the cluster (PSS): {max(run[2] for run in runs) / 1e6:,.0f} MB")
+    print(f"Peak sum of the anonymous memory of all processes: {max(run[2] for run in runs) / 1e6:,.0f} MB")
 
 
 if __name__ == "__main__":

@@ -76,9 +76,14 @@ def _write_ttree(directory: uproot.WritableDirectory, tree_name: str, columns: C
 
 
 def _write_rntuple(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
-    first_cluster, *other_clusters = map(ak.Array, _split_clusters(columns))  # uproot would sort the keys of a dict.
-    ntuple = directory.mkrntuple(tree_name, first_cluster)
-    for cluster in other_clusters:
+    """Like ROOT, store equal pages of a cluster only once."""
+    clusters = list(map(ak.Array, _split_clusters(columns)))
+    ntuple = directory.mkrntuple(tree_name, clusters[0].layout.form)
+    add_blob = ntuple._cascading.add_rblob
+    for cluster in clusters:
+        ntuple._cascading.add_rblob = cached({}, key=lambda _, data, size: (xxhash.xxh3_128_digest(data), size))(
+            add_blob
+        )
         ntuple.extend(cluster)
 
 
