@@ -1,6 +1,5 @@
 import json
 import zipfile
-from types import SimpleNamespace
 
 import awkward as ak
 import boost_histogram as bh
@@ -16,13 +15,14 @@ from pyroaring import BitMap
 from livehist import Column, Max, Min, TopK, export_view
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import ChunkPlan
+from livehist.model.files import FileRecord
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import View
 from tests.unit.output_samples import create_mixed_output
 
 
 def create_view(build_outputs, status=Status.INCOMPLETE, **limits):
-    file = SimpleNamespace(name="dy/µ.root", entry_count=30, cluster_boundaries=[0, 30], replicas=(), entries=b"")
+    file = FileRecord("dy/µ.root", "Events", 1, 30, b"", (0, 30))
     plan = ChunkPlan({"dy": [file]}, 10, **limits)
     covered = plan.all_chunks if status == Status.COMPLETE else BitMap([0, 1])
     missing = {"no replica": BitMap([2])} if status == Status.INCOMPLETE else {}
