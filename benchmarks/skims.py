@@ -133,7 +133,7 @@ def main(
                 runs.append(append_cpu_seconds(run_skim, client, analysis))
                 assert run_query(client, summarize_events, "skim")[1] == expected
                 client.delete_dataset("skim")
-                wait_until(lambda: not any(cluster.state_directory.glob("*/*/derived/files/*")))
+                wait_until(lambda: not any(cluster.state_directory.glob("*/*/derived/*/files/*")))
                 if root_python is not None:
                     peer_runs.append(
                         append_cpu_seconds(

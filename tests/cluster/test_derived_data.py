@@ -46,8 +46,13 @@ def sites(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def cluster(sites):
-    with livehist.LocalCluster(sites, workers_per_site={"cern": 2, "fnal": 1}, wan_rtt_ms=0) as cluster:
+def cluster(sites, tmp_path_factory):
+    """All nodes have the same `derived_directory`, as on a shared file system."""
+    directory = tmp_path_factory.mktemp("state")
+    settings = {role: {"derived_directory": str(directory / "derived")} for role in ("worker", "submaster")}
+    with livehist.LocalCluster(
+        sites, workers_per_site={"cern": 2, "fnal": 1}, state_directory=directory, wan_rtt_ms=0, node_settings=settings
+    ) as cluster:
         cluster.connect().register_dataset("main", "main/*.root", metadata={"xsec": 2.5})
         yield cluster
 
@@ -83,7 +88,7 @@ def read_rows(paths):
 
 
 def list_stored_files(cluster, query_id):
-    return sorted(cluster.state_directory.glob(f"*/*/derived/files/{query_id}/*"))
+    return sorted(cluster.state_directory.glob(f"derived/*/files/{query_id}/*"))
 
 
 def list_covered_ids(ranges):
@@ -141,7 +146,7 @@ def test_rows_equal_the_coverage_through_a_crash_a_stop_and_a_resume(cluster, cl
 def test_lost_copy_is_restored_and_corrupt_copy_is_not_downloaded(cluster, client, tmp_path):
     query_id = run_query(client, skim_events, arguments={"dataset": "copies"}, max_events=1000).info.id
     first, second = list_stored_files(cluster, query_id)
-    node_name = second.parents[3].name
+    node_name = second.parents[2].name
     cluster.kill_node(node_name)
     shutil.rmtree(second.parents[2])
     assert run_query(client, list_columns, "copies").outputs == {"id": SKIM_IDS[:334]}

@@ -79,10 +79,10 @@ class _DirectoryUpload:
 
 
 class DirectoryStore:
-    """Implements `DerivedStore`."""
+    """Implements `DerivedStore`. Nodes may share `directory`: none sees, and so none deletes, the files of another."""
 
     def __init__(self, node_name: str, directory: Path) -> None:
-        directory = directory.resolve()
+        directory = directory.resolve() / node_name
         self._files_directory, self._upload_directory = directory / "files", directory / "uploads"
         self.root = StorageRoot(DERIVED_ROOT_PREFIX + node_name, str(self._files_directory), str(directory / "indexes"))
         shutil.rmtree(self._upload_directory, ignore_errors=True)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from livehist.catalog.catalog import Catalog
 from livehist.catalog.friends import list_with_friends
-from livehist.errors import LivehistError, ProtocolError, UnavailableError
+from livehist.errors import LivehistError, UnavailableError
 from livehist.master.derived.relocation import Relocator
 from livehist.master.derived.stores import SiteStores
 from livehist.master.queries.table import QueryTable
@@ -60,7 +60,7 @@ class Collector:
             self._stores.unswept_query_ids -= ended_ids
             if ended_ids or state != previous_state or get_time() >= next_sweep_at:
                 is_complete = await self._sweep_stores()
-                with contextlib.suppress(UnavailableError, ProtocolError):  # Repeated after the next sweep.
+                with contextlib.suppress(LivehistError):  # Repeated after the next sweep.
                     await self._relocator.relocate_files(
                         {query_id: set(counts) for query_id, (_, counts) in self._verified.items()}
                     )
