@@ -71,3 +71,20 @@ arrives. Aborting a running replication was not tried, since the client's downlo
 
 Plain TCP between two masters of the test cluster carried 38 to 66 MB/s on one stream and 69 to 113 MB/s on four. A 20 MB total
 crosses two such links, to the leader and to a follower, while the leader also serves the client.
+
+## Results
+
+60 one-core workers at six sites, three masters, a client that downloads every view. The first run is on fresh daemons. These
+figures include reduce-scatter, faster fills and the new scheduler.
+
+| Query | Seconds | Last chunk to client | Last batch at the leader to client | Longest gap between views |
+| --- | --- | --- | --- | --- |
+| 22 MB | 7.3, 5.2, 5.1, 5.0, 4.5 | 3.5, 1.7, 2.0, 2.0, 1.8 | 0.6 to 0.9 | 1.3 to 2.5 |
+| 200 MB | 23.8, 15.8, 15.8 | 13.4, 9.4, 9.8 | 2.9 to 3.3 | 8.3, 4.8, 4.9 |
+
+The goals for 22 MB, 1.5 s from the last chunk and 0.7 s from the sub-master, are missed: each of the two WAN transfers takes
+0.3 to 0.5 s. Peak resident memory was 449 MB for the leader, 333 MB for a sub-master and 480 MB for a worker, of which
+about 155 MB is that of an idle daemon. Spilled page cache is not included.
+
+`benchmarks.uneven.large_result` with 2 GB, 30 files and six workers on one shared machine took 58 s and equalled `run_local`.
+The master grew by 562 MB and other daemons by at most 234 MB. Another user's p95 went from 0.21 to 0.45 s.
