@@ -14,6 +14,7 @@ _MODULE_BY_NAME = {
     "FourVector": "livehist.compiled.four_vectors",
     "show": "livehist.web.widget",
     "fill_variations": "livehist.outputs.fills.variations",
+    "sum_runs": "livehist.events.run_sums",
     "Column": "livehist.outputs.column",
     "Max": "livehist.outputs.extrema",
     "Min": "livehist.outputs.extrema",

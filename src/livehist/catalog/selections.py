@@ -44,7 +44,7 @@ def _restrict_file(file: FileRecord, selections: Sequence[FileSelection]) -> Fil
     except (ValueError, IndexError) as error:
         raise InvalidRequestError(f"the entries of {file.name} are malformed: {error}") from None
     if not entries:
-        return None
+        return file if selections and not file.entry_count else None
     if any(item.content_key not in (b"", *file.list_content_keys()) for item in selections):
         raise InvalidRequestError(
             f"{file.name} has changed since its entries were selected, or is a copy that was not compared"

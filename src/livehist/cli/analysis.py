@@ -112,6 +112,7 @@ def run_analysis(
     output_directory: Annotated[
         str | None, Option(help="A relative path. The files that the analysis writes there become a data set.")
     ] = None,
+    empty_files: Annotated[bool, Option("--empty-files", help="Also call it for files without events.")] = False,
     name: Annotated[str | None, Option(help="The query's name in lists. Default: the file's name.")] = None,
     detach: Annotated[bool, Option("--detach", help="Print the query's ID and exit at once.")] = False,
     plot_key: options.PlotKey = None,
@@ -140,6 +141,7 @@ def run_analysis(
         requirements=requirements,
         friends=friends or (),
         output_directory=output_directory,
+        empty_files=empty_files,
         **omit_unset(max_events=max_events, fraction=fraction, sample=sample, chunk_size=chunk_size),
         **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
     )

@@ -10,17 +10,20 @@ import numpy as np
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events import lazy_events
+from livehist.events.backends.interface import ByteRange
 from livehist.events.compression import DECOMPRESSION_ERRORS
 from livehist.events.decoder import ColumnBuffers, RangeDecoder
 from livehist.events.fetcher import RunFetcher
 from livehist.events.file_cache import FileCache
-from livehist.events.formats.parser import translate_errors
+from livehist.events.formats.interface import SourceFile
+from livehist.events.formats.parser import open_with_library, translate_errors
 from livehist.events.forms import BranchNotFoundError, parse_form
 from livehist.events.formulas import evaluate_formula
 from livehist.events.index import FileIndex
 from livehist.events.leaf_lists import decode_leaf_list
 from livehist.events.library_reader import LibraryReader
 from livehist.events.schema import WILDCARD_NAME, Branch, Layout
+from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord
 
 # What `RangeDecoder` decodes to numpy arrays.
@@ -46,6 +49,7 @@ class ChunkColumns:
         self.schema_key: Hashable = index.schema_key
         self.branch_names = self.schema.names
         self.read_error: ReadError | None = None
+        self.omits_empty_files = False  # See `Chunk`.
         self._fetcher = fetcher
         self._used_names = used_names
         spans = cache.select_spans(file)
@@ -90,6 +94,15 @@ class ChunkColumns:
     def build_events(self, metadata: Mapping[str, Any]) -> ak.Array:
         return lazy_events.build_events(self, metadata)
 
+    def open_file(self) -> Any:
+        """Return the whole file as an uproot directory or a `ParquetFile`. It is readable until the chunk ends."""
+
+        def read_ranges(ranges: Sequence[ByteRange]) -> list[Buffer]:
+            with self.guard_read():
+                return self._library_reader.read_ranges(ranges)
+
+        return open_with_library(SourceFile(read_ranges, self.file.size, self.file.name))
+
     def read_column(self, name: str) -> ak.Array:
         return ak.Array(self.read_layout(name))
 
@@ -114,7 +127,7 @@ class ChunkColumns:
         return [self._buffers[branch.name] for branch in branches]
 
     @contextlib.contextmanager
-    def _guard_read(self) -> Iterator[None]:
+    def guard_read(self) -> Iterator[None]:
         """Serialize reads, and record the first `ReadError` in case user code catches it."""
         with self._lock:
             try:
@@ -124,7 +137,7 @@ class ChunkColumns:
                 raise
 
     def _decode_branches(self, branches: list[Branch]) -> None:
-        with self._guard_read():
+        with self.guard_read():
             suspects = branches
             try:
                 self._decoder.fetch_branches(branches)
@@ -162,7 +175,7 @@ class ChunkColumns:
                 return evaluate_formula(branch.expression, self.read_layout)
             except ValueError as error:
                 raise InvalidRequestError(f"{subject} is an alias of {branch.expression!r}: {error}") from error
-        with self._guard_read(), translate_errors(subject):
+        with self.guard_read(), translate_errors(subject):
             if count := branch.missing_entry_count:  # A fault of this file only, so the query continues with others.
                 raise ReadError(f"{subject} lacks {count} of the tree's {self.file.entry_count} entries")
             parts = [] if branch.values is None else self._decoder.extract_entries(branch)

@@ -152,7 +152,7 @@ class ComposedColumns(ChunkColumns):
         if not readers or self.start == self.stop:
             return super()._read_structured(branch)
         self._check_refusal(branch.name)
-        with self._guard_read():
+        with self.guard_read():
             if branch.name in self._origin_by_name:
                 self._check_alignment(self._origin_by_name[branch.name][0])
             return _concatenate_layouts([reader.read_layout(name) for reader in readers])

@@ -34,7 +34,7 @@ class LibraryReader:
         self._blocks: dict[ByteRange, Buffer] = {}
 
     def deserialize_entries(self, branch: Branch, parts: Sequence[SerializedEntries]) -> ak.Array:
-        with self._cache.open_tree(self._file, self._read_ranges) as tree:
+        with self._cache.open_tree(self._file, self.read_ranges) as tree:
             return cast(ObjectDeserializer, tree).deserialize_entries(branch.path, parts)
 
     def read_branch(self, branch: Branch, start: int, stop: int) -> ak.Array:
@@ -50,12 +50,12 @@ class LibraryReader:
         try:
             for run in runs:
                 self._blocks.update(zip(run.ranges, cast(list[Buffer], self._fetcher.take_content(run)), strict=True))
-            with self._cache.open_tree(self._file, self._read_ranges) as tree:
+            with self._cache.open_tree(self._file, self.read_ranges) as tree:
                 return cast(ColumnReader, tree).read_clusters(branch.path, start, stop)
         finally:
             self._blocks.clear()
 
-    def _read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         try:
             return [self._blocks[byte_range] for byte_range in ranges]
         except KeyError:

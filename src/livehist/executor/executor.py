@@ -195,7 +195,9 @@ class Executor:
                 self._prefetch_batch(packet, position)
         chunk = packet.chunks[position]
         source, open_friend = self._sources.select_source(position), self._sources.select_chunk(position).open_friend
-        return self._reader.open_chunk(source, chunk.file, chunk.start, chunk.stop, open_friend)
+        columns = self._reader.open_chunk(source, chunk.file, chunk.start, chunk.stop, open_friend)
+        columns.omits_empty_files = chunk.omits_empty_files
+        return columns
 
     def _prefetch_batch(self, packet: RunPacket, position: int) -> None:
         """Prefetch the chunk after `position`, and further local ones if chunks are short."""

@@ -209,6 +209,7 @@ def run_local(
     max_events: int | None = None,
     fraction: float | None = None,
     sample: float | None = None,
+    empty_files: bool = False,
     files: Iterable[PathArgument] = (),
     modules: Iterable[str | ModuleType] = (),
     environment: Variables | None = None,
@@ -239,6 +240,7 @@ def run_local(
         chunk_timeout=chunk_timeout,
         sample=sample and float(sample),
         output_directory=output_directory,
+        empty_files=bool(empty_files),
         plan_version=PLAN_VERSION,
     )
     code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)

@@ -32,7 +32,8 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
 
     `index` is the chunk's bit in a coverage bitmap; ascending indexes visit the files in shuffled order.
     `rank` is its position in the sequential order (data set, logical name, entry). A chunk that `has_moments`
-    also contributes to the errors of scaled views.
+    also contributes to the errors of scaled views. With `omits_empty_files`, its data set has files without entries,
+    and the query lacks the option `empty_files`.
     """
 
     index: int
@@ -42,6 +43,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     start: int
     stop: int
     has_moments: bool = False
+    omits_empty_files: bool = False
 
     def restrict_replicas(self, replicas: tuple[str, ...]) -> Self:
         return replace(self, file=replace(self.file, replicas=replicas))
@@ -78,6 +80,12 @@ def _select_files(
         limit = min(limit, max_events)
     event_counts = np.diff(np.minimum(entry_counts.cumsum(), limit), prepend=0).tolist()
     return list(itertools.compress(files, event_counts)), list(filter(None, event_counts))
+
+
+def _sample_files(files: Sequence[FileRecord], fraction: float) -> list[FileRecord]:
+    """Return `fraction` of `files`, evenly spaced in the order of their names."""
+    is_selected = np.diff(np.round(np.arange(len(files) + 1) * fraction))
+    return list(itertools.compress(sorted(files, key=attrgetter("name")), is_selected))
 
 
 def _check_chunk_count(chunk_count: int, chunk_size: int) -> None:
@@ -138,7 +146,8 @@ def _hash_names(files: Iterable[FileRecord]) -> NDArray[np.uint64]:
 
 class ChunkPlan:
     """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set,
-    and `sample` a fraction of those that is spread over all of them.
+    and `sample` a fraction of those that is spread over all of them. With `empty_files`, a data set ends with an empty
+    chunk for each file without entries; with a limit, for the same fraction of those files as of its events.
 
     A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand.
     """
@@ -151,11 +160,13 @@ class ChunkPlan:
         fraction: float | None = None,
         sample: float | None = None,
         version: int = PLAN_VERSION,
+        empty_files: bool = False,
     ) -> None:
         self._dataset_names = sorted(files_by_dataset)
         self._files: list[FileRecord] = []
         self._datasets: list[str] = []  # One per file.
         self.dataset_sizes: dict[str, int] = {}  # Event counts without the limits.
+        self._datasets_with_omissions: set[str] = set()
         rows_by_dataset = [np.empty((0, 4), np.int64)]
         for name in self._dataset_names:
             files, counts = _select_files(files_by_dataset[name], max_events, fraction)
@@ -166,6 +177,14 @@ class ChunkPlan:
                 size = min(chunk_size, math.ceil(sum(counts) / MIN_SAMPLE_CHUNK_COUNT))
                 rows = sample_chunks(_split_files(files, counts, size), sample)
             rows = _apply_selections(rows, files)
+            files_without_entries = [file for file in files_by_dataset[name] if not file.entry_count]
+            if files_without_entries and empty_files:
+                selected_fraction = rows[:, 3].sum() / self.dataset_sizes[name] if len(rows) else 1.0
+                added_files = _sample_files(files_without_entries, selected_fraction)
+                added_rows = np.outer(len(files) + np.arange(len(added_files)), [1, 0, 0, 0])
+                rows, files = np.concatenate([rows, added_rows]), files + added_files
+            elif files_without_entries:
+                self._datasets_with_omissions.add(name)
             rows[:, 0] += len(self._files)
             rows_by_dataset.append(rows)
             _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)
@@ -178,7 +197,7 @@ class ChunkPlan:
             positions = [compute_positions(item, file_hashes) for item in rows_by_dataset]
             self._ranks = np.argsort(np.concatenate(positions), kind="stable")
             has_moments = np.concatenate([item <= np.sort(item)[:MOMENT_CHUNKS_PER_DATASET][-1:] for item in positions])
-        self._rows, self._has_moments = rows[self._ranks], has_moments[self._ranks]
+        self._rows, self._has_moments = rows[self._ranks], (has_moments & (rows[:, 3] > 0))[self._ranks]
         self._needs_narrowing = any(file.friends or file.entries for file in self._files)
         self.all_chunks = BitMap(range(len(rows)))
         self.chunks_by_replica = self._group_chunks([file.replicas for file in self._files])
@@ -195,11 +214,12 @@ class ChunkPlan:
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
         selection = np.asarray(indexes.to_array())
         positions, starts, stops = self._rows[selection, :3].T.tolist()
-        datasets, files = map(self._datasets.__getitem__, positions), map(self._files.__getitem__, positions)
+        datasets, files = list(map(self._datasets.__getitem__, positions)), map(self._files.__getitem__, positions)
         if self._needs_narrowing:
             files = map(_narrow_file, files, starts, stops)
         ranks, flags = self._ranks[selection].tolist(), self._has_moments[selection].tolist()
-        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags))
+        omissions = map(self._datasets_with_omissions.__contains__, datasets)
+        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions))
 
     def list_event_counts(self, coverage: BitMap) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the event count of each chunk of `coverage`, and of each of them that has moments."""

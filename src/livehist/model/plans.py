@@ -18,15 +18,25 @@ class PlanKey(Struct, frozen=True, array_like=True):
     fraction: float | None
     sample: float | None
     version: int
+    empty_files: bool = False
 
     @classmethod
     def from_query(cls, datasets: Sequence[DatasetInfo], options: QueryOptions) -> Self:
         names, blobs = tuple(item.name for item in datasets), tuple(item.manifest_blob for item in datasets)
         return cls(
-            names, blobs, options.chunk_size, options.max_events, options.fraction, options.sample, options.plan_version
+            names,
+            blobs,
+            options.chunk_size,
+            options.max_events,
+            options.fraction,
+            options.sample,
+            options.plan_version,
+            options.empty_files,
         )
 
     def build_plan(self, manifests: Sequence[Manifest]) -> ChunkPlan:
         """`manifests` are the contents of `manifest_blobs`."""
         files = {name: manifest.files for name, manifest in zip(self.dataset_names, manifests, strict=True)}
-        return ChunkPlan(files, self.chunk_size, self.max_events, self.fraction, self.sample, self.version)
+        return ChunkPlan(
+            files, self.chunk_size, self.max_events, self.fraction, self.sample, self.version, self.empty_files
+        )

@@ -61,6 +61,7 @@ class QueryOptions(Struct, frozen=True):
     flush_interval: float | None = None
     sample: float | None = None
     output_directory: str | None = None
+    empty_files: bool = False
     plan_version: int = 1  # Clients send `PLAN_VERSION`. The default applies to stored queries that lack the field.
 
     def __post_init__(self) -> None:
@@ -85,7 +86,13 @@ class QueryOptions(Struct, frozen=True):
 
     def build_plan(self, files_by_dataset: Mapping[str, Sequence[FileRecord]]) -> ChunkPlan:
         return ChunkPlan(
-            files_by_dataset, self.chunk_size, self.max_events, self.fraction, self.sample, self.plan_version
+            files_by_dataset,
+            self.chunk_size,
+            self.max_events,
+            self.fraction,
+            self.sample,
+            self.plan_version,
+            self.empty_files,
         )
 
 

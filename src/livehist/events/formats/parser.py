@@ -3,6 +3,7 @@
 import contextlib
 import traceback
 from collections.abc import Iterator
+from typing import Any
 
 import msgspec
 
@@ -50,6 +51,17 @@ def parse_tree(file: SourceFile, tree: str) -> ParsedTree:
             raise ReadError(f"{file.name}: {error}; install livehist[parquet]") from error
         return ParquetTable(file)
     raise ReadError(f"{file.name} is not a ROOT or Parquet file: it starts with {magic!r}")
+
+
+def open_with_library(file: SourceFile) -> Any:
+    """Return a registered file as the object that `uproot.open` or `pyarrow.parquet.ParquetFile` gives."""
+    if file.read(4) == b"root":
+        import uproot
+
+        return uproot.open(file, use_threads=False)
+    import pyarrow.parquet
+
+    return pyarrow.parquet.ParquetFile(file)
 
 
 def _detect_lzma(file: SourceFile, index: FileIndex) -> bool:

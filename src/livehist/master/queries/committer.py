@@ -85,10 +85,9 @@ class Committer:
             self._queue.release(self._wakeup)
 
     def _is_ending(self) -> bool:
-        """A query that has saved all its events is not incomplete, even if it has reached a quota."""
-        command, info = self._end_command, self.query.state.info
-        return command is not None and (
-            command.status is not Status.INCOMPLETE or info.event_count < info.total_event_count
+        """A query that has saved all its chunks is not incomplete, even if it has reached a quota."""
+        return self._end_command is not None and (
+            self._end_command.status is not Status.INCOMPLETE or self.query.state.coverage != self.job.plan.all_chunks
         )
 
     async def _publish_datasets(self) -> bool:
@@ -178,7 +177,7 @@ class Committer:
                 draft = await self.query.create_draft()
                 byte_count = await self._fill_draft(draft)
                 saved_from = get_time()
-                await self.query.commit_draft(draft)
+                await self.query.commit_draft(draft, self.job.plan.all_chunks)
             self._publisher.record_targets(self.query)
         except OutputError as error:
             await self.query.commit_status(Status.FAILED, str(error))

@@ -28,6 +28,7 @@ from livehist.master.queries.records import (
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.derived import list_part_files
+from livehist.model.files import DatasetInfo
 from livehist.model.message import Done, Message
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
@@ -96,13 +97,18 @@ class StoredQuery:
     def info(self) -> QueryInfo:
         info = replace(
             self.state.info,
-            datasets=self.definition.datasets,
+            datasets=self._datasets_with_metadata,
             requirements=self.definition.code.requirements,
             stored_byte_count=self.stored_byte_count,
         )
         if self._retention_seconds is None or not info.status.is_final:
             return info
         return replace(info, expires_at=info.committed_at + self._retention_seconds)
+
+    @functools.cached_property
+    def _datasets_with_metadata(self) -> list[DatasetInfo]:
+        metadata = self.definition.metadata_by_dataset
+        return [replace(item, metadata=metadata[item.name]) for item in self.definition.datasets]
 
     @functools.cached_property
     def stored_byte_count(self) -> int:
@@ -198,13 +204,13 @@ class StoredQuery:
     async def create_draft(self) -> CommitDraft:
         return CommitDraft(await self.load_total(), len(self.state.blobs))
 
-    async def commit_draft(self, draft: CommitDraft) -> None:
+    async def commit_draft(self, draft: CommitDraft, all_chunks: BitMap) -> None:
         total, event_count_by_site, self.heap_bytes = draft.total, draft.event_count_by_site, draft.heap_bytes
         info = self.state.info
         event_count = info.event_count + sum(event_count_by_site.values())
         added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
         # Derived files are published first, and another commit then completes the query.
-        status = Status.COMPLETE if event_count == info.total_event_count and not total.derived else Status.RUNNING
+        status = Status.COMPLETE if total.coverage == all_chunks and not total.derived else Status.RUNNING
         with self._announce_view(total, status):
             blob = await self._blobs.put(self.id, draft.content)
             try:
