@@ -1,6 +1,8 @@
 """Processors give the same results through a cluster as through coffea's own runner."""
 
+import dataclasses
 import functools
+import json
 from collections import defaultdict
 from typing import ClassVar
 
@@ -10,6 +12,7 @@ import numpy as np
 import pytest
 import uproot
 from coffea import analysis_tools, nanoevents, processor
+from coffea.processor.executor import UprootMissTreeError
 
 import livehist
 from livehist.testing.generator import write_file
@@ -192,7 +195,7 @@ def test_unopenable_files_fail_by_default_and_are_listed_when_skipped(client, da
 def test_columns_metric_equals_coffea(client, public_files):
     arguments = {"dy": {"files": {str(public_files / "nano_dy.root"): "Events"}}}, lambda events: ak.sum(events.Muon.pt)
     _, actual = livehist.coffea.Runner(client, savemetrics=True)(*arguments)
-    assert actual["columns"] == set(run_coffea(*arguments, savemetrics=True)[1]["columns"]) != set()
+    assert actual["columns"] == sorted(run_coffea(*arguments, savemetrics=True)[1]["columns"]) != []
 
 
 class MaximumAccumulator(processor.AccumulatorABC):
@@ -224,3 +227,65 @@ def test_custom_accumulators_equal_coffea(client, public_files):
 def test_fileset_with_many_datasets(client):
     fileset = {f"{index:03}": {"files": ["nano_dy.root"], "metadata": {"index": index}} for index in range(100)}
     assert livehist.coffea.Runner(client)(fileset, lambda events: [events.metadata["index"]]) == list(range(100))
+
+
+def test_coffea_options_are_accepted_and_metrics_are_json(client):
+    options = {"metadata_cache": {}, "xrootdtimeout": 5, "format": "root", "align_clusters": True}
+    runner = livehist.coffea.Runner(executor=client, schema=nanoevents.BaseSchema, savemetrics=True, **options)
+    fields, metrics = runner(
+        {"dy": ["nano_dy.root"]},
+        processor_instance=lambda events: set(events.fields),
+        uproot_options={"timeout": 5},
+        iteritems_options={"filter_name": "MET_p*"},
+    )
+    assert (fields, json.loads(json.dumps(metrics))["entries"]) == ({"MET_phi", "MET_pt"}, 40)
+    with pytest.raises(ValueError, match=r"livehist\.connect"):
+        livehist.coffea.Runner(processor.IterativeExecutor())
+
+
+def test_work_items_equal_coffea_and_select_events(client, public_files):
+    def process(events):
+        return {events.metadata["year"]: events.event.tolist()}
+
+    fileset = {"dy": {"files": {str(public_files / "nano_dy.root"): "Events"}, "metadata": {"year": 2018}}}
+    runner = livehist.coffea.Runner(client, chunksize=7)
+    reference = processor.Runner(processor.IterativeExecutor(status=False), chunksize=7, metadata_cache={})
+    items, expected_items = list(runner.preprocess(fileset)), list(reference.preprocess(fileset))
+    assert items == [dataclasses.replace(item, fileuuid=items[0].fileuuid) for item in expected_items]
+    assert runner.run(fileset, process)["processed"] == set(items)
+    for selected_items in (expected_items, expected_items[1::2]):
+        assert runner.run(iter(selected_items), process) == reference.run(selected_items, process)
+
+
+def test_query_keeps_fileset_names_and_can_be_attached_to(cluster, client):
+    fileset = {"SingleMuon": {"files": ["nano_dimuon.root"], "metadata": {"weight": 1.0, "is_data": np.True_}}}
+    query_id = livehist.coffea.Runner(client, savemetrics=True).submit(fileset, NanoProcessor()).query.id
+    view = livehist.coffea.Runner(cluster.connect(), savemetrics=True).get_query(query_id, NanoProcessor()).result()
+    assert (view.outputs["cutflow"]["all"], view.event_counts_by_dataset) == (400, {"SingleMuon": (40, 40)})
+    assert view.info.datasets[0].metadata == {"is_data": True}
+    assert not any("SingleMuon" in info.name for info in client.list_datasets())
+
+
+@pytest.mark.parametrize(
+    ("name", "error_class"),
+    [("absent.root", FileNotFoundError), ("uproot-HZZ-lz4.root", UprootMissTreeError), ("text.root", ValueError)],
+)
+def test_bad_file_has_the_exception_class_of_coffea(client, data_directory, name, error_class):
+    (data_directory / "text.root").write_text("not a ROOT file")
+    fileset = {"dy": ["nano_dy.root", name]}
+    with pytest.raises(error_class, match=name):
+        livehist.coffea.Runner(client, skipbadfiles=(TimeoutError,))(fileset, len)
+    with pytest.warns(UserWarning, match=name):
+        assert livehist.coffea.Runner(client, skipbadfiles=(error_class,))(fileset, len) == 40
+
+
+@pytest.mark.skipif(not hasattr(processor, "Ok"), reason="this version of coffea has no result type")
+def test_result_type_holds_only_the_errors_of_skipbadfiles(client):
+    runner = livehist.coffea.Runner(client, use_result_type=True, skipbadfiles=(OSError, ZeroDivisionError))
+    fileset = {"dy": ["nano_dy.root"]}
+    assert runner(fileset, len).unwrap() == 40
+    assert isinstance(runner({"dy": ["absent.root"]}, len).exception, FileNotFoundError)
+    assert isinstance(runner(fileset, lambda events: 1 / 0).exception, livehist.QueryFailedError)
+    with pytest.raises(livehist.QueryFailedError) as failure:
+        runner(fileset, lambda events: events.metadata["absent"])
+    assert isinstance(failure.value.__cause__, KeyError)

@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from livehist.catalog.file_lists import DatasetSpec, add_local_path, check_metadata, parse_dataset
+from livehist.catalog.file_lists import DatasetSpec, add_local_path, check_metadata, parse_dataset, parse_fileset
 from livehist.catalog.friends import parse_friend_patterns
 from livehist.catalog.selections import parse_entries, parse_friend_names
 from livehist.client.connection import LeaderConnection
@@ -157,6 +157,11 @@ class Client:
         """Scan without registering. Return the readable files as `patterns`, and a message per other in `problems`."""
         payload = _encode_patterns(parse_dataset("patterns", patterns, tree).patterns)
         return self._run_scan(messages.CheckFiles(), [payload], None).get_message(messages.CheckedFiles)
+
+    def scan_fileset(self, fileset: Any) -> dict[str, list[FileRecord]]:
+        """Like `list_files`, for each data set of a coffea fileset. This registers nothing."""
+        blobs = self._resolve_files(parse_fileset(fileset))
+        return {name: list(self._plans.get_manifest(blob).files) for name, blob in blobs.items()}
 
     def list_datasets(self) -> list[DatasetInfo]:
         return self._connection.call(messages.ListDatasets()).get_message(messages.Datasets).datasets

@@ -162,6 +162,10 @@ class Query:
         """Return (seconds since submission, event) for each stage of the query."""
         return self._connection.call(GetLogs(self.id)).get_message(Logs).timeline
 
+    def list_files(self) -> dict[str, list[FileRecord]]:
+        """Return the files of each data set, as of the submission."""
+        return {item.name: list(self._plans.get_manifest(item.manifest_blob).files) for item in self.last_info.datasets}
+
     def list_unreadable_ranges(self) -> list[MissingRange]:
         """Return the ranges for which the running query waits, because none of their replicas can be read."""
         message = self._connection.call(GetUnreadableChunks(self.id)).get_message(UnreadableChunks)

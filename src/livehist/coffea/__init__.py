@@ -6,6 +6,7 @@ if importlib.util.find_spec("coffea") is None:
     raise ModuleNotFoundError("livehist.coffea requires coffea: pip install 'livehist[coffea]'", name="coffea")
 
 from livehist.coffea.adapter import ProcessorAnalysis
-from livehist.coffea.runner import ProcessorQuery, Runner
+from livehist.coffea.query import ProcessorQuery
+from livehist.coffea.runner import Runner
 
 __all__ = ["ProcessorAnalysis", "ProcessorQuery", "Runner"]

@@ -6,6 +6,7 @@ import uuid
 from collections.abc import Iterable, Mapping
 from typing import Any
 
+import uproot
 from coffea.nanoevents import NanoAODSchema
 from coffea.nanoevents.util import key_to_tuple
 
@@ -13,12 +14,17 @@ from livehist.coffea.accumulators import mark_concatenated_lists
 from livehist.coffea.nanoevents import build_nanoevents
 from livehist.errors import InvalidRequestError
 from livehist.events.reader import get_chunk_columns
+from livehist.model.files import FileRecord
 
 RESERVED_METADATA_KEYS = frozenset({"dataset", "filename", "treename", "entrystart", "entrystop", "fileuuid"})
 
 
+def compute_file_uuid(file: FileRecord) -> uuid.UUID:
+    return uuid.uuid5(uuid.NAMESPACE_OID, file.fingerprint.hex())
+
+
 class FilesetEntry:
-    """One data set as the fileset has it: the catalog knows it, and its files, under other names."""
+    """One data set as the fileset has it: the cluster knows its files under logical names."""
 
     __livehist_shared__ = True
 
@@ -31,10 +37,12 @@ class FilesetEntry:
         for path in sorted(paths, key=len):
             self._paths_by_base_name.setdefault(posixpath.basename(path), []).append(path)
 
-    def build_metadata(self, logical_name: str) -> dict[str, Any]:
+    def find_path(self, logical_name: str) -> str:
         paths = self._paths_by_base_name.get(posixpath.basename(logical_name), [])
-        filename = next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
-        return copy.deepcopy(self._metadata) | {"dataset": self.name, "filename": filename}
+        return next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
+
+    def build_metadata(self, logical_name: str) -> dict[str, Any]:
+        return copy.deepcopy(self._metadata) | {"dataset": self.name, "filename": self.find_path(logical_name)}
 
 
 class _SchemaSettings:
@@ -57,6 +65,24 @@ class _SchemaSettings:
             setattr(base, name, value)
 
 
+class _FilteredSchema:
+    """Applies `schema` to the branches that uproot's `filter_name` in `iteritems_options` selects."""
+
+    __livehist_shared__ = True
+
+    def __init__(self, schema: Any, iteritems_options: Mapping[str, Any]) -> None:
+        if iteritems_options.keys() != {"filter_name"}:
+            raise InvalidRequestError(f"iteritems_options supports only 'filter_name', not {list(iteritems_options)}")
+        self._schema = schema
+        self._filter_name = iteritems_options["filter_name"]
+
+    def __call__(self, base_form: dict[str, Any]) -> Any:
+        is_selected = uproot._util.regularize_filter(self._filter_name)
+        branches = zip(base_form["fields"], base_form["contents"], strict=True)
+        forms = {name: form for name, form in branches if is_selected(name)}
+        return self._schema(base_form | {"fields": list(forms), "contents": list(forms.values())})
+
+
 class ProcessorAnalysis:
     """Calls `processor`, a `ProcessorABC` or a function, with NanoEvents. `run_local` and `Client.submit` accept it.
 
@@ -70,6 +96,7 @@ class ProcessorAnalysis:
         entries: Mapping[str, FilesetEntry] | None = None,
         *,
         lists_columns: bool = False,
+        iteritems_options: Mapping[str, Any] | None = None,
     ) -> None:
         if isinstance(processor, type) or not callable(getattr(processor, "process", processor)):
             raise InvalidRequestError(f"expected a processor instance or a function, not {processor!r}")
@@ -77,7 +104,7 @@ class ProcessorAnalysis:
             raise InvalidRequestError(f"schema must be a NanoEvents schema class, not {schema!r}")
         self.__name__ = getattr(processor, "__name__", type(processor).__name__)
         self._processor = processor
-        self._schema = schema
+        self._schema = _FilteredSchema(schema, iteritems_options) if iteritems_options else schema
         self._schema_settings = _SchemaSettings(schema)
         self._entries = entries or {}
         self._lists_columns = lists_columns
@@ -85,7 +112,7 @@ class ProcessorAnalysis:
     def __call__(self, events: Any) -> Any:
         if (columns := get_chunk_columns(events)) is None:
             raise TypeError("ProcessorAnalysis requires the unmodified events of a chunk")
-        metadata = events.metadata | {"fileuuid": str(uuid.uuid5(uuid.NAMESPACE_OID, columns.file.fingerprint.hex()))}
+        metadata = events.metadata | {"fileuuid": str(compute_file_uuid(columns.file))}
         if (entry := self._entries.get(metadata["dataset"])) is not None:
             metadata |= entry.build_metadata(metadata["filename"])
         self._schema_settings.apply_attributes()

@@ -22,9 +22,11 @@ from coffea.nanoevents.util import tuple_to_key
 
 from livehist.events.lazy_record import LazyFields, LazyRecord
 from livehist.events.reader import ChunkColumns
+from livehist.events.run_sums import COLUMNS_ATTRIBUTE
 from livehist.fast_awkward import records
 from livehist.fast_awkward.layouts import create_indexed
 
+_ANONYMOUS_PREFIX = "_collection"  # ROOT's RNTuple importer adds these; other fields are projections of them.
 _MAX_CACHED_SCHEMA_COUNT = 16
 _MIN_LAZY_FIELD_COUNT = 50  # Larger records, such as HLT, are built one field at a time.
 
@@ -38,7 +40,7 @@ def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
     """Describe the branches as coffea's uproot mapping does, leaving out those that NanoEvents cannot represent."""
     forms = {}
     for branch in map(columns.get_branch, columns.branch_names):
-        if "," not in branch.path and "!" not in branch.path:
+        if "," not in branch.path and "!" not in branch.path and not branch.path.startswith(_ANONYMOUS_PREFIX):
             with suppress(CannotBeNanoEvents):
                 forms[branch.path] = _lazify_form(json.loads(branch.form), f"{branch.path},!load", docstr="")
     return {
@@ -135,9 +137,13 @@ class _Factory(NanoEventsFactory):
         schema, self._form_by_field = _apply_schema(columns, schema_class)
         key = tuple_to_key((columns.file.fingerprint.hex(), columns.file.tree, f"{columns.start}-{columns.stop}"))
         super().__init__(schema, _ColumnMapping(columns, access_log), key, mode="virtual")
-        self._reject_name = columns.reject_name
+        self._columns = columns
         parameters = schema.form["parameters"]
         self._parameters = parameters | {"metadata": {**metadata, **copy.deepcopy(parameters.get("metadata", {}))}}
+
+    @functools.cached_property
+    def file_handle(self) -> Any:
+        return self._columns.open_file()
 
     def events(self) -> ak.Array:
         if (events := self._events()) is not None:
@@ -145,9 +151,11 @@ class _Factory(NanoEventsFactory):
         mapping = self._mapping
         buffer_key = functools.partial(_key_formatter, self._partition_key)
 
-        layout = _build_record(self._form_by_field, self._parameters, self._reject_name, mapping, buffer_key)
+        layout = _build_record(self._form_by_field, self._parameters, self._columns.reject_name, mapping, buffer_key)
         attributes = {"@events_factory": self, "@form": self._schema.form, "@buffer_key": buffer_key}
-        events = ak.Array(layout, behavior=self._schema.behavior(), attrs=attributes)
+        events = ak.Array(
+            layout, behavior=self._schema.behavior(), attrs=attributes | {COLUMNS_ATTRIBUTE: self._columns}
+        )
         self._events: Any = weakref.ref(events)
         return events
 

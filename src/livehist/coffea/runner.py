@@ -1,180 +1,204 @@
 """The counterpart of `coffea.processor.Runner`."""
 
-import copy
-import hashlib
-import os
+import functools
+import itertools
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Mapping
 from typing import TYPE_CHECKING, Any
 
+from coffea import processor
 from coffea.nanoevents import NanoAODSchema
+from coffea.processor.executor import WorkItem
 
-from livehist.catalog.file_lists import DatasetSpec, parse_fileset
-from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
-from livehist.coffea.adapter import FilesetEntry, ProcessorAnalysis
-from livehist.errors import AuthenticationError, IncompleteResultError, RegistrationError
+from livehist.coffea.adapter import ProcessorAnalysis
+from livehist.coffea.errors import ExceptionClasses, MissingTreeError, is_caused_by, rebuild_cause
+from livehist.coffea.filesets import FilesByDataset, Fileset
+from livehist.coffea.query import ProcessorQuery
+from livehist.errors import IncompleteResultError, InvalidRequestError, LivehistError, QueryFailedError, ReadError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
-from livehist.model.codec import encode
-from livehist.model.files import FilePattern
 from livehist.model.view import View
 
 if TYPE_CHECKING:  # Executors import this package, and need no client.
     from livehist.client.client import Client
-    from livehist.client.query import Query
 
-CONCURRENT_REGISTRATIONS = 16
+# These tune how coffea scans, ships, reads and saves. The cluster does that itself, so they cannot affect a result.
+IGNORED_OPTIONS = frozenset(
+    {"pre_executor", "metadata_cache", "xrootdtimeout", "processor_compression", "checkpointer", "cachestrategy"}
+)
 
-
-class ProcessorQuery:
-    """A running processor. Its views have been through `postprocess`; those of the underlying `query` have not.
-
-    `skipped_files` has a message for each file that `skipbadfiles` left out of the query because it cannot be opened.
-    """
-
-    def __init__(self, query: "Query", processor: Any, skipped_files: list[str], lists_columns: bool) -> None:
-        self.query = query
-        self.skipped_files = skipped_files
-        self._lists_columns = lists_columns
-        self._columns: set[str] = set()
-        self._processor = processor
-
-    def iter_views(self) -> Iterator[View]:
-        return map(self._postprocess_view, self.query.iter_views())
-
-    def result(self, timeout: float | None = None) -> View:
-        try:
-            return self._postprocess_view(self.query.result(timeout))
-        except IncompleteResultError as error:
-            raise IncompleteResultError(self._postprocess_view(error.view)) from None
-
-    def build_metrics(self, final_view: View) -> dict[str, Any]:
-        usage = final_view.info.usage
-        return {
-            "bytesread": usage.node_bytes + usage.site_bytes + usage.remote_bytes,
-            "chunks": usage.chunk_count,
-            "columns": set(self._columns),
-            "entries": final_view.event_count,
-            "processtime": usage.slot_seconds,
-            "missing": final_view.missing,
-            "skipped_files": self.skipped_files,
-        }
-
-    def _postprocess_view(self, view: View) -> View:
-        if not view.event_count:
-            return view
-        view = copy.copy(view)
-        if self._lists_columns:
-            self._columns |= view.outputs["columns"]
-            view.outputs = view.outputs["output"]
-        # Each view has its own outputs, which `postprocess` may edit in place.
-        postprocess = getattr(self._processor, "postprocess", None)
-        if postprocess is not None and (outputs := postprocess(view.outputs)) is not None:
-            view.outputs = outputs
-        return view
+ReportView = Callable[[View], None]
 
 
 class Runner:
-    """Runs coffea processors on the cluster of `client`. Other keywords, such as `files`, go to `Client.submit`."""
+    """Runs coffea processors on a cluster. `executor` is a `Client`; keywords that coffea lacks go to its `submit`."""
 
     def __init__(
         self,
-        client: "Client",
+        executor: "Client",
         schema: Any = NanoAODSchema,
         chunksize: int = DEFAULT_CHUNK_SIZE,
         *,
         maxchunks: int | None = None,
-        skipbadfiles: bool = False,
+        skipbadfiles: bool | ExceptionClasses = False,
         savemetrics: bool = False,
+        use_result_type: bool = False,
+        align_clusters: bool = False,
+        format: str = "root",
         **options: Any,
     ) -> None:
-        self._client = client
-        self._schema = schema
-        self._skips_bad_files = skipbadfiles
-        self._saves_metrics = savemetrics
-        self._options: dict[str, Any] = {
-            "chunk_size": chunksize,
-            "max_events": maxchunks and maxchunks * chunksize,
-            **options,
-        }
+        if not hasattr(executor, "check_files"):
+            raise InvalidRequestError(f"executor must be a client from livehist.connect(), not {executor!r}")
+        if format not in ("root", "parquet"):
+            raise InvalidRequestError(f"format must be 'root' or 'parquet', not {format!r}")
+        if format == "parquet" and align_clusters:
+            raise InvalidRequestError("align_clusters is only supported for ROOT files, not with format='parquet'")
+        if use_result_type and not skipbadfiles:
+            raise InvalidRequestError("use_result_type requires skipbadfiles, which selects the errors to return")
+        self.executor = executor
+        self.schema = schema
+        self.chunksize = chunksize
+        self.maxchunks = maxchunks
+        self.skipbadfiles = skipbadfiles
+        self.savemetrics = savemetrics
+        self.use_result_type = use_result_type
+        self.align_clusters = align_clusters
+        self._query_options = {name: value for name, value in options.items() if name not in IGNORED_OPTIONS}
 
-    def submit(self, fileset: Any, processor_instance: Any, *, treename: str | None = None) -> ProcessorQuery:
-        """Register the files of `fileset`, start the processor, and return without waiting for it."""
-        datasets = parse_fileset(fileset, treename or "Events")
-        all_entries = [
-            FilesetEntry(name, [item.pattern for item in patterns], metadata)
-            for name, (patterns, metadata) in datasets.items()
-        ]
-        registrations = list(self._register_datasets(datasets))
-        entries = {name: entry for entry, (name, _) in zip(all_entries, registrations, strict=True) if name}
-        skipped_files = [problem for _, problems in registrations for problem in problems]
-        if skipped_files:
-            summary = "\n".join(truncate_problems(skipped_files, MAX_REPORTED_PROBLEMS))
-            if not entries:
-                raise RegistrationError(f"no file of the fileset can be opened:\n{summary}")
-            warnings.warn(f"skipbadfiles: the result lacks these files:\n{summary}", stacklevel=2)
-        analysis = ProcessorAnalysis(processor_instance, self._schema, entries, lists_columns=self._saves_metrics)
-        query = self._client.submit(analysis, list(entries), **self._options)
-        return ProcessorQuery(query, processor_instance, skipped_files, self._saves_metrics)
+    def __call__(self, fileset: Any, processor_instance: Any, **options: Any) -> Any:
+        """Return the output, or (output, metrics) with `savemetrics`. `options` are those of `run`."""
+        result = self.run(fileset=fileset, processor_instance=processor_instance, **options)
+        if self.use_result_type and result.is_err():
+            return result
+        fields = result.unwrap() if self.use_result_type else result
+        output = (fields["out"], fields["metrics"]) if self.savemetrics else fields["out"]
+        if not self.use_result_type:
+            return output
+        return processor.Err(fields["exception"], output) if fields["exception"] else processor.Ok(output)
 
-    def __call__(
+    def run(
         self,
         fileset: Any,
         processor_instance: Any,
         *,
         treename: str | None = None,
-        report_view: Callable[[View], None] | None = None,
+        report_view: ReportView | None = None,
+        **options: Any,
     ) -> Any:
-        """Return the output, or (output, metrics) with `savemetrics`. `report_view` receives each live view."""
-        query = self.submit(fileset, processor_instance, treename=treename)
+        """Return coffea's dict of "out", "processed", "exception" and, with `savemetrics`, "metrics".
+
+        `report_view` receives each live view. The other arguments are those of `submit`.
+        """
+        inputs = Fileset.parse(fileset, treename)
+        try:
+            query = self._submit_fileset(inputs, processor_instance, **options)
+            view, exception = self._wait_for_result(query, report_view)
+        except LivehistError as error:
+            if self.use_result_type and is_caused_by(error, self._tolerated_classes):
+                return processor.Err(error)
+            raise
+        items = inputs.work_items or self._split_datasets(inputs, query.query.list_files())
+        fields = {
+            "out": view.outputs,
+            "processed": inputs.select_covered_items(items, view.coverage),
+            "exception": exception or 0,
+        }
+        if self.savemetrics:
+            fields["metrics"] = query.build_metrics(view)
+        return processor.Ok(fields) if self.use_result_type else fields
+
+    def submit(
+        self, fileset: Any, processor_instance: Any, *, treename: str | None = None, **options: Any
+    ) -> ProcessorQuery:
+        """Start the processor on a fileset or on work items, and return without waiting for it.
+
+        `options` are coffea's `iteritems_options`, `uproot_options` and `trace`. The last two have no effect.
+        """
+        return self._submit_fileset(Fileset.parse(fileset, treename), processor_instance, **options)
+
+    def get_query(self, query_id: str, processor_instance: Any = None) -> ProcessorQuery:
+        """Attach to the query of a runner with the same `savemetrics`. `processor_instance` provides `postprocess`."""
+        return ProcessorQuery(self.executor.get_query(query_id), processor_instance, self.savemetrics)
+
+    def preprocess(
+        self,
+        fileset: Any,
+        *,
+        treename: str | None = None,
+        uproot_options: object = None,
+        trace: object = None,
+        processor_instance: object = None,
+    ) -> Generator[WorkItem, None, None]:
+        """Scan the files, and return their work items. The arguments after `treename` have no effect."""
+        inputs = Fileset.parse(fileset, treename, None if self.skipbadfiles else self.maxchunks)
+        return self._split_datasets(inputs, self._scan_files(inputs), self.maxchunks)
+
+    @property
+    def _tolerated_classes(self) -> ExceptionClasses:
+        return (OSError, MissingTreeError) if self.skipbadfiles is True else self.skipbadfiles or ()
+
+    @property
+    def _skipped_classes(self) -> ExceptionClasses:
+        """With `use_result_type`, a tolerated error is returned instead of skipped."""
+        return () if self.use_result_type else self._tolerated_classes
+
+    def _scan_files(self, inputs: Fileset) -> FilesByDataset:
+        return inputs.call_with_datasets(self.executor.scan_fileset, self.executor, self._skipped_classes)
+
+    def _split_datasets(
+        self, inputs: Fileset, files_by_dataset: FilesByDataset, max_item_count: int | None = None
+    ) -> Generator[WorkItem, None, None]:
+        for name, files in files_by_dataset.items():
+            items = inputs.split_files(name, files, self.chunksize, self.align_clusters)
+            yield from itertools.islice(items, max_item_count)
+
+    def _submit_fileset(
+        self,
+        inputs: Fileset,
+        processor_instance: Any,
+        *,
+        iteritems_options: Mapping[str, Any] | None = None,
+        uproot_options: object = None,
+        trace: object = None,
+    ) -> ProcessorQuery:
+        analysis = ProcessorAnalysis(
+            processor_instance,
+            self.schema,
+            inputs.entries,
+            lists_columns=self.savemetrics,
+            iteritems_options=iteritems_options,
+        )
+        options: dict[str, Any] = {
+            "chunk_size": self.chunksize,
+            "empty_files": True,
+            **self._query_options,
+        }
+        if inputs.work_items is not None:
+            options["entries"] = inputs.list_selected_ranges(self._scan_files(inputs))
+        elif self.maxchunks is not None:
+            options.setdefault("max_events", self.maxchunks * self.chunksize)
+        submit = functools.partial(self.executor.submit, analysis, **options)
+        query = inputs.call_with_datasets(submit, self.executor, self._skipped_classes)
+        return ProcessorQuery(query, processor_instance, self.savemetrics, inputs.skipped_files)
+
+    def _wait_for_result(
+        self, query: ProcessorQuery, report_view: ReportView | None
+    ) -> tuple[View, IncompleteResultError | None]:
+        """Return the final view, and the error that `use_result_type` reports beside it."""
         try:
             if report_view is not None:
                 for view in query.iter_views():
                     report_view(view)
-            view = query.result()
+            return query.result(), None
         except IncompleteResultError as error:
-            if not self._skips_bad_files:
+            error.__cause__ = ReadError(error.view.missing[0].reason)
+            if not is_caused_by(error, self._tolerated_classes):
                 raise
+            if self.use_result_type:
+                return error.view, error
             warnings.warn(f"skipbadfiles: {error}", stacklevel=2)
-            view = error.view
+            return error.view, None
+        except QueryFailedError as error:
+            raise error from rebuild_cause(error)
         except KeyboardInterrupt:
             query.query.stop()
             raise
-        return (view.outputs, query.build_metrics(view)) if self._saves_metrics else view.outputs
-
-    def _register_datasets(self, datasets: dict[str, DatasetSpec]) -> Iterator[tuple[str | None, list[str]]]:
-        from livehist.client.connection import run_in_thread
-
-        items = list(datasets.items())
-        for start in range(0, len(items), CONCURRENT_REGISTRATIONS):
-            batch = items[start : start + CONCURRENT_REGISTRATIONS]
-            futures = [run_in_thread(self._register_dataset, name, dataset) for name, dataset in batch]
-            yield from (future.result() for future in futures)
-
-    def _register_dataset(self, name: str, dataset: DatasetSpec) -> tuple[str | None, list[str]]:
-        """Return the catalog name, or None if every file is skipped, and a message for each skipped file."""
-        patterns = [_resolve_pattern(item) for item in dataset.patterns]
-        try:
-            return self._register_files(name, patterns), []
-        except RegistrationError:
-            if not self._skips_bad_files:
-                raise
-        checked = self._client.check_files(patterns)
-        problems = [f"data set {name}: {problem}" for problem in checked.problems]
-        return self._register_files(name, checked.patterns) if checked.patterns else None, problems
-
-    def _register_files(self, name: str, patterns: list[FilePattern]) -> str:
-        """Return the catalog name. It depends on the files, so that it never replaces another data set."""
-        base_name = f"{name} #{hashlib.sha256(encode(patterns)).hexdigest()[:12]}"
-        index = 0
-        while True:
-            try:
-                return self._client.register_dataset(f"{base_name}.{index}", patterns).name
-            except AuthenticationError:
-                self._client.get_dataset(f"{base_name}.{index}")  # Raises unless another user owns the name.
-                index += 1
-
-
-def _resolve_pattern(item: FilePattern) -> FilePattern:
-    """A relative path means what it does in coffea if that file exists here, and is a logical name otherwise."""
-    is_local_file = not os.path.isabs(item.pattern) and os.path.isfile(item.pattern)
-    return FilePattern(os.path.abspath(item.pattern), item.tree) if is_local_file else item
