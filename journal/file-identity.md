@@ -20,7 +20,7 @@ server's validators; see url-identity.md. The stored index remembers the stamp (
 
 For a wide file of 78 MB in the page cache, the fingerprint takes 0.2 ms and the revision 10 ms, next to 490 ms of uproot.
 From a cold disk the revision costs one sequential read of the file, which dominates the registration of 2 GB files. We
-accept that cost once per file, because the alternative is a wrong result.
+accept that cost once per file, because the alternative is a wrong result. metadata-registration.md moves it after the registration.
 
 ## Details
 
