@@ -3,6 +3,7 @@ from pyroaring import BitMap
 
 from livehist.model.control_messages import Backlog, Estimate, JobEvents, JobReport
 from livehist.model.queries import Usage
+from livehist.scheduling.cache_affinity import CacheAffinity
 from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
@@ -55,6 +56,20 @@ def test_chunks_are_read_non_locally_only_if_that_saves_time(chunk_seconds, tran
     job, plan = create_job("a" * 20, chunk_seconds, transfer_seconds)
     plan_job(job, plan, "ab")
     assert count_planned(job, "ab") == expected
+
+
+@pytest.mark.parametrize(("miss_seconds", "moved_count"), [(20.0, 0), (0.0, 4)])
+def test_rerun_moves_cached_chunks_only_if_a_miss_finishes_sooner(miss_seconds, moved_count):
+    affinity, (first_job, plan), (job, _) = CacheAffinity(), create_job("*" * 20), create_job("*" * 20)
+    affinity.add_chunks(first_job, plan.chunks)
+    affinity.record_packet(first_job, "a", plan.chunks[:15])
+    affinity.record_packet(first_job, "b", plan.chunks[15:])
+    affinity.record_events(first_job, JobEvents("job", usage=Usage(read_seconds=miss_seconds), weight=CHUNK_WEIGHT))
+    affinity.end_job(first_job)
+    affinity.add_chunks(job, plan.chunks)
+    plan_job(job, plan, "ab")
+    assert job.planned["b"] >= BitMap(range(15, 20))
+    assert count_planned(job, "ab") == [15 - moved_count, 5 + moved_count]
 
 
 def test_child_with_local_chunks_of_another_job_reads_none_non_locally():

@@ -35,6 +35,7 @@ PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the t
 BALANCE_TOLERANCE = 0.2  # A move must lower a finish time by this fraction.
 WORKER_MOVE_SECONDS = 0.05  # A recall, a packet and a first read within a site. Also the default start-up time.
 SITE_MOVE_SECONDS = 0.25  # The same between sites. Also the default wait of a cross-site chunk.
+MISS_COST_DECAY = 0.9  # Per rerun, so that one slow period does not pin chunks to their workers.
 MIN_COMPUTE_TO_TRANSFER_RATIO = 1.5  # Below it, serving a chunk saves its node too little time.
 MAX_READERS_PER_STALLED_SLOT = 6  # Limits non-local reads from a slow node, whose disk may be the cause.
 PLANS_PER_FINISH_TIME = 8

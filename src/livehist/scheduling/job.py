@@ -18,7 +18,8 @@ class PlannedJob:
     """`planned` has the chunks that each child should run. It gets those that are pending.
 
     `recalled` has the chunks in each child's queue that are planned for another. `non_local` are the planned chunks
-    that their child reads from another node.
+    that their child reads from another node. `cached` has the chunks whose columns each child has probably cached; any
+    other child needs `miss_seconds_per_weight` more for them.
     """
 
     def __init__(self, spec: Job) -> None:
@@ -30,6 +31,8 @@ class PlannedJob:
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
+        self.cached: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self.miss_seconds_per_weight = 0.0
 
     def get_backlog(self, child: str) -> Backlog:
         holder = self.ledger.holders.get(child)

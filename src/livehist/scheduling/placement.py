@@ -150,6 +150,9 @@ class Placement:
             if choices := (shared & candidate.local) | orphaned:
                 options[candidate] = choices
         shared |= orphaned
+        if options and self._job.cached:
+            shared -= self._place_cached_chunks(options, shared)
+            options = {candidate: choices & shared for candidate, choices in options.items()}
 
         def estimate_max_finish(item: Candidate) -> tuple[float, str]:
             return item.finish_seconds + self._estimate_slot_seconds(item, options[item]) / item.slot_share, item.name
@@ -167,6 +170,21 @@ class Placement:
                 weight = (level - candidate.finish_seconds) * speeds[index]
                 self._add_chunks(candidate, self._job.table.select_affine(optional, candidate.name, weight))
                 shared -= candidate.planned
+
+    def _place_cached_chunks(self, options: Mapping[Candidate, BitMap], chunks: BitMap) -> BitMap:
+        """Give candidates their cached `chunks`, until a miss elsewhere would finish sooner. Return those placed."""
+        job, placed = self._job, BitMap()
+        finish_times = np.array([item.finish_seconds for item in options])
+        speeds = np.array([self._compute_speed(item) for item in options])
+        weight = job.table.sum_weights(chunks)
+        miss_seconds = job.miss_seconds_per_weight * weight / len(chunks)
+        level = self._add_tolerance(_compute_level(finish_times, speeds, weight)) + miss_seconds
+        for (candidate, choices), speed in zip(options.items(), speeds, strict=True):
+            if cached := choices & job.cached[candidate.name]:
+                cached = job.table.select_affine(cached, candidate.name, (level - candidate.finish_seconds) * speed)
+                self._add_chunks(candidate, cached)
+                placed |= cached
+        return placed
 
     def _balance_candidates(self, max_step_count: int) -> None:
         """Move chunks away from the candidate that finishes last, preferably to one that stores them."""
@@ -204,6 +222,10 @@ class Placement:
             saved_rate -= self._transfer_seconds_per_weight
             penalty += min(1.0, target.contention)
             max_count = self._count_allowed_reads(source, target)
+        elif uncached := chunks - job.cached.get(source.name, BitMap()):
+            chunks = uncached
+        else:
+            target_rate += job.miss_seconds_per_weight
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
         indexes = job.table.sort_tail_by_weight(chunks)
         weights = job.table.weights[indexes].astype(np.float64)

@@ -10,6 +10,7 @@ from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.parent import Child
 from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport
 from livehist.scheduling import constants
+from livehist.scheduling.cache_affinity import CacheAffinity
 from livehist.scheduling.packets import PacketScheduler
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.submaster.locality import Locality
@@ -25,6 +26,7 @@ class Packetizer(OutputCollector):
         self.capacity_version = 0
         self._packets: PacketScheduler[SiteJob] = PacketScheduler()
         self._planner: Planner[SiteJob] = Planner(is_cross_site=False)
+        self._affinity = CacheAffinity()
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
 
@@ -43,6 +45,7 @@ class Packetizer(OutputCollector):
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
             self._plan_exclusive_roots(job, job.add_grant(grant))
+            self._affinity.add_chunks(job, grant.chunks)
         if job_directive.assignments:
             is_planned = job.ledger.pending.issubset(BitMap().union(*job.planned.values()))
             if not (is_planned and job.ledger.holders):
@@ -56,6 +59,7 @@ class Packetizer(OutputCollector):
         if job := self.jobs.get(job_id):
             self._packets.remove_job(job)
             self._planner.remove_job(job)
+            self._affinity.end_job(job)
         super().end_job(job_id)
 
     def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
@@ -87,6 +91,7 @@ class Packetizer(OutputCollector):
             job = self.jobs[events.job_id]
             self._packets.order.charge_job(job, events.active_seconds / max(1, self.slot_count))
             job.estimator.add_sample(child.name, child.slot_count, events)
+            self._affinity.record_events(job, events)
             if events.startup_error:
                 job.startup_failures.record_failure(child.name, events.startup_error, now)
                 job.planned.pop(child.name, None)
@@ -209,5 +214,6 @@ class Packetizer(OutputCollector):
         assignment.is_speculative = is_speculative
         if chunks := BitMap([chunk.index for chunk in assignment.chunks]):
             self._assign(worker, job, chunks, assignment)
+            self._affinity.record_packet(job, worker.name, assignment.chunks)
             self._packets.update_unfinished(job, worker, self.slot_count)
         self._return_chunks(job, BitMap(indexes) - chunks)
