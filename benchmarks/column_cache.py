@@ -1,10 +1,11 @@
-"""Time to read 18 columns of LZMA NanoAOD without the column cache, on a miss and on a hit, all on one core.
+"""Time to read 18 columns of NanoAOD without the column cache, on a miss and on a hit, all on one core.
 
 python -m benchmarks.column_cache FILE FILE...
 
 `livehist.testing.nanoaod.write_nanoaod` writes such files. Files and cache entries are in the page cache.
 """
 
+import asyncio
 import os
 import statistics
 import sys
@@ -34,6 +35,7 @@ NAMES = [
     name for key, fields in FIELDS.items() for name in (f"n{key}", *(f"{key}_{field}" for field in fields.split()))
 ]
 REPEAT_COUNT = 5
+EDIT_SECONDS = 0.5  # Between queries. The last executor exits, and the next one is forked.
 
 
 def read_columns(events):
@@ -63,20 +65,29 @@ async def compare_cases(directory, paths):
                 files.append(replace(record, replicas=(root.name,)))
             chunks = ChunkPlan({"data": files}).chunks
             for case, pool in (("no cache", plain_pool), ("miss", cached_pool), ("hit", cached_pool)):
+                start_times = np.array([time.process_time(), time.thread_time()])
                 result = await pool.run_packet(build_job(read_columns), chunks, {})
+                daemon_seconds = [time.process_time(), time.thread_time()] - start_times
+                await pool._reads.idle_queue.wait_until_empty()
+                await asyncio.sleep(EDIT_SECONDS)
                 assert not result.failures, result.failures
                 outputs, usage = result.partial.outputs.to_user(), result.usage
                 checksums.add(outputs["checksum"])
                 times, slot_seconds = outputs["milliseconds"], usage.slot_seconds - usage.startup_seconds
-                row = times[0], statistics.mean(times[1:]), 1e3 * slot_seconds / len(chunks)
+                row = (
+                    times[0],
+                    statistics.mean(times[1:]),
+                    *(np.array([slot_seconds, *daemon_seconds]) * 1e3 / len(chunks)),
+                )
                 times_by_case.setdefault(case, []).append(row)
     cache.close()
     assert len(checksums) == 1
     for case, rows in times_by_case.items():
-        first, later, slot = (
+        first, later, slot, daemon, event_loop = (
             f"{statistics.median(times):.1f} ({min(times):.1f} to {max(times):.1f})" for times in np.transpose(rows)
         )
         print(f"{case}: first chunk {first}, later chunks {later}, slot time per chunk {slot} ms")
+        print(f"  daemon CPU time per chunk {daemon}, of which in its event loop {event_loop} ms")
     cache_bytes = sum(512 * path.stat().st_blocks for path in (directory / "columns").iterdir()) / REPEAT_COUNT
     print(f"cache {cache_bytes / 1e6:.1f} MB, baskets {usage.node_bytes / 1e6:.1f} MB")
 

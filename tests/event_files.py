@@ -10,7 +10,7 @@ import uproot
 from livehist.events.files import describe_file
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
-from livehist.events.transcoding import transcode_run
+from livehist.events.transcoding import transcode_runs
 
 CLUSTER_BOUNDARIES = (0, 1000, 2000, 2500)
 ENTRY_COUNT = CLUSTER_BOUNDARIES[-1]
@@ -70,7 +70,7 @@ class RecordingSource:
     def read_cached_runs(self, request):
         self.requests.append([byte_range for run in request.runs for byte_range in run.ranges])
         entries = self._source.read_runs(request.runs)
-        return list(map(transcode_run, request.runs, entries)) if self._transcodes else entries
+        return transcode_runs(request.runs, entries) if self._transcodes else entries
 
 
 def register_file(location, index_directory=None):

@@ -2,8 +2,10 @@ import asyncio
 import contextlib
 import lzma
 import shutil
+from unittest import mock
 
 import awkward as ak
+import deflate
 import numpy as np
 import pytest
 import uproot
@@ -11,17 +13,21 @@ import uvloop
 from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, ReadError, UnavailableError
-from livehist.events import column_cache
+from livehist.events import column_cache, transcoding
 from livehist.events.column_cache import MIN_CHARGED_BYTES, ColumnCache
-from livehist.events.files import describe_file
+from livehist.events.files import describe_file, scan_file
 from livehist.events.reader import EventReader
 from livehist.events.runs import MAX_REQUEST_BYTES
+from livehist.executor.file_reader import TranscodeRuns
 from livehist.executor.protocol import ReadRemote, RunPacket, SharedStatus
 from livehist.executor.sources import PacketSources
 from livehist.file_service.service import FileService
+from livehist.model.catalog_messages import ScanDepth
 from livehist.model.chunks import Chunk
+from livehist.model.codec import encode
 from livehist.model.files import StorageRoot
-from livehist.model.queries import Job, QueryOptions
+from livehist.model.queries import Job, QueryOptions, Usage
+from livehist.worker.reads import idle_queue
 from livehist.worker.reads.prediction import ColumnPredictor
 from livehist.worker.reads.service import MAX_PREFETCHES_PER_SLOT, PREFETCH_DEPTH, ReadService
 from tests.event_files import (
@@ -107,6 +113,91 @@ def test_lzma_is_decompressed_once_even_across_a_restart(worker, monkeypatch, re
     worker.start()
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
     assert worker.check_columns(file, "next") == 0
+
+
+@pytest.fixture
+def scan_sample(worker, monkeypatch):
+    """Return a function that scans one LZMA file, whose hashing is deferred like that of a large one."""
+    monkeypatch.setattr("livehist.events.sources.SMALL_FILE_BYTES", 0)
+    path = write_lzma(worker.directory / "sample", COLUMNS)
+
+    def scan_replica(replica, depth):
+        file, _ = scan_file(str(path), path.name, "Events", worker.root.index_directory, depth)
+        return replace(file, replicas=(replica,))
+
+    return scan_replica
+
+
+def test_entries_survive_background_hashing(worker, scan_sample, monkeypatch):
+    worker.check_columns(unhashed := scan_sample("local", ScanDepth.INDEX))
+    hashed = scan_sample("local", ScanDepth.CONTENT)
+    assert hashed.revisions != unhashed.revisions
+    monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
+    worker.check_columns(hashed, "next")
+
+
+def test_unverified_entry_is_rejected_once_its_file_is_hashed(worker, scan_sample, monkeypatch):
+    def read_other_values(service, source, file, runs):
+        entries = transcoding.transcode_runs(runs, source.read_runs(runs))
+        contents = map(transcoding.decode_entry, runs, entries)
+        return [encode(replace(item, checksums=[1] * len(item.checksums), data=item.data[:-1])) for item in contents]
+
+    chunk = Chunk(0, 0, "data", scan_sample("remote", ScanDepth.INDEX), 0, ENTRY_COUNT)
+    worker.service.predictor.record_names(build_job("job"), frozenset(NAMES))
+    with monkeypatch.context() as patch:
+        patch.setattr(FileService, "_read_runs", read_other_values)
+        worker.runner.run(worker.service.prefetch_chunk(build_job("job"), chunk, SERVERS))
+    worker.stop()
+    worker.start()
+    assert worker.check_columns(scan_sample("remote", ScanDepth.CONTENT), "next") == 1 + len(NAMES)
+
+
+@pytest.mark.parametrize("replica", ["local", "remote"])
+@pytest.mark.parametrize("min_speedup", [0.0, 1e6])
+def test_zlib_is_transcoded_in_the_background_if_that_pays(worker, monkeypatch, replica, min_speedup):
+    async def transcode_in_this_process(request, payload=(), **options):
+        if isinstance(request, TranscodeRuns):
+            return transcoding.transcode_runs(request.runs, payload, request.requires_speedup)
+        return await call_reader(request, payload, **options)
+
+    async def transcode_branches(names):
+        worker.service.schedule_transcoding(
+            worker.packet, SERVERS, frozenset(names), Usage(chunk_count=1, cpu_seconds=1)
+        )
+        await worker.service.idle_queue.wait_until_empty()
+
+    def count_decompressions():
+        with mock.patch.object(deflate, "zlib_decompress", wraps=deflate.zlib_decompress) as decompress:
+            worker.check_columns(file)
+        return decompress.call_count
+
+    call_reader = worker.service._readers.call_reader
+    monkeypatch.setattr(worker.service._readers, "call_reader", transcode_in_this_process)
+    monkeypatch.setattr(transcoding, "MIN_SPEEDUP", min_speedup)
+    file = worker.add_file(lambda path, columns: write_ttree(path, columns, uproot.ZLIB(1)), replica)
+    counts = [count_decompressions()]
+    worker.runner.run(transcode_branches(NAMES[:1]))
+    counts.append(count_decompressions())
+    worker.runner.run(transcode_branches(NAMES))
+    worker.stop()
+    worker.start()
+    counts.append(count_decompressions())
+    assert (counts[0] == counts[1] == counts[2] > 0) if min_speedup else (counts[0] > counts[1] > counts[2] == 0)
+
+
+@pytest.mark.parametrize("busy_time_fraction", [0.0, 100.0])
+def test_busy_worker_runs_background_tasks_only_within_their_budget(monkeypatch, busy_time_fraction):
+    async def check_queue():
+        queue, task = idle_queue.IdleQueue(1), mock.AsyncMock()
+        with queue.occupy_slot():
+            queue.add_task(task)
+            await (queue.wait_until_empty() if busy_time_fraction else asyncio.sleep(3 * idle_queue.POLL_SECONDS))
+            assert task.await_count == bool(busy_time_fraction)
+        await queue.wait_until_empty()
+        assert task.await_count == 1
+
+    monkeypatch.setattr(idle_queue, "BUSY_TIME_FRACTION", busy_time_fraction)
+    uvloop.run(check_queue())
 
 
 def test_cached_columns_are_smaller_than_their_lzma_baskets(worker):
@@ -211,7 +302,7 @@ def test_failed_prefetch_does_not_fail_a_later_read(worker):
 
 def test_runs_beyond_the_request_limit_are_read_in_parts(worker, monkeypatch):
     file = worker.add_file(write_lzma, "remote")
-    for module in ("events.runs", "events.planning", "events.fetcher", "executor.sources"):
+    for module in ("events.runs", "events.planning", "executor.sources"):
         monkeypatch.setattr(f"livehist.{module}.MAX_REQUEST_BYTES", 1000)
     assert worker.check_columns(file) > 10
 

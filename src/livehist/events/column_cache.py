@@ -6,17 +6,20 @@ import os
 import shutil
 import threading
 from collections import OrderedDict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 import xxhash
+from msgspec.structs import replace
 
 from livehist.events.cache import LruCache
+from livehist.events.identity import awaits_hashing
 from livehist.events.index import INTERPRETATION_VERSION
 from livehist.events.runs import BlockRun
-from livehist.events.transcoding import TRANSCODING_VERSION
+from livehist.events.transcoding import TRANSCODING_VERSION, is_intact
+from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import FileRecord, is_url
 
@@ -31,15 +34,33 @@ _MEMORY_OVERHEAD_BYTES = 512  # Per entry.
 logger = logging.getLogger(__name__)
 
 
+def _hash_key(file: FileRecord, revisions: tuple[bytes, ...], replica: str, part: object) -> str:
+    identity = file.name, file.tree, file.size, file.fingerprint, revisions, replica
+    return hashlib.sha256(encode((INTERPRETATION_VERSION, TRANSCODING_VERSION, identity, part))).hexdigest()
+
+
+def _get_initial_revisions(file: FileRecord) -> tuple[bytes, ...]:
+    """Return the revisions without the one that background hashing appends."""
+    return file.revisions[:1] if awaits_hashing(file.revisions[:1]) else file.revisions
+
+
 def compute_key(file: FileRecord, run: BlockRun | None) -> str:
     """Return the key of a run, or of the index if None, as read from `file.replicas[0]`.
 
     The key has every input of its entry, so a query cannot affect the entries of another. Only runs with checksums are
-    shared between replicas, and never between URLs, whose credentials may differ.
+    shared between replicas, and never between URLs, whose credentials may differ. A run keeps its key when its file
+    is hashed; `load_run` compares the checksums instead.
     """
-    replica = file.replicas[0] if run is None or not run.checksums or is_url(file.replicas[0]) else ""
-    identity = file.name, file.tree, file.size, file.fingerprint, file.revisions, replica
-    return hashlib.sha256(encode((INTERPRETATION_VERSION, TRANSCODING_VERSION, identity, run))).hexdigest()
+    replica, revisions = file.replicas[0], _get_initial_revisions(file)
+    if run is None or not run.checksums:
+        return _hash_key(file, file.revisions, replica, run)
+    is_shared = not awaits_hashing(revisions) and not is_url(replica)
+    return _hash_key(file, revisions, "" if is_shared else replica, replace(run, checksums=b""))
+
+
+def compute_marker_key(chunk: Chunk) -> str:
+    """Return the key of an empty entry, which indicates that runs of `chunk` have been transcoded in the background."""
+    return _hash_key(chunk.file, _get_initial_revisions(chunk.file), chunk.file.replicas[0], (chunk.start, chunk.stop))
 
 
 def _compute_checksum(key: str, entry: Buffer) -> bytes:
@@ -70,8 +91,16 @@ class ColumnCache:
     def __contains__(self, key: str) -> bool:
         return key in self._size_by_key or self.memory.get(key) is not None
 
+    def touch_entry(self, key: str) -> bool:
+        """Mark the entry as recently used, and return whether it exists."""
+        with self._lock, suppress(KeyError):
+            self._size_by_key.move_to_end(key)
+        return key in self
+
     def load_entry(self, key: str) -> Buffer | None:
         """Blocks if the entry is only on disk."""
+        if not self.touch_entry(key):
+            return None
         if (entry := self.memory.get(key)) is not None or key not in self._size_by_key:
             return entry
         try:
@@ -79,10 +108,20 @@ class ColumnCache:
                 content = memoryview(file.read())
         except OSError:
             return None
-        with self._lock, suppress(KeyError):
-            self._size_by_key.move_to_end(key)
         entry = content[_CHECKSUM_SIZE:]
         return entry if content[:_CHECKSUM_SIZE] == _compute_checksum(key, entry) else None
+
+    def load_run(self, file: FileRecord, run: BlockRun) -> Buffer | None:
+        entry = self.load_entry(compute_key(file, run))
+        return entry if entry is not None and is_intact(run, entry) else None
+
+    def save_runs(
+        self, file: FileRecord, runs: Sequence[BlockRun], entries: Sequence[Buffer]
+    ) -> dict[BlockRun, Buffer]:
+        """Save the intact ones of `entries`, and return all."""
+        entry_by_run = dict(zip(runs, entries, strict=True))
+        self.save_entries({compute_key(file, run): item for run, item in entry_by_run.items() if is_intact(run, item)})
+        return entry_by_run
 
     def keep_in_memory(self, key: str, entry: Buffer) -> bytes:
         """Return the kept copy. A slice would retain the whole reply that it arrived in."""

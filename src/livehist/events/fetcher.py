@@ -6,8 +6,8 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from livehist.events.backends.interface import ByteRange
 from livehist.events.index import EMBEDDED_OFFSET, FileIndex
-from livehist.events.planning import is_cacheable, limit_runs
-from livehist.events.runs import MAX_REQUEST_BYTES, BlockRun, RunRequest, list_ranges
+from livehist.events.planning import batch_cacheable_runs, limit_runs
+from livehist.events.runs import BlockRun, RunRequest, list_ranges
 from livehist.events.sources import FileSource, Source, is_local
 from livehist.events.transcoding import RunContent, decode_entry
 from livehist.model.codec import Buffer
@@ -17,7 +17,9 @@ MAX_PREDICTED_BYTES = 64 << 20
 
 def get_direct_source(source: Source, index: FileIndex) -> FileSource | None:
     """Return `source` if the executor reads its runs from a local file, and not through the column cache."""
-    return source if is_local(source) and not (index.is_lzma and source.read_cached_runs) else None
+    if not is_local(source) or (source.read_cached_runs and (index.is_lzma or source.has_cached_runs)):
+        return None
+    return source
 
 
 def list_file_ranges(runs: Iterable[BlockRun]) -> list[ByteRange]:
@@ -92,13 +94,16 @@ class RunFetcher:
 
     def _fetch_runs(self, runs: list[BlockRun]) -> None:
         if self._direct_source is None and (read_cached_runs := self._source.read_cached_runs) is not None:
-            while batch := list(limit_runs(filter(is_cacheable, runs), MAX_REQUEST_BYTES)):
+            is_lzma = self._index.is_lzma
+            omits_misses = is_local(self._source) and not is_lzma
+            for batch in batch_cacheable_runs(runs):
                 with self._measure_wait():
-                    entries = read_cached_runs(RunRequest(batch, self._index.is_lzma, self._predicted_names))
+                    entries = read_cached_runs(RunRequest(batch, is_lzma, self._predicted_names, omits_misses))
                 for run, entry in zip(batch, entries, strict=True):
-                    self._contents[run] = decode_entry(run, entry)
-                    self.bytes_read += run.byte_count
-                runs = [run for run in runs if run not in self._contents]
+                    if entry or not omits_misses:
+                        self._contents[run] = decode_entry(run, entry)
+                        self.bytes_read += run.byte_count
+            runs = [run for run in runs if run not in self._contents]
         ranges = list_file_ranges(runs)
         blocks = dict(zip(ranges, self.read_ranges(ranges), strict=True))
         embedded = self._index.embedded_baskets

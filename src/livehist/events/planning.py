@@ -70,6 +70,15 @@ def limit_runs(runs: Iterable[BlockRun], max_bytes: int) -> Iterator[BlockRun]:
             yield run
 
 
+def batch_cacheable_runs(runs: Iterable[BlockRun]) -> Iterator[list[BlockRun]]:
+    """Yield the cacheable ones of `runs` in groups that fit into one request."""
+    remaining = dict.fromkeys(filter(is_cacheable, runs))
+    while batch := list(limit_runs(remaining, MAX_REQUEST_BYTES)):
+        yield batch
+        for run in batch:
+            del remaining[run]
+
+
 def plan_prefetch(index: FileIndex | None, prediction: ColumnPrediction) -> list[BlockRun]:
     """Return the runs that a daemon fetches ahead of a chunk. A shared run is fetched for the first of its chunks."""
     if index is None:

@@ -65,17 +65,24 @@ class BlockRun(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, di
         return memoryview(self.rows).cast("q")[index::3].tolist()
 
     def verify_blocks(self, blocks: Sequence[Buffer]) -> None:
-        for index, checksum in enumerate(memoryview(self.checksums).cast("Q")):
-            if checksum and xxhash.xxh3_64_intdigest(blocks[index]) != checksum:
+        self.verify_checksums(map(xxhash.xxh3_64_intdigest, blocks))
+
+    def verify_checksums(self, checksums: Iterable[int]) -> None:
+        for index, (expected, actual) in enumerate(zip(memoryview(self.checksums).cast("Q"), checksums, strict=False)):
+            if expected and actual != expected:
                 raise ValueError(f"the block at offset {self.offsets[index]} differs from its checksum at registration")
 
 
 class RunRequest(msgspec.Struct, frozen=True, array_like=True):
-    """An executor's request to the column cache. `predicted_names` has the branches that its next chunks may read."""
+    """An executor's request to the column cache. `predicted_names` has the branches that its next chunks may read.
+
+    With `omits_misses`, the entry of an uncached run is empty, and the executor reads that run from the file.
+    """
 
     runs: list[BlockRun]
     is_lzma: bool
     predicted_names: frozenset[str]
+    omits_misses: bool = False
 
 
 def is_shared(span_start: int, span_stop: int, start: int, stop: int) -> bool:

@@ -89,6 +89,7 @@ class FileSource:
     """
 
     read_cached_runs: ReadCachedRuns | None = None
+    has_cached_runs = False
 
     def __init__(
         self,

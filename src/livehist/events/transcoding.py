@@ -1,21 +1,28 @@
-"""The column cache's format for LZMA runs. Reader processes import this module, so it must not load numba."""
+"""The column cache's format for decoded runs. Reader processes import this module, so it must not load numba."""
 
-from typing import Any
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 from numcodecs import blosc
 from numpy.typing import NDArray
 
 from livehist.events.basket_keys import POSITION_DTYPE, parse_baskets
-from livehist.events.compression import decompress_into
+from livehist.events.compression import DECOMPRESSION_ERRORS, decompress_into
 from livehist.events.index import extract_pages
 from livehist.events.runs import BlockRun, split_content
 from livehist.model.codec import Buffer
 
-# Part of every cache key. Raise it whenever `transcode_run` gives other bytes.
-TRANSCODING_VERSION = 2
+# Part of every cache key. Raise it whenever `transcode_runs` gives other bytes.
+TRANSCODING_VERSION = 3
 MAX_UNCOMPRESSED_BYTES = 128 << 20
+MIN_SPEEDUP = 2.0
+REQUEST_SECONDS = 2e-3  # The round trips of one chunk to the daemon.
+TRANSFER_SECONDS_PER_BYTE = 5e-10  # From a cache file to an executor.
 
 _MAX_SHUFFLED_SIZE_RATIO = 1.25
 _PADDING_BYTES = 64  # Blosc does not bit-shuffle a block unless it has a multiple of 8 items.
@@ -24,8 +31,12 @@ blosc.use_threads = False
 
 
 class TranscodedRun(msgspec.Struct, frozen=True, array_like=True):
-    """The decompressed blocks of a run, as two Blosc buffers: all values, and the baskets' delta-coded trailers."""
+    """The decompressed blocks of a run, as two Blosc buffers: all values, and the baskets' delta-coded trailers.
 
+    `checksums` are those of the stored blocks, so a run from before its file was hashed can be verified afterwards.
+    """
+
+    checksums: list[int]
     key_sizes: list[int]
     uncompressed_sizes: list[int]
     data_sizes: list[int]
@@ -44,6 +55,15 @@ class TranscodedRun(msgspec.Struct, frozen=True, array_like=True):
             trailers = split_content(positions.astype(POSITION_DTYPE).tobytes(), sizes)
             parts = list(map(b"".join, zip(parts, trailers, strict=True)))
         return [memoryview(part) for part in parts]
+
+
+class _DecompressedRun(NamedTuple):
+    checksums: list[int]
+    key_sizes: list[int]
+    uncompressed_sizes: list[int]
+    data_sizes: list[int]
+    data: NDArray[np.uint8]
+    trailers: bytearray
 
 
 RunContent = list[Buffer] | TranscodedRun  # The list has the blocks as the file stores them.
@@ -73,10 +93,9 @@ def _compress_values(values: NDArray[np.uint8], item_size: int, target_bytes: in
     return compressed
 
 
-def transcode_run(run: BlockRun, stored: Buffer) -> bytes:
-    """Return the cache entry for the concatenated blocks `stored`. Raise like a decoder if they are corrupt."""
+def _decompress_run(run: BlockRun, stored: Buffer) -> _DecompressedRun:
     stream, blocks = run.stream, split_content(stored, run.sizes)
-    run.verify_blocks(blocks)
+    run.verify_checksums(checksums := list(map(xxhash.xxh3_64_intdigest, blocks)))
     if stream.is_paged:
         payloads = extract_pages(stream, blocks)
         sizes = data_sizes = [stream.compute_page_size(count) for count in np.diff(run.boundaries).tolist()]
@@ -91,14 +110,42 @@ def transcode_run(run: BlockRun, stored: Buffer) -> bytes:
         decompress_into(payload, size, destination[:size])
         trailers += destination[data_size:size]
         destination = destination[data_size:]
+    return _DecompressedRun(checksums, key_sizes, sizes, data_sizes, data[: sum(data_sizes)], trailers)
+
+
+def _encode_entry(run: BlockRun, decompressed: _DecompressedRun) -> bytes:
+    checksums, key_sizes, sizes, data_sizes, data, trailers = decompressed
     deltas = np.diff(np.frombuffer(trailers, POSITION_DTYPE), prepend=np.int32(0))
     compressed_deltas = _compress(deltas, b"lz4", deltas.itemsize)
-    item_size = 1 if stream.is_split else np.dtype(stream.dtype).itemsize
-    compressed = _compress_values(data[: sum(data_sizes)], item_size, len(stored) - len(compressed_deltas))
-    transcoded = TranscodedRun(key_sizes, sizes, data_sizes, compressed, compressed_deltas)
+    item_size = 1 if run.stream.is_split else np.dtype(run.stream.dtype).itemsize
+    compressed = _compress_values(data, item_size, run.byte_count - len(compressed_deltas))
+    transcoded = TranscodedRun(checksums, key_sizes, sizes, data_sizes, compressed, compressed_deltas)
     if is_transcoded(run, entry := msgspec.msgpack.encode(transcoded)):
         return entry
     return msgspec.msgpack.encode(msgspec.structs.replace(transcoded, padding=b"\0"))
+
+
+def _measure_hit_seconds(entry: Buffer) -> float:
+    start_time = time.thread_time()
+    msgspec.msgpack.decode(entry, type=TranscodedRun).decompress_data()
+    return time.thread_time() - start_time + len(entry) * TRANSFER_SECONDS_PER_BYTE
+
+
+def transcode_runs(runs: Sequence[BlockRun], stored: Sequence[Buffer], requires_speedup: bool = False) -> list[Buffer]:
+    """Return the cache entry for the concatenated blocks of each run. A run that is corrupt or too large is unchanged.
+
+    With `requires_speedup`, return no entries unless they are read `MIN_SPEEDUP` times as fast as `stored`.
+    """
+    entries, miss_seconds, hit_seconds = list(stored), 0.0, REQUEST_SECONDS
+    for index, run in enumerate(runs):
+        with suppress(*DECOMPRESSION_ERRORS):
+            start_time = time.thread_time()
+            decompressed = _decompress_run(run, stored[index])
+            miss_seconds += time.thread_time() - start_time
+            entries[index] = _encode_entry(run, decompressed)
+            if requires_speedup:
+                hit_seconds += _measure_hit_seconds(entries[index])
+    return [] if requires_speedup and miss_seconds < MIN_SPEEDUP * hit_seconds else entries
 
 
 def is_transcoded(run: BlockRun, entry: Buffer) -> bool:
@@ -110,3 +157,14 @@ def decode_entry(run: BlockRun, entry: Buffer) -> RunContent:
     if is_transcoded(run, entry):
         return msgspec.msgpack.decode(entry, type=TranscodedRun)
     return split_content(entry, run.sizes)
+
+
+def is_intact(run: BlockRun, entry: Buffer) -> bool:
+    """Return whether `entry` holds, or was transcoded from, blocks with the checksums of `run`."""
+    with suppress(ValueError, msgspec.DecodeError):
+        if isinstance(content := decode_entry(run, entry), list):
+            run.verify_blocks(content)
+        else:
+            run.verify_checksums(content.checksums)
+        return True
+    return False

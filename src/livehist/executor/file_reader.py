@@ -1,4 +1,4 @@
-"""Reader processes, which read paths and URLs and transcode LZMA runs for their daemon.
+"""Reader processes, which read paths and URLs and transcode runs for their daemon.
 
 They have the node's storage credentials and run no user code. Each call has a socket and a thread of its own.
 """
@@ -18,10 +18,9 @@ from msgspec import Struct
 
 from livehist.errors import LivehistError
 from livehist.events.backends.interface import ByteRange, get_backend
-from livehist.events.compression import DECOMPRESSION_ERRORS
 from livehist.events.runs import BlockRun, split_content
 from livehist.events.sources import FileSource, open_source
-from livehist.events.transcoding import transcode_run
+from livehist.events.transcoding import transcode_runs
 from livehist.executor.protocol import FileLocation, ReadReply
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
@@ -53,9 +52,10 @@ class ReadFileRanges(Struct, frozen=True, array_like=True, tag=True):
 
 
 class TranscodeRuns(Struct, frozen=True, array_like=True, tag=True):
-    """The payload has the stored blocks. A run that is corrupt or too large is returned unchanged."""
+    """The payload has the stored blocks. See `transcode_runs`."""
 
     runs: list[BlockRun]
+    requires_speedup: bool = False
 
 
 _REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | TranscodeRuns
@@ -75,17 +75,11 @@ def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
     return source
 
 
-def _transcode_if_valid(run: BlockRun, stored: Buffer) -> Buffer:
-    with suppress(*DECOMPRESSION_ERRORS):
-        return transcode_run(run, stored)
-    return stored
-
-
 def _execute_request(channel: BlockingChannel) -> list[Buffer]:
     request, payload = channel.receive(_REQUEST_TYPES)
     if isinstance(request, TranscodeRuns):
         stored = split_content(payload, (run.byte_count for run in request.runs))
-        return list(map(_transcode_if_valid, request.runs, stored))
+        return transcode_runs(request.runs, stored, request.requires_speedup)
     source = _open_file(request.opening, channel)
     if isinstance(request, ReadFileRanges):
         return [b"".join(source.read_ranges(request.ranges))]

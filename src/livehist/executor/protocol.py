@@ -108,6 +108,7 @@ class FileLocation(Struct, frozen=True, array_like=True):
     location: str
     index_directory: str | None
     uses_column_cache: bool = False  # For the LZMA runs of a path.
+    has_cached_runs: bool = False  # Whether the chunk's runs are worth requesting whatever their codec.
 
 
 class RunPacket(Struct, frozen=True, array_like=True, tag=True):

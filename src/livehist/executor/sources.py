@@ -164,6 +164,8 @@ class PacketSources:
         if (source := self._sources.get(file)) is None:
             source = self._open_source(self._packet.chunks[position], self._packet.locations[position])
             self._sources[file] = source
+        if isinstance(source, FileSource) and (location := self._packet.locations[position]):
+            source.has_cached_runs = location.has_cached_runs
         return source
 
     def close_other_files(self, position: int) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
-from livehist.events.column_cache import ColumnCache, compute_key
+from livehist.events.column_cache import ColumnCache
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
 from livehist.events.planning import MAX_PREFETCH_BYTES, plan_prefetch
@@ -174,7 +174,7 @@ class FileService:
 
     def _read_runs(self, source: FileSource, file: FileRecord, runs: list[BlockRun]) -> list[Buffer]:
         """A run that this node has transcoded is sent in that form, which spares the caller its decompression."""
-        cached = [self._column_cache.load_entry(compute_key(file, run)) for run in runs]
+        cached = [self._column_cache.load_run(file, run) for run in runs]
         stored = iter(source.read_runs([run for run, entry in zip(runs, cached, strict=True) if entry is None]))
         return [next(stored) if entry is None else entry for entry in cached]
 

@@ -213,7 +213,8 @@ class ExecutorPool:
         self._runs.append(run := Run(run_id, packet, history.expected_bytes))
         try:
             run_ranges = functools.partial(self._run_ranges, run, servers)
-            result = await run_with_bisection(packet.chunks, history.splits, run_ranges)
+            with self._reads.idle_queue.occupy_slot():
+                result = await run_with_bisection(packet.chunks, history.splits, run_ranges)
         finally:
             self._runs.remove(run)
             self._last_used_at = time.monotonic()
@@ -247,6 +248,8 @@ class ExecutorPool:
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
             has_died_idle = executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0
             if not (is_evicted or has_died_idle):
+                if not result.failures:
+                    self._reads.schedule_transcoding(packet, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
 

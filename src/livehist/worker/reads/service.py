@@ -4,28 +4,31 @@ import asyncio
 import functools
 import itertools
 import logging
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from livehist.errors import LivehistError, ReadError
-from livehist.events.column_cache import ColumnCache, compute_key
+from livehist.events.column_cache import ColumnCache, compute_key, compute_marker_key
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
-from livehist.events.planning import plan_prefetch
-from livehist.events.runs import BlockRun, RunRequest, check_request_size, list_ranges, split_content
+from livehist.events.planning import batch_cacheable_runs, plan_prediction, plan_prefetch
+from livehist.events.runs import BlockRun, RunRequest, check_request_size, list_ranges
 from livehist.events.sources import join_location
-from livehist.events.transcoding import is_transcoded
+from livehist.events.spans import SharedSpans
+from livehist.events.transcoding import MIN_SPEEDUP, REQUEST_SECONDS, is_transcoded
 from livehist.executor.file_reader import OpenFile, TranscodeRuns
 from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
-from livehist.model.queries import Job
+from livehist.model.queries import Job, Usage
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
+from livehist.worker.reads.idle_queue import IdleQueue
 from livehist.worker.reads.prediction import ColumnPredictor
 from livehist.worker.reads.reader_pool import ReaderPool
 from livehist.worker.reads.replicas import LocatedReplica, Replica, ServedReplica
@@ -33,8 +36,12 @@ from livehist.worker.reads.replicas import LocatedReplica, Replica, ServedReplic
 PREFETCH_DEPTH = 4  # Chunks after the running one.
 MAX_PREFETCHES_PER_SLOT = 6
 _REMEMBERED_PREFETCH_COUNT = 4096
+_REMEMBERED_TRANSCODING_COUNT = 16_384
+_TRANSCODING_RETRY_SECONDS = 600.0  # The entries may have been evicted since.
 
+T = TypeVar("T")
 RequestIndex = Callable[[StorageRoot, FileRecord], Awaitable[None]]
+_EntryByRun = dict[BlockRun, Buffer]
 _PrefetchKey = tuple[str, int, str]  # (job ID, chunk index, replica)
 
 logger = logging.getLogger(__name__)
@@ -44,12 +51,14 @@ def _get_prefetch_key(job: Job, chunk: Chunk) -> _PrefetchKey:
     return job.id, chunk.index, chunk.file.replicas[0]
 
 
-def _is_intact(run: BlockRun, entry: Buffer) -> bool:
-    with suppress(ValueError):
-        if not is_transcoded(run, entry):
-            run.verify_blocks(split_content(entry, run.sizes))
-        return True
-    return False
+def _compute_index_key(replica: Replica) -> str:
+    """Each job opens a path or URL itself, which checks that the file is still accessible and unchanged."""
+    return compute_key(replica.file, None) + (replica.opening.job_id if isinstance(replica, LocatedReplica) else "")
+
+
+async def _read_missing_runs(replica: Replica, runs: list[BlockRun], entry_by_run: _EntryByRun) -> _EntryByRun:
+    missing_runs = [run for run in runs if run not in entry_by_run]
+    return dict(zip(missing_runs, await replica.read_runs(missing_runs), strict=True)) if missing_runs else {}
 
 
 class ReadService:
@@ -65,6 +74,7 @@ class ReadService:
         request_index: RequestIndex | None = None,
     ) -> None:
         self.predictor = ColumnPredictor()
+        self.idle_queue = IdleQueue(slot_count)
         self._roots = roots
         self._network = network
         self._request_index = request_index
@@ -74,6 +84,9 @@ class ReadService:
         self._max_prefetch_count = MAX_PREFETCHES_PER_SLOT * slot_count
         self._prefetches: dict[_PrefetchKey, asyncio.Task[LivehistError | None]] = {}
         self._prefetched_names: LRUCache[_PrefetchKey, frozenset[str]] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
+        self._scheduled_transcodings: TTLCache[tuple[str, int], None] = TTLCache(
+            _REMEMBERED_TRANSCODING_COUNT, _TRANSCODING_RETRY_SECONDS
+        )
         self._index_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     def start(self) -> None:
@@ -82,6 +95,7 @@ class ReadService:
 
     async def close(self) -> None:
         await asyncio.gather(*(task for task in self._prefetches.values() if task.cancel()), return_exceptions=True)
+        await self.idle_queue.close()
         self._readers.close()
 
     def locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
@@ -89,7 +103,8 @@ class ReadService:
         replica = chunk.file.replicas[0]
         if (root := self._roots.get(replica)) is not None:
             location = join_location(root.location, chunk.file.name)
-            return FileLocation(location, root.index_directory, self._cache.is_persistent)
+            has_cached_runs = self._cache.touch_entry(compute_marker_key(chunk))
+            return FileLocation(location, root.index_directory, self._cache.is_persistent, has_cached_runs)
         if is_url(replica):
             return FileLocation(replica, None)
         if replica not in servers:
@@ -131,6 +146,35 @@ class ReadService:
         if request.runs is not None:
             return await self._serve_runs(replica, request.runs)
         return [(await self._load_index(replica, self._predict_columns(job, chunk)))[0]]
+
+    def schedule_transcoding(
+        self, packet: RunPacket, servers: Mapping[str, str], names: frozenset[str], usage: Usage
+    ) -> None:
+        """Queue the branches `names` of the finished chunks for transcoding, unless a hit could not be faster."""
+        cpu_seconds = usage.cpu_seconds - usage.startup_seconds
+        if not (self._cache.is_persistent and names) or cpu_seconds < usage.chunk_count * MIN_SPEEDUP * REQUEST_SECONDS:
+            return
+        for chunk, location in zip(packet.chunks[: usage.chunk_count], packet.locations, strict=False):
+            if (key := (compute_marker_key(chunk), hash(names))) not in self._scheduled_transcodings:
+                replica = self._get_replica(packet.job, chunk, location, servers)
+                is_local = location is not None and not is_url(location.location)
+                if self.idle_queue.add_task(functools.partial(self._transcode_chunk, replica, chunk, names, is_local)):
+                    self._scheduled_transcodings[key] = None
+
+    async def _transcode_chunk(self, replica: Replica, chunk: Chunk, names: frozenset[str], is_local: bool) -> None:
+        """Cache the runs in the form that is faster to decode. Nothing is read over the network for this."""
+        prediction = ColumnPrediction(names, chunk.start, chunk.stop)
+        encoded = (await replica.read_index(prediction))[0] if is_local else await self._load_cached_index(replica)
+        index = decode_record(encoded or b"", FileIndex)
+        if index is None or index.is_lzma or index.metadata_stream is not None:  # Parquet has no ROOT frames.
+            return
+        for runs in batch_cacheable_runs(plan_prediction(index, prediction, SharedSpans())):
+            entry_by_run = await self._load_cached_runs(replica, runs)
+            if is_local:
+                entry_by_run |= await _read_missing_runs(replica, runs, entry_by_run)
+            entry_by_run |= await self._transcode_runs(replica, entry_by_run, requires_speedup=True)
+            if is_local and any(itertools.starmap(is_transcoded, entry_by_run.items())):
+                self._cache.save_entries({compute_marker_key(chunk): b""})
 
     def _get_replica(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
@@ -181,17 +225,14 @@ class ReadService:
         return None
 
     async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> tuple[Buffer, bool]:
-        """Return the encoded index, and whether the predicted runs arrived with it.
-
-        Each job opens a path or URL itself, which checks that the file is still accessible and unchanged.
-        """
-        key = compute_key(replica.file, None) + (replica.opening.job_id if isinstance(replica, LocatedReplica) else "")
+        """Return the encoded index, and whether the predicted runs arrived with it."""
+        key = _compute_index_key(replica)
         async with self._index_locks.setdefault(key, asyncio.Lock()):
-            if (index := (await self._load_entries([key]))[0]) is not None:
+            if (index := await self._load_cached_index(replica)) is not None:
                 return index, False
             index, *entries = await replica.read_index(prediction)
             if entries:
-                self._save_runs(replica, plan_prefetch(decode_record(index, FileIndex), prediction), entries)
+                self._cache.save_runs(replica.file, plan_prefetch(decode_record(index, FileIndex), prediction), entries)
             if isinstance(replica, LocatedReplica):
                 self._cache.keep_in_memory(key, index)
             elif index:
@@ -200,31 +241,37 @@ class ReadService:
 
     async def _serve_runs(self, replica: Replica, request: RunRequest) -> list[Buffer]:
         """A corrupt run is served as it was read, so that the executor reports it with the name of its branch."""
-        entries = await self._load_entries([compute_key(replica.file, run) for run in request.runs])
-        entry_by_run = {run: entry for run, entry in zip(request.runs, entries, strict=True) if entry is not None}
-        missing_runs = [run for run in request.runs if run not in entry_by_run]
-        if request.is_lzma and self._cache.is_persistent:
-            if missing_runs:
-                entry_by_run.update(zip(missing_runs, await replica.read_runs(missing_runs), strict=True))
-            if stored := {run: entry for run, entry in entry_by_run.items() if not is_transcoded(run, entry)}:
-                transcoded = await self._readers.call_reader(TranscodeRuns(list(stored)), list(stored.values()))
-                entry_by_run |= self._save_runs(replica, list(stored), transcoded)
-        else:
-            entry_by_run |= await self._fetch_runs(replica, missing_runs)
-        return [entry_by_run[run] for run in request.runs]
+        entry_by_run = await self._load_cached_runs(replica, request.runs)
+        if request.is_lzma and self._cache.is_persistent:  # Transcoding adds little to so slow a decompression.
+            entry_by_run |= await _read_missing_runs(replica, request.runs, entry_by_run)
+            entry_by_run |= await self._transcode_runs(replica, entry_by_run, requires_speedup=False)
+        elif not request.omits_misses:
+            entry_by_run |= await self._fetch_runs(replica, [run for run in request.runs if run not in entry_by_run])
+        return [entry_by_run.get(run, b"") for run in request.runs]
 
-    async def _load_entries(self, keys: Sequence[str]) -> list[Buffer | None]:
-        entries = list(map(self._cache.memory.get, keys))
-        if any(entry is None and key in self._cache for key, entry in zip(keys, entries, strict=True)):
-            return await asyncio.to_thread(lambda: list(map(self._cache.load_entry, keys)))
-        return entries
+    async def _transcode_runs(self, replica: Replica, entry_by_run: _EntryByRun, requires_speedup: bool) -> _EntryByRun:
+        """Save and return the entries that replace those of `entry_by_run` that are not transcoded yet."""
+        stored = {run: entry for run, entry in entry_by_run.items() if not is_transcoded(run, entry)}
+        request = TranscodeRuns(list(stored), requires_speedup)
+        if stored and (entries := await self._readers.call_reader(request, list(stored.values()))):
+            return self._cache.save_runs(replica.file, request.runs, entries)
+        return {}
+
+    async def _load_cached_index(self, replica: Replica) -> Buffer | None:
+        key = _compute_index_key(replica)
+        return await self._call_cache([key], lambda: self._cache.load_entry(key))
+
+    async def _load_cached_runs(self, replica: Replica, runs: list[BlockRun]) -> _EntryByRun:
+        return await self._call_cache(
+            (compute_key(replica.file, run) for run in runs),
+            lambda: {run: entry for run in runs if (entry := self._cache.load_run(replica.file, run)) is not None},
+        )
+
+    async def _call_cache(self, keys: Iterable[str], load: Callable[[], T]) -> T:
+        """Call `load`, in a thread if the entry of one of `keys` is only on disk."""
+        if any(self._cache.memory.get(key) is None and key in self._cache for key in keys):
+            return await asyncio.to_thread(load)
+        return load()
 
     async def _fetch_runs(self, replica: Replica, runs: list[BlockRun]) -> dict[BlockRun, Buffer]:
-        return self._save_runs(replica, runs, await replica.read_runs(runs)) if runs else {}
-
-    def _save_runs(self, replica: Replica, runs: list[BlockRun], entries: list[Buffer]) -> dict[BlockRun, Buffer]:
-        entry_by_run = dict(zip(runs, entries, strict=True))
-        self._cache.save_entries(
-            {compute_key(replica.file, run): entry for run, entry in entry_by_run.items() if _is_intact(run, entry)}
-        )
-        return entry_by_run
+        return self._cache.save_runs(replica.file, runs, await replica.read_runs(runs)) if runs else {}
