@@ -88,3 +88,8 @@ about 155 MB is that of an idle daemon. Spilled page cache is not included.
 
 `benchmarks.uneven.large_result` with 2 GB, 30 files and six workers on one shared machine took 58 s and equalled `run_local`.
 The master grew by 562 MB and other daemons by at most 234 MB. Another user's p95 went from 0.21 to 0.45 s.
+
+The typical query of `benchmarks.main_job` became about 0.3 s slower. Its six last batches arrive before a commit is due, and
+merging them then takes 0.18 to 0.30 s, because they are unpacked there; 2d79583 unpacked each on arrival. Summing packed
+addends in one threaded pass showed no gain, but was measured only on an overloaded machine. Starting the draft before its
+commit is due has not been tried.
