@@ -388,3 +388,27 @@ def test_nested_records_are_stored_in_every_format_and_root_reads_them(sites, tm
     output = subprocess.check_output([Path(hadd_path).with_name("python"), "-c", program, *tmp_path.glob("*/*.root")])
     values = ak.flatten(expected).to_numpy().astype(int)
     assert list(map(int, output.split())) == [1999000, values[values > 1990].sum(), values.sum()] * 4
+
+
+def test_sampled_query_cannot_replace_a_friend(sites, tmp_path):
+    run = functools.partial(livehist.run_local, paths=sites["fnal"] / "main/0.root", derived_directory=tmp_path)
+    run(add_score)
+    with pytest.raises(livehist.QueryFailedError, match="cannot have entries= or sample="):
+        run(add_score, sample=0.1)
+    assert run(lambda events: ak.sum(events.score == 2 * events.id), friends="bdt", sample=0.1).outputs == 200
+
+
+@pytest.mark.parametrize("file_format", ["rntuple", "ttree"])
+def test_separators_in_column_names_become_underscores(sites, tmp_path, file_format):
+    def store_columns(columns):
+        path = sites["fnal"] / "main/0.root"
+        livehist.run_local(lambda _: livehist.Snapshot(columns, "s", file_format), path, derived_directory=tmp_path)
+
+    store_columns({"a.b": [1], "c/d": [2]})
+    assert read_rows([tmp_path / "s/part.root"]).tolist() == [{"a_b": 1, "c_d": 2}]
+    for columns, message in [
+        ({"a.b": [1], "a_b": [2]}, "both be called 'a_b'"),
+        ({"x": np.ones(1, "f2")}, "x: float16"),
+    ]:
+        with pytest.raises(livehist.QueryFailedError, match=message):
+            store_columns(columns)

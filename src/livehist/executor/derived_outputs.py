@@ -56,10 +56,11 @@ class _MemorySource:
 class DerivedOutputs:
     """`position` is that of `chunk` in its packet."""
 
-    def __init__(self, channel: ReadChannel, position: int, chunk: Chunk) -> None:
+    def __init__(self, channel: ReadChannel, position: int, chunk: Chunk, is_sampled: bool = False) -> None:
         self._channel = channel
         self._position = position
         self._chunk = chunk
+        self._is_sampled = is_sampled
         self._friend_names: set[str] = set()
 
     def store_outputs(self, value: Any, columns: ChunkColumns, depth: int = 0) -> Any:
@@ -116,8 +117,8 @@ class DerivedOutputs:
         return StoredRows({rows.name: len(records)})
 
     def _check_friend(self, rows: Rows, columns: ChunkColumns) -> None:
-        if self._chunk.file.entries:
-            raise OutputError(f"Friend {rows.name!r} needs every event, so its query cannot have entries=")
+        if self._chunk.file.entries or self._is_sampled:
+            raise OutputError(f"Friend {rows.name!r} needs every event, so its query cannot have entries= or sample=")
         if len(rows.records) != (event_count := self._chunk.stop - self._chunk.start):
             raise OutputError(f"Friend {rows.name!r} needs one row per event: {event_count}, not {len(rows.records)}")
         if shared_names := sorted(set(rows.records.fields).intersection(columns.file_schema.names)):

@@ -234,7 +234,7 @@ class Executor:
         value = self._state_guard.run_analysis(run_chunk, reset_state)
         if columns.read_error is not None:
             return
-        derived_outputs = DerivedOutputs(self._read_channel, position, chunk)
+        derived_outputs = DerivedOutputs(self._read_channel, position, chunk, job.options.sample not in (None, 1))
         value = derived_outputs.store_outputs(value, columns)
         if output_directory is not None:
             derived_outputs.store_directory(self._working_directory.path / output_directory, output_directory)

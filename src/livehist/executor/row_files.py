@@ -1,7 +1,8 @@
 """Writes records as an RNTuple, a TTree or a Parquet table, in memory."""
 
 import io
-from collections.abc import Iterator
+import re
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import awkward as ak
@@ -43,6 +44,16 @@ def _flatten_records(columns: Columns) -> Iterator[tuple[str, ak.Array]]:
             yield name, column
 
 
+def _assign_root_names(items: Iterable[tuple[str, ak.Array]]) -> Columns:
+    """Replace the characters that separate the parts of a path in ROOT."""
+    columns = {}
+    for name, column in items:
+        if (root_name := re.sub("[./]", "_", name)) in columns:
+            raise ValueError(f"two columns would both be called {root_name!r}")
+        columns[root_name] = column
+    return columns
+
+
 def _assign_counters(columns: Columns) -> dict[str, str]:
     """Return the counter branch of each list column. `Muon_pt` gets `nMuon`, unless that has other values."""
     counts_by_name = {name: column.layout.data if column.layout.is_numpy else None for name, column in columns.items()}
@@ -67,8 +78,7 @@ def _split_clusters(columns: Columns) -> list[Columns]:
 
 
 def _write_ttree(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
-    if len(branches := dict(items := list(_flatten_records(columns)))) < len(items):
-        raise ValueError("a column has the same name as the branch of a nested field")
+    branches = _assign_root_names(_flatten_records(columns))
     types = {name: column.type.content for name, column in branches.items()}
     tree = directory.mktree(tree_name, types, counter_name=_assign_counters(branches).__getitem__)
     for cluster in _split_clusters(branches):
@@ -77,7 +87,7 @@ def _write_ttree(directory: uproot.WritableDirectory, tree_name: str, columns: C
 
 def _write_rntuple(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
     """Like ROOT, store equal pages of a cluster only once."""
-    clusters = list(map(ak.Array, _split_clusters(columns)))
+    clusters = list(map(ak.Array, _split_clusters(_assign_root_names(columns.items()))))
     ntuple = directory.mkrntuple(tree_name, clusters[0].layout.form)
     add_blob = ntuple._cascading.add_rblob
     for cluster in clusters:
@@ -115,7 +125,7 @@ def encode_columns(columns: Columns, encoding: Encoding) -> memoryview:
     file = _MemoryFile()
     try:
         (_write_parquet if encoding.format == "parquet" else _write_root)(file, columns, encoding)
-    except (TypeError, ValueError, NotImplementedError) as error:
+    except (TypeError, ValueError, KeyError, NotImplementedError) as error:
         types = {str(column.type.content): name for name, column in columns.items()}
         examples = ", ".join(f"{name}: {column_type}" for column_type, name in types.items())
         raise OutputError(f"format={encoding.format!r} cannot store the columns ({examples:.2000}): {error}") from None
