@@ -27,3 +27,17 @@ def test_split_chunks_count_once_and_run_local_repeats_them(tmp_path):
     assert (local_view.outputs, len(local_view.splits)) == (view.outputs, 3)
     with pytest.raises(InvalidRequestError, match="splits must be"):
         livehist.run_local(process_events, path, splits=[25])
+
+
+def test_chunk_with_selected_entries_is_halved_without_empty_parts(tmp_path):
+    def list_values(events):
+        np.empty(3 << 30 if len(events) > 2 else 1, np.uint8)
+        return [events.x.tolist()]
+
+    with uproot.recreate(path := tmp_path / "events.root") as file:
+        file.mktree("Events", {"x": np.int64}).extend({"x": np.arange(100)})
+    settings = {"worker": {"memory_limit_bytes": 2 << 30}}
+    with livehist.LocalCluster({"cern": tmp_path}, workers_per_site=1, node_settings=settings) as cluster:
+        entries = [("files", path.name, 0, 3), ("files", path.name, 99, 100)]
+        view = cluster.connect().submit(list_values, path.name, entries=entries).result(timeout=120)
+    assert view.outputs == [[0, 1], [2, 99]]

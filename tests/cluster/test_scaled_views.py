@@ -1,6 +1,7 @@
 """Estimates from partial views and from `sample=`, on files whose contents and costs differ."""
 
 import time
+from collections import Counter
 
 import hist
 import numpy as np
@@ -94,3 +95,19 @@ def test_live_view_at_a_tenth_is_representative_although_cost_follows_content(cl
     data_fraction, ttbar_fraction = (count / total for count, total in view.event_counts_by_dataset.values())
     assert data_fraction == pytest.approx(ttbar_fraction, rel=0.2)
     check_estimates(view, result)
+
+
+def test_split_chunks_do_not_inflate_errors_and_dicts_keep_their_class(client, root):
+    def fill_independent_values(events):
+        histogram = hist.Hist.new.Reg(50, 0, 1).Weight().fill(np.random.random(len(events)))
+        return {"histogram": histogram, "cutflow": Counter(all=len(events))}
+
+    splits = [
+        ("ttbar", file.name, entry, file.fingerprint.hex())
+        for file in client.list_files("ttbar")
+        for entry in range(0, EVENTS_PER_FILE, 100)
+    ]
+    view = livehist.run_local(fill_independent_values, {"ttbar": "ttbar/*.root"}, root=root, sample=0.1, splits=splits)
+    expected_variance = 100 * view.event_count
+    assert view.scaled_outputs["histogram"].sum().variance == pytest.approx(expected_variance, rel=0.2)
+    assert view.scaled_outputs["cutflow"].total() == 10 * view.outputs["cutflow"].total() == 100_000

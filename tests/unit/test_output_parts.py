@@ -36,6 +36,7 @@ def fill_category(number):
         (lambda number: list_accumulator([fill_category(number)]), lambda items: [item.axes for item in items]),
         (lambda number: Text(str(number)), lambda value: value.text),
         (lambda number: TopK({"x": [number, -number]}, key=[0, 0], count=7), lambda top: top.value.tolist()),
+        (lambda number: TopK({"x": [number] * 6}, key=[0] * 6, count=15), lambda top: top.value.tolist()),
     ],
 )
 def test_parts_are_ordered_like_consecutive_chunks(create_value, list_items):

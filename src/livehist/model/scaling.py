@@ -1,5 +1,6 @@
 """Estimates of the outputs of whole data sets, from a view that covers a part of them."""
 
+import copy
 import numbers
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple, Self
@@ -31,8 +32,8 @@ def find_dataset_axis(
 class DatasetSample(NamedTuple):
     """How a view samples one data set. `factor` is the ratio of all events to covered events.
 
-    The `moment_` fields count the covered chunks that have moments. `excess_weight` converts a variance per event
-    beyond that of independent events into a variance of the estimate.
+    The `moment_` fields count the covered chunks that have moments, with each part of a split chunk as one.
+    `excess_weight` converts a variance per event beyond that of independent events into a variance of the estimate.
     """
 
     factor: Any = 1.0
@@ -42,12 +43,13 @@ class DatasetSample(NamedTuple):
     excess_weight: Any = 0.0
 
     @classmethod
-    def from_counts(cls, size: int, event_counts: Any, moment_event_counts: Any) -> Self:
+    def from_counts(cls, size: int, event_counts: Any, moment_event_counts: Any, moment_split_count: int) -> Self:
         if not (event_count := int(event_counts.sum())):
             return cls()
-        factor, mean_size = size / event_count, moment_event_counts.sum() / max(1, len(moment_event_counts))
+        part_count = len(moment_event_counts) + moment_split_count
+        factor, mean_size = size / event_count, moment_event_counts.sum() / max(1, part_count)
         excess_weight = (factor**2 - factor) * np.square(event_counts, dtype=float).sum() / max(1, mean_size)
-        return cls(factor, event_count, len(moment_event_counts), moment_event_counts.sum(), excess_weight)
+        return cls(factor, event_count, part_count, moment_event_counts.sum(), excess_weight)
 
     def estimate_variances(self, variances: Any, moments: Any) -> Any:
         """Scale `variances`, and add what the variation between chunks has beyond that of independent events."""
@@ -72,8 +74,11 @@ class OutputScaler:
         def scale_item(key: Any, item: Any) -> Any:
             return self.scale_output(item, moments.get(key) if isinstance(moments, dict) else None, (*path, key))
 
-        if isinstance(value, Mapping):
-            return {key: scale_item(key, item) for key, item in value.items()}
+        if isinstance(value, dict):
+            scaled = copy.copy(value)  # It has the same class as in a complete view.
+            for key, item in value.items():
+                scaled[key] = scale_item(key, item)
+            return scaled
         if isinstance(value, list | tuple) and value and isinstance(value[0], bh.Histogram):
             return [scale_item(index, item) for index, item in enumerate(value)]
         sample = self._samples.get(find_dataset_key(path, self._samples) or "")

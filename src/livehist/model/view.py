@@ -1,12 +1,13 @@
 """The snapshot of a query that users see."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
 
 from pyroaring import BitMap
 
-from livehist.model.chunks import ChunkPlan
+from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.html import format_table
 from livehist.model.queries import QueryInfo
 
@@ -94,8 +95,11 @@ class View:
 
         if self.event_count == sum((sizes := self.dataset_sizes).values()):
             return self.outputs, []
+        split_counts = Counter(chunk.dataset for chunk, _ in self._iter_splits() if chunk.has_moments)
         samples = {
-            name: DatasetSample.from_counts(sizes[name], *self._plan.list_event_counts(chunks & self._covered_chunks))
+            name: DatasetSample.from_counts(
+                sizes[name], *self._plan.list_event_counts(chunks & self._covered_chunks), split_counts[name]
+            )
             for name, chunks in self._plan.chunks_by_dataset.items()
         }
         scaler = OutputScaler(samples)
@@ -112,12 +116,15 @@ class View:
     @cached_property
     def splits(self) -> list[Split]:
         """`run_local(splits=view.splits)` repeats these, and then gives the same bits."""
-        chunks = self._plan.build_chunks(BitMap(self._splits_by_chunk))
         return sorted(
             Split(chunk.dataset, chunk.file.name, entry, chunk.file.fingerprint.hex())
-            for chunk in chunks
-            for entry in self._splits_by_chunk[chunk.index]
+            for chunk, entry in self._iter_splits()
         )
+
+    def _iter_splits(self) -> Iterator[tuple[Chunk, int]]:
+        for chunk in self._plan.build_chunks(BitMap(self._splits_by_chunk)):
+            for entry in self._splits_by_chunk[chunk.index]:
+                yield chunk, entry
 
     @cached_property
     def event_counts_by_dataset(self) -> dict[str, tuple[int, int]]:

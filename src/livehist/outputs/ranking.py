@@ -38,7 +38,10 @@ class ExtremumNode(Node):
 
 
 class RankedBlock(Struct, frozen=True, array_like=True):
-    """The sorted records of one chunk from index `start` on. `segment` has their contents and their array of keys."""
+    """The sorted records of one chunk from index `start` on. `segment` has their contents and their array of keys.
+
+    In a part of a split chunk, `start` includes the offset from `assign_part_index`.
+    """
 
     start: Count
     keys: list[int | float]

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from livehist.errors import OutputError
 from livehist.executor import failures
 from livehist.model.chunks import Chunk
+from livehist.model.entries import slice_entries
 from livehist.outputs.encoding import Splits
 from livehist.outputs.parts import MAX_PART_COUNT
 from livehist.tasks import run_in_thread_if_large
@@ -33,9 +34,12 @@ async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: Ru
 
 
 def _halve_range(part: Chunk, entries: tuple[int, ...]) -> tuple[int, ...] | None:
-    if part.stop - part.start < 2 or len(entries) + 1 >= MAX_PART_COUNT:
+    """Split at the middle event, so that no part of a chunk with selected entries is empty."""
+    selection = part.file.entries
+    event_entries = slice_entries(selection, part.start, part.stop) if selection else range(part.start, part.stop)
+    if len(event_entries) < 2 or len(entries) + 1 >= MAX_PART_COUNT:
         return None
-    return tuple(sorted([*entries, (part.start + part.stop) // 2]))
+    return tuple(sorted([*entries, event_entries[len(event_entries) // 2]]))
 
 
 async def _run_parts(chunk: Chunk, splits: Splits, run_ranges: RunRanges, total: PacketResult) -> PacketResult:
