@@ -7,6 +7,7 @@ import asyncio
 import select
 import socket
 import struct
+from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import TypeVar
@@ -18,7 +19,8 @@ from livehist.system.spool import allocate_buffer, allocate_heap_buffer, iter_sl
 T = TypeVar("T")
 
 MAX_MESSAGE_BYTES = 64 << 20
-_MAX_EVENT_LOOP_RECEIVE_BYTES = 1 << 20
+_MAX_EVENT_LOOP_BYTES = 1 << 20  # A thread transfers more.
+_SEND_THREAD_TIMEOUT_MILLISECONDS = 20
 _SEND_BUFFER_BYTES = 1 << 20
 _LENGTHS = struct.Struct("<IQ")
 
@@ -51,6 +53,24 @@ def _receive_and_close(connection: socket.socket, size: int) -> memoryview:
             connection.setblocking(False)
 
 
+def _send_available(connection: socket.socket, parts: deque[memoryview]) -> None:
+    """Send and remove the bytes of `parts` that the non-blocking `connection` accepts."""
+    with suppress(BlockingIOError):
+        while parts:
+            parts[0] = parts[0][connection.send(parts[0][:_SEND_BUFFER_BYTES]) :]
+            if not parts[0]:
+                parts.popleft()
+
+
+def _send_and_close(connection: socket.socket, parts: deque[memoryview]) -> None:
+    """Return early if the peer does not read, so that suspended executors do not occupy threads."""
+    with connection:
+        poller = select.poll()
+        poller.register(connection, select.POLLOUT)
+        while parts and poller.poll(_SEND_THREAD_TIMEOUT_MILLISECONDS):
+            _send_available(connection, parts)
+
+
 class BlockingChannel:
     """The end of a channel in the template or an executor. A closed channel raises `ConnectionError`."""
 
@@ -79,18 +99,21 @@ class AsyncChannel:
     def __init__(self) -> None:
         self.socket, self.peer_socket = socket.socketpair()
         self.socket.setblocking(False)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
         self._loop = asyncio.get_running_loop()
         self._waiter: asyncio.Event | None = None
 
     async def send(self, message: object, payload: Sequence[Buffer] = ()) -> None:
-        for part in _build_frame(message, payload):
-            view = memoryview(part)
-            while view:
+        parts = deque(memoryview(part) for part in _build_frame(message, payload))
+        while parts:
+            self._check_open()
+            if sum(map(len, parts)) > _MAX_EVENT_LOOP_BYTES:
+                await asyncio.to_thread(_send_and_close, self.socket.dup(), parts)
+            else:
+                _send_available(self.socket, parts)
+            if parts:
                 self._check_open()
-                with suppress(BlockingIOError):
-                    view = view[self.socket.send(view[:_SEND_BUFFER_BYTES]) :]
-                if view:
-                    await self._wait_until_ready(is_writing=True)
+                await self._wait_until_ready(is_writing=True)
 
     def send_hint(self, message: object) -> None:
         """Send a `message` of a few bytes, which the kernel takes whole or not at all, unless that would block."""
@@ -139,7 +162,7 @@ class AsyncChannel:
 
     async def receive_bytes(self, size: int) -> memoryview:
         self._check_open()
-        if size > _MAX_EVENT_LOOP_RECEIVE_BYTES:
+        if size > _MAX_EVENT_LOOP_BYTES:
             # The thread has its own descriptor, since `close` frees this one's number for reuse.
             return await asyncio.to_thread(_receive_and_close, self.socket.dup(), size)
         buffer, offset = allocate_heap_buffer(size), 0
