@@ -67,8 +67,8 @@ def start_coffea(stack, core_count, **runner_options):
     return partial(runner, treename="Events", **options)
 
 
-def start_livehist(stack, core_count, directory, **runner_options):
-    cluster = livehist.LocalCluster(sites={"site": directory}, workers_per_site=core_count, slots_per_worker=1)
+def start_livehist(stack, core_count, directory, node_settings=None, **runner_options):
+    cluster = livehist.LocalCluster({"site": directory}, core_count, slots_per_worker=1, node_settings=node_settings)
     return livehist.coffea.Runner(stack.enter_context(cluster).connect(), **runner_options)
 
 

@@ -62,6 +62,7 @@ def main():
     parser.add_argument("--event-count", type=int, default=100_000, help="per file and per chunk")
     parser.add_argument("--core-count", type=int, default=4)
     parser.add_argument("--run-count", type=int, default=5, help="after the first run")
+    parser.add_argument("--no-column-cache", action="store_true")
     arguments = parser.parse_args()
     directory, core_count, event_count = arguments.directory.resolve(), arguments.core_count, arguments.event_count
     paths = generate_files(directory, arguments.compression, arguments.file_count, event_count, core_count)
@@ -70,8 +71,9 @@ def main():
     times = {"livehist": [], "coffea": []}
     with ExitStack() as stack:
         run_coffea = start_coffea(stack, core_count, chunksize=event_count)
+        settings = {"worker": {"column_cache_bytes": 0}} if arguments.no_column_cache else None
         run_livehist = start_livehist(
-            stack, core_count, directory, chunksize=event_count, savemetrics=True, files=analysis.files
+            stack, core_count, directory, settings, chunksize=event_count, savemetrics=True, files=analysis.files
         )
         for _ in range(1 + arguments.run_count):
             seconds, (outputs, metrics) = time_call(run_livehist, fileset, edit_analysis(analysis.process))
