@@ -7,25 +7,29 @@ short-queries.md; `benchmarks.packet_policies` is in 2d79583.
 
 ## Results on machines
 
-Six sites, 40 ms, 60 one-core workers, TLS and fsync, uneven data, one run each. Every answer was checked. The second column
-includes the memory budget, the column cache and other changes of the same period, so it is not the scheduler's own gain.
+Six sites, 40 ms, 60 one-core workers, TLS and fsync, uneven data, one run each. Every answer was checked. The later commits
+include the memory budget, the column cache and other changes of the same period, so this is not the scheduler's own gain.
 
-| Seconds | 2d79583 | 192076d | Target |
-| --- | --- | --- | --- |
-| Traffic for 180 s, trials: median, p95 | 6.0, 24.0 | 0.70, 4.0 | p95 1 |
-| Whole scans: median, p95 | 48, 154 | 1.6, 6.8 | p95 4 |
-| Longest gap between views | 111 | 17 | 5 |
-| Scan alone, three runs | 1.9, 1.5, 1.9 | 3.9, 1.9, 1.6 | 1 |
-| Combinatorics alone | incomplete | 20.8, 19.4, 16.0, with 4.6 to 6.2 s of CPU per slot | 1.5x |
+| Seconds | 2d79583 | 192076d | 43e7202 | Target |
+| --- | --- | --- | --- | --- |
+| Traffic for 180 s, trials: median, p95 | 6.0, 24.0 | 0.70, 4.0 | 0.66, 3.2 | p95 1 |
+| Whole scans: median, p95 | 48, 154 | 1.6, 6.8 | 1.3, 7.7 | p95 4 |
+| Longest gap between views | 111 | 17 | 16 | 5 |
+| Scan alone, three runs | 1.9, 1.5, 1.9 | 3.9, 1.9, 1.6 | 2.9, 1.4, 1.4 | 1 |
+| Combinatorics alone, with 4.6 to 6.2 s of CPU per slot | incomplete | 20.8, 19.4, 16.0 | | 1.5x |
 
-**These targets are missed.**
+**These targets are missed.** At 192076d:
 
 - The slowest trials have 22 MB results or a chunk of several seconds. At p95, all chunks of a trial are processed after 1.3 s.
 - The longest gaps all belong to combinatorics queries, in which a single chunk takes over 10 s and shares its core.
 - The scan waits for one worker, which took 1.2 s for what most others did in under 0.5 s. Its VM had three times the usual
   steal time. Serving a scan's chunk costs about as much as processing it.
-- With an endless neighbour and 60 s of traffic, trials took 0.80 and 5.1 s, and scans 6.4 and 17.8 s. That commit has no 60 s run
-  without the neighbour.
+
+At 43e7202, an endless neighbour changed the p95 of 60 s of traffic from 4.5 to 4.2 s for trials, and from 5.6 to 7.8 s for scans.
+
+The 16 s gap at 43e7202 belonged to a light query, which we attribute to shorter ones saturating its last workers. A job that has waited
+for 3 s now goes first for one run. That was not measured on machines. On 18 virtual workers it changed the mean time from 5.2 to 5.4 s, and
+the longest gap only from 83 to 80 s: that is one 13 s chunk, which shares its slot. Moving such a chunk would mean restarting it.
 
 ## The scheduler alone, in virtual time
 
@@ -72,12 +76,12 @@ One sub-master with 167 simulated ten-slot workers and 1 s chunks, on a machine 
 | --- | --- | --- |
 | 2d79583, ten queries | 55% | 41 ms |
 | Packets of 0.5 s | 97% | 109 to 285 ms |
+| At most 100 packets per second | 87% | 148 ms |
 | At most 50 packets per second | 73% | 44 ms |
 | The same with 300 queries | saturated | 1.1 s |
 
 Each packet ends with a flush, which costs more than its pull. With 300 queries a site holds about two chunks per job and
-worker, so packets stay small; the profile is flat. The default is 100 packets per second, which was not measured: in virtual time, the
-longer packets made shares uneven over 10 s.
+worker, so packets stay small; the profile is flat. Longer packets make shares less even over 10 s.
 
 With 54 users on 300 virtual slots, slot time per user in the second 10 s ranged from 22 to 165 s, among every second user. One
 user ahead advanced the clock until all others had the same maximum lag, and started chunks were charged late. Ignoring the last tenth of

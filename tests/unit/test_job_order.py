@@ -14,6 +14,7 @@ STEP_SECONDS = 0.1
 class FakeJob:
     spec: Job
     priority: float
+    has_chunks: bool = True
 
 
 def add_job(order, user, cluster_seconds=100.0):
@@ -51,6 +52,7 @@ def test_new_user_gets_no_credit_for_the_past():
 def test_lag_of_a_user_who_could_not_run_is_limited():
     order = JobOrder()
     running, waiting = add_job(order, "alice"), add_job(order, "bob")
+    waiting.has_chunks = False
     order.charge_job(running, 100.0)
     order.sort_jobs()
     assert order.compute_lead(waiting, running) == pytest.approx(MAX_LAG_SECONDS)
@@ -75,3 +77,13 @@ def test_stream_of_short_jobs_gets_no_larger_share():
         counts += count_steps(order, 1)
         order.remove_job(short)
     assert counts[long_job] == pytest.approx(500, abs=MAX_PRIORITY_SECONDS / STEP_SECONDS)
+
+
+def test_long_job_progresses_while_short_jobs_of_new_users_saturate_the_node():
+    order, counts = JobOrder(), Counter()
+    long_job = add_job(order, "bob")
+    for index in range(330):
+        short = add_job(order, f"user{index}", cluster_seconds=0.01)
+        counts += count_steps(order, 1)
+        order.remove_job(short)
+    assert 20 <= counts[long_job] <= 40

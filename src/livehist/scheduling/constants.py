@@ -12,7 +12,7 @@ SAMPLE_COUNT = 32
 WORST_COST_FACTOR = 32  # The multiple of its estimate that a chunk may take.
 SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
 GRACE_SECONDS = 0.5  # plus this.
-STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured.
+STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured. Also bounds starvation.
 SLOW_ROOT_RETRY_SECONDS = 60.0
 ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker's environment may move elsewhere.
 
@@ -26,7 +26,7 @@ PREEMPTION_LEAD_SECONDS = 0.25
 # Sizes, in seconds per slot.
 RUN_SECONDS = 0.25
 PACKET_SECONDS = 0.5
-MAX_PACKETS_PER_SECOND = 100  # Of a site. A large site's packets are longer, since each costs its sub-master 3 ms.
+MAX_PACKETS_PER_SECOND = 50  # Of a site. A large site's packets are longer, since each costs its sub-master 3 ms.
 REFILL_SECONDS = 0.4  # A worker gets a packet that would start within this time.
 MAX_RUN_SECONDS = 2.0
 PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the time to transfer its partial.

@@ -34,6 +34,10 @@ class PlannedJob:
         self.cached: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.miss_seconds_per_weight = 0.0
 
+    @property
+    def has_chunks(self) -> bool:
+        return bool(self.ledger.pending)
+
     def get_backlog(self, child: str) -> Backlog:
         holder = self.ledger.holders.get(child)
         return _EMPTY_BACKLOG if holder is None else holder.reported.backlog or _EMPTY_BACKLOG

@@ -13,6 +13,10 @@ class OrderedJob(Protocol):
     spec: Job
     priority: float
 
+    @property
+    def has_chunks(self) -> bool:
+        """Whether the job could use a slot."""
+
 
 J = TypeVar("J", bound=OrderedJob)
 M = TypeVar("M")
@@ -80,26 +84,38 @@ class FairQueue(Generic[M]):
 
 
 class JobOrder(Generic[J]):
-    """A user has the priority of the first of that user's jobs."""
+    """A user has the priority of the first of that user's jobs.
+
+    Short jobs can saturate a node. So a job that has waited for `STALL_TIMEOUT_SECONDS` is promoted for one run.
+    """
 
     def __init__(self) -> None:
         self._jobs_by_user: dict[str, FairQueue[J]] = {}
         self._users: FairQueue[str] = FairQueue(lambda user: self.get_priority(self._jobs_by_user[user].members[0]))
+        self._served_seconds = self._next_promotion = self._promoted_seconds = 0.0
+        self._served_times: dict[J, float] = {}  # `_served_seconds` at each job's last charge.
+        self.promoted: J | None = None
         self.crowding = 1.0  # Seconds of virtual time per second of all slots.
 
     def __iter__(self) -> Iterator[J]:
+        if (promoted := self.promoted) is not None:
+            yield promoted
         for user in self._users.members:
-            yield from self._jobs_by_user[user].members
+            yield from (job for job in self._jobs_by_user[user].members if job is not promoted)
 
     def add_job(self, job: J) -> None:
         jobs = self._jobs_by_user.setdefault(job.spec.user, FairQueue(self.get_priority))
         jobs.add_member(job)
+        self._served_times[job] = self._served_seconds
         if len(jobs.members) == 1:
             self._users.add_member(job.spec.user)
 
     def remove_job(self, job: J) -> None:
         jobs = self._jobs_by_user[job.spec.user]
         jobs.remove_member(job, may_return=False)
+        del self._served_times[job]
+        if job is self.promoted:
+            self.promoted = None
         if not jobs.members:
             del self._jobs_by_user[job.spec.user]
             self._users.remove_member(job.spec.user, may_return=True)
@@ -108,6 +124,13 @@ class JobOrder(Generic[J]):
         """A negative value refunds an earlier estimate."""
         self._jobs_by_user[job.spec.user].charge_member(job, seconds_per_slot * self.crowding)
         self._users.charge_member(job.spec.user, seconds_per_slot * self.crowding)
+        self._served_seconds += seconds_per_slot
+        if seconds_per_slot > 0:
+            self._served_times[job] = self._served_seconds
+        if job is self.promoted:
+            self._promoted_seconds += seconds_per_slot * self.crowding
+            if self._promoted_seconds >= constants.RUN_SECONDS:
+                self.promoted = None
 
     def get_priority(self, job: J) -> float:
         """Scale the length in `compute_priority`, so that priorities distort the shares of many users only briefly."""
@@ -124,6 +147,8 @@ class JobOrder(Generic[J]):
         for jobs in self._jobs_by_user.values():
             jobs.sort_members()
         self._users.sort_members()
+        if self._served_seconds >= self._next_promotion:
+            self._promote_starved_job()
 
     def get_lag(self, job: J) -> float:
         """Return how much more the user of `job` may be charged before being last in the order."""
@@ -131,7 +156,17 @@ class JobOrder(Generic[J]):
 
     def compute_lead(self, job: J, other: J) -> float:
         """Return by how much `job` precedes `other`."""
+        if self.promoted in (job, other) and job is not other:
+            return math.inf if job is self.promoted else -math.inf
         if job.spec.user != other.spec.user:
             return self.get_lag(job) - self.get_lag(other)
         jobs = self._jobs_by_user[job.spec.user]
         return jobs.get_lag(job) - jobs.get_lag(other)
+
+    def _promote_starved_job(self) -> None:
+        max_time = self._served_seconds - constants.STALL_TIMEOUT_SECONDS
+        starved = [job for job, time in self._served_times.items() if time < max_time and job.has_chunks]
+        self.promoted = min(starved, key=self._served_times.__getitem__, default=None)
+        if self.promoted is not None:
+            self._served_times[self.promoted], self._promoted_seconds = self._served_seconds, 0.0
+            self._next_promotion = self._served_seconds + constants.MAX_LAG_SECONDS
