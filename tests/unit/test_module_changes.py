@@ -12,6 +12,7 @@ import pytest
 from livehist.cli import analysis as cli_analysis
 from livehist.errors import InvalidRequestError, QueryFailedError
 from livehist.shipping.bundle import build_bundle
+from livehist.shipping.value_digests import compute_digest
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 PRELUDE = "import collections, dataclasses, functools, hist, numba, numpy, pathlib, threading, types\n"
@@ -265,3 +266,13 @@ def test_modification_that_an_unshippable_alias_would_miss_is_refused(project):
     analysis = load_analysis(project, source, "config.X[1].append(1) or config.Y[1]")
     with pytest.raises(QueryFailedError, match=r"that config\.Y shares"):
         project.compute_outputs(analysis)
+
+
+def test_digest_of_a_closed_file_ignores_a_directory_that_resembles_an_address(tmp_path):
+    digests = set()
+    for directory in (tmp_path / "project", tmp_path / "livehist-a0x1fq"):
+        directory.mkdir()
+        with open(directory / "settings.json", "w") as file:
+            pass
+        digests.add(compute_digest(file, [str(directory)]))
+    assert len(digests) == 1

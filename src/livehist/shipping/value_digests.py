@@ -103,12 +103,14 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
     prefixes = _sort_prefixes(tuple(directories))
     if type(value) is FunctionType and not value.__closure__:
         return _compute_function_digest(value.__module__, value.__code__, prefixes)
-    digest_by_id: dict[int, tuple[object, bytes]] = {}  # JobReport each object keeps its ID unique.
+    digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
+
+    def remove_directories(text: str) -> str:
+        return functools.reduce(lambda text, prefix: text.replace(prefix, "\0"), prefixes, text)
 
     def hash_value(item: Any, depth: int) -> bytes:
         if type(item) is str:
-            text = functools.reduce(lambda text, prefix: text.replace(prefix, "\0"), prefixes, item)
-            return xxhash.xxh3_128_digest(text.encode(errors="surrogatepass"), seed=1)
+            return xxhash.xxh3_128_digest(remove_directories(item).encode(errors="surrogatepass"), seed=1)
         if type(item) in _NUMBER_TYPES:
             return xxhash.xxh3_128_digest((hex(item) if type(item) is int else repr(item)).encode(), seed=2)
         if type(item) is bytes:
@@ -122,7 +124,7 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
                 try:
                     parts = [_compute_code_digest(item, prefixes)] if type(item) is CodeType else list_parts(item)
                 except Exception:  # An extension type that cannot be pickled shows only its `repr`.
-                    parts = [_ADDRESS.sub("", repr(item))]
+                    parts = [_ADDRESS.sub("", remove_directories(repr(item)))]
                 for part in parts:
                     hasher.update(hash_value(part, depth + 1))
             digest_by_id[id(item)] = item, hasher.digest()

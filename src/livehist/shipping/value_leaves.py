@@ -30,7 +30,7 @@ def _list_children(value: Any) -> Collection[Any]:
 
 def _iter_objects(value: Any) -> Iterator[tuple[Any, int]]:
     """Yield each object in `value` with its child count, depth first."""
-    children_by_id: dict[int, tuple[object, Collection[Any]]] = {}  # JobReport each object keeps its ID unique.
+    children_by_id: dict[int, tuple[object, Collection[Any]]] = {}  # Holding each object keeps its ID unique.
     stack = [(list_definition_parts(value) or value, 0)]
     while stack:
         item, depth = stack.pop()
