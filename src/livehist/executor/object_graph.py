@@ -5,6 +5,7 @@ import datetime
 import decimal
 import functools
 import gc
+import io
 import itertools
 import logging
 import random
@@ -138,6 +139,14 @@ def _get_slot_descriptors(value_type: type) -> dict[str, Any]:
         for name, member in vars(base).items()
         if type(member) is types.MemberDescriptorType
     }
+
+
+def is_closed_file(value: Any) -> bool:
+    """`with open(path) as file` leaves one in a module. It cannot be pickled, but cannot change either."""
+    try:
+        return issubclass(type(value), io.IOBase) and bool(value.closed)
+    except ValueError:  # A wrapper whose stream was detached.
+        return True
 
 
 def is_restorable_container(value: Any) -> bool:

@@ -75,7 +75,7 @@ class Snapshot:
         self.client_bindings: set[tuple[int, object]] = set()
         self.problem: str | None = None
         self._library_objects = library_objects
-        self._objects: dict[int, object] = {}  # JobReport each object keeps its ID unique.
+        self._objects: dict[int, object] = {}  # Holding each object keeps its ID unique.
         self._parent_objects: dict[int, object] = {} if parent is None else parent._objects
         self._library_container_ids: set[int] = set()
         self._tables: list[_Table] = []
@@ -186,7 +186,7 @@ class Snapshot:
     def _add_object(self, value: Any, origin: Origin) -> list[Any]:
         """Save the contents of `value`, and return the objects that it refers to."""
         value_type: type = type(value)
-        if object_graph.is_stateless(value_type):
+        if object_graph.is_stateless(value_type) or object_graph.is_closed_file(value):
             return []
         if self._is_library_namespace(value):
             if origin is not Origin.PACKAGE:
