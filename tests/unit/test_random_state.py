@@ -73,3 +73,19 @@ def test_one_time_initialization_shifts_no_seed_and_temporary_names_stay_unique(
     """)
     assert lines[0] != lines[2]
     assert lines[1] == lines[3]
+
+
+def test_numpy_stream_equals_that_of_its_own_seed_function(project):
+    analysis = project.load_cell("""
+        import numpy as np
+        from livehist.executor.global_generators import seed_global_generators
+
+        def process(events):
+            seed = np.random.bytes(12) + bytes(4)
+            np.random.normal()  # It caches a variate.
+            seed_global_generators(seed)
+            actual = np.random.normal(size=1000)
+            np.random.seed(np.frombuffer(seed, np.uint32))
+            return int((actual == np.random.normal(size=1000)).all())
+    """)
+    assert project.compute_outputs(analysis) == 3

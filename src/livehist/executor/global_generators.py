@@ -1,5 +1,6 @@
 """A reproducible random stream per chunk, for the process's global generators and for generators without a seed."""
 
+import ctypes
 import functools
 import hashlib
 import random
@@ -15,7 +16,17 @@ from numpy.random import bit_generator, mtrand
 
 from livehist.model.chunks import Chunk
 
+
+class _NumpyState(ctypes.Structure):
+    _fields_ = (("words", ctypes.c_uint32 * 624), ("position", ctypes.c_int))
+
+
+class _NumbaState(ctypes.Structure):
+    _fields_ = _NumpyState._fields_[::-1]
+
+
 _GLOBAL_GENERATOR = mtrand.get_bit_generator()
+_GLOBAL_STATE = _NumpyState.from_address(_GLOBAL_GENERATOR.ctypes.state_address)
 _seed_python_generator = random.Random.seed
 
 
@@ -68,6 +79,7 @@ def _seed_from_entropy_source(generator: random.Random, a: Any = None, version: 
 def _install_entropy_source() -> None:
     random.Random.seed = _seed_from_entropy_source  # type: ignore[method-assign, assignment]
     random.seed = random._inst.seed
+    np.random.seed(0)  # Discards the generator's `SeedSequence`, which holds the operating system's entropy.
     bit_generator.randbits = _ENTROPY_SOURCE.draw_bits  # type: ignore[attr-defined]
 
 
@@ -81,13 +93,23 @@ def compute_seed(chunk: Chunk) -> bytes:
     return hashlib.blake2s(b"%b %d" % (chunk.file.fingerprint, chunk.start), digest_size=16).digest()
 
 
+def _seed_numpy_generator(seed: bytes) -> None:
+    """Equals `np.random.seed` of the words of `seed`, whose validation takes longer than the rest of a state reset.
+
+    It overwrites the state of numba's generator, which has the same algorithm.
+    """
+    mtrand.set_bit_generator(_GLOBAL_GENERATOR)  # An earlier chunk may have replaced it, or left a cached variate.
+    rnd_seed(address := rnd_get_np_state_ptr(), seed)
+    source = _NumbaState.from_address(address)
+    _GLOBAL_STATE.words, _GLOBAL_STATE.position = source.words, source.position
+
+
 def seed_global_generators(seed: bytes) -> None:
     """Derive a distinct stream from the 16 bytes of `seed` for each source of random numbers that is not an object."""
     _install_entropy_source()
     _ENTROPY_SOURCE.set_seed(seed)
     random.seed(int.from_bytes(seed))
-    mtrand.set_bit_generator(_GLOBAL_GENERATOR)  # An earlier chunk may have replaced it.
-    np.random.seed(np.frombuffer(seed, np.uint32))
+    _seed_numpy_generator(seed)
     # numba's public `seed` takes 32 bits, which would give two of 100,000 chunks the same stream.
     rnd_seed(rnd_get_py_state_ptr(), _derive_seed(seed, "numba random"))
     rnd_seed(rnd_get_np_state_ptr(), _derive_seed(seed, "numba numpy.random"))
