@@ -18,7 +18,7 @@ from awkward.index import Index32, Index64
 
 from livehist.environment.library_patches import SWITCH_VARIABLE, TESTED_VERSIONS
 from livehist.executor.environment import build_template_environment
-from livehist.fast_awkward import ufuncs
+from livehist.fast_awkward import kernels, ufuncs
 from livehist.fast_awkward.patches import install_fast_paths
 
 
@@ -142,6 +142,8 @@ UNARY_OPERATIONS = {
     "pair sums": lambda array: np.add(*ak.unzip(ak.combinations(array, 2))),
     "two masks": lambda array: (selected := array[array > -1])[selected < 1],
     "sort": lambda array: array[ak.argsort(array)],
+    "descending order": lambda array: ak.argsort(array, ascending=False),
+    "outer order": lambda array: ak.argsort(array, axis=0),
     "field": lambda array: array["x"],
     "member": lambda array: array["0"],
     "attribute": lambda array: array.x,
@@ -233,6 +235,14 @@ def test_lists_across_prefix_sum_windows(name):
     counts = [1023, 1, 0, 1, 3000, 0, 71]
     flags = np.random.default_rng(1).random(sum(counts)) < 0.5
     check_calls(UNARY_OPERATIONS[name], {"booleans": [ak.unflatten(flags, counts)]})
+
+
+@pytest.mark.parametrize("name", ["sort", "descending order", "outer order"])
+@pytest.mark.parametrize("max_length", [kernels.MAX_SORTED_LENGTH, kernels.MAX_SORTED_LENGTH + 1])
+def test_order_of_equal_keys_equals_awkward(name, max_length):
+    counts = [*range(20), max_length]
+    keys = np.random.default_rng(1).choice([-np.inf, -1, -0.0, 0.0, 1e-45, 2, np.inf], sum(counts))
+    check_calls(UNARY_OPERATIONS[name], {dtype: [ak.unflatten(keys.astype(dtype), counts)] for dtype in "efd"})
 
 
 @pytest.mark.parametrize("length", [73, 74])

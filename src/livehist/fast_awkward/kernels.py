@@ -13,6 +13,7 @@ Indexes = NDArray[np.int64]
 
 # The `expand` kernels write whole blocks of this many items, so their arrays need this much padding.
 BLOCK_LENGTH = 8
+MAX_SORTED_LENGTH = 128  # Sorting by counting takes quadratic time.
 _WINDOW_LENGTH = 1024  # Prefix sums of this length stay in the first-level cache.
 
 
@@ -143,3 +144,23 @@ def find_distinct(indexes: Indexes, ranks: NDArray[np.int32], distinct: Indexes,
         ranks[index] += is_new * count
         inverse[position] = ranks[index] - 1
     return count
+
+
+@numba.njit([f"boolean({_describe_input(f'float{bits}')}, {_INDEXES}, int64[::1])" for bits in (32, 64)], cache=True)
+def argsort_short_lists(keys: NDArray[Any], offsets: Indexes, result: Indexes) -> bool:
+    """Sort stably by counting each key's predecessors. Return False for a NaN, a long list or invalid `offsets`."""
+    if len(offsets) == 0 or offsets[0] != 0 or offsets[-1] != len(keys):
+        return False
+    for index in range(len(offsets) - 1):
+        start, stop = offsets[index], offsets[index + 1]
+        if not start <= stop <= min(start + MAX_SORTED_LENGTH, len(keys)):
+            return False
+        for position in range(start, stop):
+            key, destination = keys[np.uint64(position)], start
+            if np.isnan(key):
+                return False
+            for other_position in range(start, stop):
+                other_key = keys[np.uint64(other_position)]
+                destination += (other_key < key) | ((other_key == key) & (other_position < position))
+            result[np.uint64(destination)] = position - start
+    return True
