@@ -1,6 +1,7 @@
 """Work that is done before the first packet: imports, first calls, kernel loading and page faults."""
 
 import importlib
+import sys
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
@@ -10,6 +11,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from livehist.events import reader
+from livehist.executor.correction_cache import install_correction_cache
 from livehist.executor.environment import QueryEnvironment
 from livehist.executor.executor import REQUEST_TYPES
 from livehist.executor.protocol import MODULES_BY_LIBRARY, AssignCode
@@ -39,6 +41,8 @@ def preload_libraries(libraries: Iterable[str]) -> None:
                 importlib.import_module(name)
             if library == "coffea":
                 install_fast_selections()
+    if "correctionlib" in sys.modules:  # coffea imports it too.
+        install_correction_cache()
 
 
 def warm_up_libraries() -> None:
