@@ -11,8 +11,26 @@ subclass kept only the first chunk's attributes. The coffea Runner had a second 
 | Send pickles | A view could run code in the client |
 | Send the base value and the attributes as nodes, keyed by rank (chosen) | One mechanism for `submit`, `run_local` and the Runner; bit-identical to a sequential run, even for an addition that is not associative |
 
-Its cost is memory that grows with the chunk count. Removing that needs merges in executors, along a fixed tree.
 Classes are found by module and name, because shipping a class by value does not preserve `__qualname__`.
+
+### Merging them on the cluster
+
+Problem: one state per chunk exceeds the 4 GiB limit after 34 chunks of a 128 MB histogram. topcoffea's real `HistEFT` could not be
+sent at all: its attributes hold axes and a generated class. It now travels as the arguments of its `__reduce__`.
+
+| Option | Result |
+| --- | --- |
+| Merge tasks in executors, along a fixed tree | Not built. A view must hold every complete subtree of its coverage, and with a slow or absent site that is a constant fraction of the chunks. Bounding it needs a window that stalls all sites. |
+| Merge in any order, and record it for `run_local` | Not built. Two runs of one query would differ. |
+| Test the addition on sample values | Not built. It misses a saturating or conditional sum, which gives a wrong result. |
+| Trace the addition on symbols that record every other use (chosen) | It holds for all values, since the method cannot have seen any. The summands merge as ordinary nodes, so daemons, scheduling and the commit protocol are unchanged. |
+
+A `HistEFT` of 2 x 30 x 50 x 378 bins stores 2.9 MB after 10 chunks and 6.7 MB after 200, where more bins are filled. It equals
+`run_local` bit for bit, and coffea to 1e-14. Its `SparseHist` needed two added lines to fill under stock boost-histogram 1.8, in which
+a growing fill replaces the axes.
+
+Memory still grows with the distinct skeletons, as for a class that keeps a per-chunk maximum beside its histogram. Grouping reorders
+the additions, so it applies only to instances with a histogram or an array; small ones keep the sequential order.
 
 ## Column dtypes
 

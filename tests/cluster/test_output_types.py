@@ -1,5 +1,6 @@
 """Output types other than sums, through a cluster, the CLI, the dashboard's slices and the coffea Runner."""
 
+import math
 from collections import Counter
 
 import awkward as ak
@@ -61,6 +62,25 @@ def test_output_types_merge_on_a_cluster(client, capsys):
     summary = capsys.readouterr().out
     assert all(text in summary for text in ("Max(39.0)", "TopK(5 records", "WeightedSum(value=40"))
     assert summary.count("histogram of 4 bins") == 3
+
+
+class Yields:
+    def __init__(self, histogram, event_count):
+        self.histogram, self.event_count = histogram, event_count
+
+    def __add__(self, other):
+        return Yields(self.histogram + other.histogram, self.event_count + other.event_count)
+
+
+def create_yields(events):
+    histogram = hist.Hist.new.Reg(8_000_000, 0, 1).Weight().fill(events.x * 0, weight=1 / (events.x + 3))
+    return Yields(histogram, len(events))
+
+
+def test_instances_that_total_more_than_the_output_limit_merge_on_the_cluster(client):
+    total = client.submit(create_yields, "events.root", chunk_size=1).result(timeout=120).outputs
+    assert (type(total), total.event_count) == (Yields, 40)
+    assert total.histogram[0].value == math.fsum(1 / (np.arange(40.0) + 3))
 
 
 def test_runner_concatenates_lists_of_histograms_as_coffea_does(client):

@@ -67,7 +67,7 @@ def _unwrap_value(value: Any) -> Any:
     if isinstance(value, UnmergedInstances):
         raise OutputError(f"cannot export a sum of {value.undefined_class}; define or import that class first")
     if has_own_addition(type(value)):
-        contents, attributes = get_state(value)
+        contents, attributes, *_ = get_state(value)
         if contents is None:
             return attributes
         if attributes and not is_histogram(value):

@@ -82,7 +82,7 @@ class OutputScaler:
         if isinstance(value, list | tuple) and value and isinstance(value[0], bh.Histogram):
             return [scale_item(index, item) for index, item in enumerate(value)]
         sample = self._samples.get(find_dataset_key(path, self._samples) or "")
-        if isinstance(value, bh.Histogram) and value.kind == bh.Kind.COUNT:
+        if _is_count_histogram(value):
             if sample := sample or self._combine_samples(value):
                 return _scale_histogram(value, sample, _align_moments(moments, value))
         elif sample and _is_additive(value):
@@ -109,6 +109,11 @@ def _align_moments(moments: Any, histogram: Any) -> Any:
     except ValueError:
         return None
     return aligned if aligned.shape == histogram.shape else None
+
+
+def _is_count_histogram(value: Any) -> bool:
+    """A subclass with its own `view` keeps its bins outside the storage."""
+    return isinstance(value, bh.Histogram) and type(value).view is bh.Histogram.view and value.kind == bh.Kind.COUNT
 
 
 def _is_additive(value: Any) -> bool:

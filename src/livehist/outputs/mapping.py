@@ -29,6 +29,7 @@ from livehist.outputs.sets import SetNode
 KeyPath = tuple[Any, ...]
 _ROOT_NAME = "output"
 _ENTRY_HEADER_BYTES = 16
+_MAX_PRINTED_KEY_LENGTH = 300
 _KIND_BY_CONTAINER = {
     "list": "histogram_list",
     "tuple": "histogram_list",
@@ -38,7 +39,7 @@ _KIND_BY_CONTAINER = {
 
 
 def format_path(path: KeyPath) -> str:
-    return _ROOT_NAME + "".join(f"[{key!r}]" for key in path)
+    return _ROOT_NAME + "".join(f"[{key!r:.{_MAX_PRINTED_KEY_LENGTH}}]" for key in path)
 
 
 def prefix_error(error: OutputError, path: KeyPath) -> OutputError:
@@ -79,6 +80,7 @@ class DictNode(Node):
 
     Other containers are stored as dicts too. A list or tuple of histograms is keyed by index, so its items merge.
     Concatenated histograms, and instances with their own addition, have the rank in their keys, so they stay apart.
+    Instances that can merge here have their skeleton instead; see `instance_groups`.
 
     A dict of many numbers has them in a `table`, which keeps equal keys of different types, such as 1 and 1.0, apart
     until `extract_entries`. An encoded dict of many small histograms has them in a `bundle`.

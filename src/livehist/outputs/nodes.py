@@ -32,6 +32,7 @@ SequenceContainer = Literal[
     "constant",
     "class",
     "numpy_scalar",
+    "axis",
     "awkward_array",
 ]
 

@@ -10,7 +10,7 @@ import boost_histogram as bh
 import hist
 import numpy as np
 from hist.chunked import ChunkedHist
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from livehist.errors import OutputError
 from livehist.outputs.array_segment import SEGMENT_LENGTH
@@ -122,6 +122,21 @@ def _build_axis(axis: Axis, grown_categories: Any) -> Any:
     core_axis.__setstate__((*regular_axis._ax.__getstate__()[:-2], axis.start, axis.span))
     regular_axis.__setstate__({"_ax": core_axis})
     return regular_axis
+
+
+def get_axis_state(axis: Any) -> list[Any]:
+    """Return an axis outside a histogram as plain data, the arguments of `restore_axis`."""
+    is_hist_axis = isinstance(axis, hist.axis.AxesMixin)
+    return [astuple(_convert_axis(axis)), list(axis) if axis.traits.growth else [], is_hist_axis]
+
+
+def restore_axis(fields: tuple[Any, ...], categories: Any, is_hist_axis: bool) -> Any:
+    if (axis := Axis(*fields)).kind == "integer" and categories:
+        categories = range(categories[0], categories[-1] + 1)
+    user_axis = _build_axis(axis, categories)
+    if is_hist_axis:
+        user_axis.__class__ = getattr(hist.axis, type(user_axis).__name__)
+    return user_axis
 
 
 def _locate_filled_rows(

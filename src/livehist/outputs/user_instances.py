@@ -1,18 +1,21 @@
 """Instances of classes with their own addition.
 
-Daemons run no user code, so they cannot add these. Each chunk's instance travels as its class name and state, and the
-client rebuilds the instances and adds them in sequential order. See journal/output-types.md.
+An instance travels as its class name and state. Daemons run no user code, so they add only the states that
+`instance_groups` allows. The client rebuilds the remaining instances and adds them in sequential order.
 """
 
 import functools
+import inspect
 import operator
 import sys
+import threading
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterator, Set
 from dataclasses import dataclass, field
 from types import MemberDescriptorType
 from typing import Any
 
+import cachetools
 import numpy as np
 
 from livehist.errors import OutputError
@@ -30,7 +33,7 @@ _MUTABLE_BASES = (list, set, OrderedDict, dict)
 
 @dataclass
 class UnmergedInstances:
-    """Stands for a sum in a process that lacks its class. `states` has (contents, attributes) for each chunk."""
+    """Stands for a sum in a process that lacks its class. `states` has one for each chunk or group."""
 
     undefined_class: str
     states: list[Any] = field(repr=False)
@@ -42,6 +45,7 @@ def _list_user_bases(value_class: type) -> list[type]:
     ]
 
 
+@cachetools.cached(cachetools.LRUCache(256), lock=threading.Lock())
 def has_own_addition(value_class: type) -> bool:
     method_names = ["__add__", "__iadd__"]
     if any(base.__name__ == "AccumulatorABC" for base in value_class.__mro__):
@@ -53,7 +57,7 @@ def has_own_addition(value_class: type) -> bool:
     return any(name in vars(base) for base in _list_user_bases(value_class) for name in method_names)
 
 
-def _is_histogram_class(value_class: type) -> bool:
+def is_histogram_class(value_class: type) -> bool:
     return "boost_histogram" in sys.modules and issubclass(value_class, sys.modules["boost_histogram"].Histogram)
 
 
@@ -66,7 +70,7 @@ def _wrap_histogram(histogram_class: Any, histogram: Any) -> Any:
 
 def _get_contents(instance: Any) -> Any:
     """Return what `instance` holds as a value of its built-in base class, or None if it has only attributes."""
-    if _is_histogram_class(type(instance)):
+    if is_histogram_class(type(instance)):
         return _wrap_histogram(sys.modules["boost_histogram"].Histogram, instance)
     if isinstance(instance, np.ndarray):
         return np.asarray(instance)
@@ -81,7 +85,7 @@ def _create_instance(value_class: Any, contents: Any) -> Any:
     base: Any = type(contents)
     if contents is None:
         return object.__new__(value_class)
-    if _is_histogram_class(value_class):
+    if is_histogram_class(value_class):
         return _wrap_histogram(value_class, contents)
     if base is np.ndarray:
         return contents.view(value_class)
@@ -92,8 +96,19 @@ def _create_instance(value_class: Any, contents: Any) -> Any:
     return instance
 
 
-def get_state(instance: Any) -> tuple[Any, Any]:
-    """Return the contents and the attributes of `instance`."""
+def _list_factory_names(value_class: type) -> list[str]:
+    """Return the class methods that `__reduce__` names. A state from the cluster can call no other."""
+    names = getattr(getattr(value_class.__reduce__, "__code__", None), "co_names", ())
+    return [name for name in names if isinstance(inspect.getattr_static(value_class, name, None), classmethod)]
+
+
+def get_state(instance: Any) -> tuple[Any, ...]:
+    """Return (contents, attributes), or (None, arguments, name) if `__reduce__` gives a class method to call."""
+    if factory_names := _list_factory_names(type(instance)):
+        factory, arguments, *other_fields = instance.__reduce__()
+        for name in factory_names:
+            if factory == getattr(type(instance), name) and not other_fields:
+                return None, arguments, name
     contents = _get_contents(instance)
     try:
         _create_instance(type(instance), contents)
@@ -111,7 +126,11 @@ def get_state(instance: Any) -> tuple[Any, Any]:
     return contents, attributes
 
 
-def _restore_instance(value_class: type, contents: Any, attributes: Any) -> Any:
+def restore_instance(value_class: type, contents: Any, attributes: Any, factory_name: str | None = None) -> Any:
+    if factory_name is not None:
+        if factory_name not in _list_factory_names(value_class):
+            raise OutputError(f"{value_class.__name__}.__reduce__ does not use a class method {factory_name!r}")
+        return getattr(value_class, factory_name)(*attributes)
     instance = _create_instance(value_class, contents)
     if contents is None and hasattr(instance, "__setstate__"):
         instance.__setstate__(attributes)
@@ -139,7 +158,7 @@ def _find_class(module_name: str, name: str) -> type | None:
     return candidates[0] if len(candidates) == 1 and candidates[0] and has_own_addition(candidates[0]) else None
 
 
-def _add_instances(total: Any, instance: Any) -> Any:
+def add_instances(total: Any, instance: Any) -> Any:
     is_addable = hasattr(total, "__add__") or hasattr(total, "__iadd__")
     result = (operator.iadd if is_addable else operator.ior)(total, instance)
     return total if result is None else result  # `WeightStatistics.__iadd__` returns None before coffea 2026.9.
@@ -152,7 +171,5 @@ def sum_instances(class_names: list[ClassName], states: list[Any]) -> Any:
         if (value_class := _find_class(*class_name)) is None:
             return UnmergedInstances(".".join(class_name), states)
         class_by_name[class_name] = value_class
-    instances = (
-        _restore_instance(class_by_name[name], *state) for name, state in zip(class_names, states, strict=True)
-    )
-    return functools.reduce(_add_instances, instances)
+    instances = (restore_instance(class_by_name[name], *state) for name, state in zip(class_names, states, strict=True))
+    return functools.reduce(add_instances, instances)

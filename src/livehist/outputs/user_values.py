@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, cast
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from livehist.outputs.column import Column
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.histogram import HistogramNode
+from livehist.outputs.instance_groups import SCALAR_CLASSES, SkeletonCodec, join_state, split_state
 from livehist.outputs.key_table import DUPLICATE_KEY_MESSAGE, MIN_TABLE_LENGTH, KeyTable, Numbers
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
 from livehist.outputs.mapping import AnyNode, DictNode, Entry, encode_lookup_key, format_path, prefix_error
@@ -49,7 +51,6 @@ _CLASS_NAMES_BY_MODULE = {
 }
 _MODULE_BY_CLASS_NAME = {name: module for module, names in _CLASS_NAMES_BY_MODULE.items() for name in names}
 _LIST_CLASS_NAMES = ("list", "tuple", "list_accumulator")
-_SCALAR_CLASSES = {type(None), bool, int, float, str, bytes}
 
 _Converter = Callable[[Any, int, int], AnyNode]  # Takes the value, the chunk's rank and the nesting depth.
 
@@ -198,7 +199,7 @@ def contains_histogram(value: Any, depth: int = 0) -> bool:
         if depth > MAX_NESTING_DEPTH:
             raise OutputError(f"values are nested more than {MAX_NESTING_DEPTH} levels deep")
         items = value.values() if isinstance(value, dict) else value
-        return any(contains_histogram(item, depth + 1) for item in items if type(item) not in _SCALAR_CLASSES)
+        return any(contains_histogram(item, depth + 1) for item in items if type(item) not in SCALAR_CLASSES)
     return hasattr(value, "axes")
 
 
@@ -222,11 +223,32 @@ def _convert_list(items: Any, rank: int, depth: int) -> AnyNode:
     return _convert_items(container, enumerate(items), convert_value, rank, depth)
 
 
+def _encode_skeleton(value: Any) -> bytes:
+    def encode_field(field: Any) -> Any:
+        if not isinstance(field, Segment):
+            raise OutputError("a skeleton cannot contain sums")
+        return field.data
+
+    return msgspec.msgpack.encode(_convert_constant(value, 0, 0), enc_hook=encode_field)
+
+
+def _decode_skeleton(skeleton: bytes) -> Any:
+    node = msgspec.msgpack.decode(skeleton, type=DictNode, dec_hook=lambda _, data: Segment(0, data))
+    node.validate(0)
+    return build_value(node)
+
+
+_SKELETON_CODEC = SkeletonCodec(_encode_skeleton, _decode_skeleton)
+
+
 def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
     module_name, name = type(instance).__module__, type(instance).__name__
     try:
-        items = [((module_name, name, rank), get_state(instance))]
-        return _convert_items("instances", items, _convert_constant, rank, depth)
+        if (group := split_state(type(instance), state := get_state(instance), _SKELETON_CODEC)) is None:
+            return _convert_items("instances", [((module_name, name, rank), state)], _convert_constant, rank, depth)
+        skeleton, summands = group
+        items = [((module_name, name, skeleton, 0), summands)]  # See `assign_part_index` for the 0.
+        return _convert_items("instances", items, convert_value, rank, depth)
     except OutputError as error:
         reason = str(error).replace(format_path(((module_name, name, rank), 1)), "attribute ")
         raise OutputError(f"{module_name}.{name} has its own addition, but cannot be sent as data: {reason}") from None
@@ -238,7 +260,7 @@ def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
     converter = _find_converter(value_class)
     if converter is _convert_mapping:
         return _convert_mapping(value, rank, depth, _convert_constant)
-    if value_class in (list, tuple) and not _SCALAR_CLASSES.issuperset(map(type, value)):
+    if value_class in (list, tuple) and not SCALAR_CLASSES.issuperset(map(type, value)):
         return _convert_items(value_class.__name__, enumerate(value), _convert_constant, rank, depth)
     if isinstance(value, type) and (name := _get_class_name(value)):
         return _convert_plain_items("class", [name], rank)
@@ -246,7 +268,11 @@ def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
         return _convert_plain_items("numpy_scalar", [np.asarray(value)], rank)
     if _is_awkward_array(value_class):
         return replace(_convert_column(Column(value), rank), container="awkward_array")
-    if converter is None or value_class in _SCALAR_CLASSES or value_class is np.ndarray:
+    if "boost_histogram" in sys.modules and issubclass(value_class, sys.modules["boost_histogram"].axis.Axis):
+        from livehist.outputs.user_histograms import get_axis_state
+
+        return _convert_plain_items("axis", get_axis_state(value), rank)
+    if converter is None or value_class in SCALAR_CLASSES or value_class is np.ndarray:
         return _convert_plain_items("constant", [value], rank)
     return converter(value, rank, depth)
 
@@ -299,7 +325,11 @@ def _build_counter(node: DictNode, table: KeyTable) -> dict[Any, Any]:
 def _build_dict(node: DictNode) -> Any:
     items = _build_counter(node, node.table) if node.table else dict(map(_build_item, node.list_entries()))
     if node.container == "instances":
-        return sum_instances([key[:2] for key in items], list(items.values()))
+        states = [
+            join_state(key[2], value, _SKELETON_CODEC) if isinstance(key[2], bytes) else value
+            for key, value in items.items()
+        ]
+        return sum_instances([key[:2] for key in items], states)
     container_class = _load_class(node.container)
     if node.container == "list_accumulator":
         return container_class(items.values())
@@ -319,6 +349,10 @@ def _build_sequence(node: SequenceNode) -> Any:
             return parts[0][0]
         case "class":
             return _load_class(parts[0][0])
+        case "axis":
+            from livehist.outputs.user_histograms import restore_axis
+
+            return restore_axis(*parts[0])
         case "numpy_scalar":
             return parts[0][0][()]
         case "awkward_array":
