@@ -14,11 +14,10 @@ def create_batch(rank, row_count=1):
 @pytest.mark.parametrize(
     ("saved_row_count", "blob_count", "is_checkpoint"), [(1, 1, True), (10**6, 1, False), (10**6, MAX_BLOB_COUNT, True)]
 )
-def test_batches_that_join_later_are_in_the_total_and_the_blob_once(saved_row_count, blob_count, is_checkpoint):
+def test_batches_are_in_the_total_and_the_blob_once(saved_row_count, blob_count, is_checkpoint):
     previous = create_batch(0, saved_row_count)
     draft = CommitDraft(previous, blob_count)
-    draft.add_batches([create_batch(1), create_batch(2)])
-    draft.add_batches([create_batch(3)])
+    draft.set_batches([create_batch(rank) for rank in (1, 2, 3)])
     blob = Partial.decode(b"".join(draft.content))
     assert draft.is_checkpoint == is_checkpoint
     for partial, ranks in ((previous, [0]), (draft.total, [0, 1, 2, 3]), (blob, [0, 1, 2, 3][not is_checkpoint :])):

@@ -9,7 +9,6 @@ from pyroaring import BitMap
 
 from livehist import metrics
 from livehist.control.commands import Merge, Send
-from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.uplink import Uplink
 from livehist.model.control_messages import Capacity, Directive, JobDirective, JobEvents, JobReport, Report
 from livehist.model.node_messages import Receipt
@@ -25,6 +24,8 @@ JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds t
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
 MAX_SERVERS_PER_ROOT = 8
+# A final batch below this size does not wait a round trip for its credit. Those of 60 sites fit in the master's budget.
+MAX_UNCREDITED_BATCH_BYTES = 32_000_000
 
 
 @dataclass(slots=True)
@@ -242,8 +243,8 @@ class SubmasterMachine:
         buffer = outbox.buffer
         undelivered = outbox.list_undelivered(self.uplink.parent_incarnation)
         if now >= outbox.retry_at:
-            if buffer.ready_bytes < SMALL_PARTIAL_BYTES and self._is_final(job_id):
-                buffer.grant_credit()  # A small final batch does not wait a round trip for its credit.
+            if buffer.ready_bytes < MAX_UNCREDITED_BATCH_BYTES and self._is_final(job_id):
+                buffer.grant_credit()
             if buffer.has_credit and (merge := buffer.take_all()):
                 self._batch_count += 1
                 name = format_batch_name(job_id, self.packetizer.incarnation, self._batch_count)

@@ -28,14 +28,10 @@ class CommitDraft:
     def is_checkpoint(self) -> bool:
         return self._delta is None
 
-    def add_batches(self, batches: list[Partial]) -> None:
-        """Add `batches`, which are consumed. After an `OutputError`, the draft must be discarded."""
+    def set_batches(self, batches: list[Partial]) -> None:
+        """Consume `batches`. Call it once. After an `OutputError`, the draft must be discarded."""
         delta = merge_partials(batches.pop(0) for _ in range(len(batches)))
-        if self.total is not self.previous:
-            self.total.merge(delta)
-            if self._delta is not None:
-                self._delta.merge(delta)
-        elif (
+        if (
             self.previous.byte_count <= CHECKPOINT_SIZE_RATIO * delta.byte_count + SMALL_CHECKPOINT_BYTES
             or self._blob_count >= MAX_BLOB_COUNT
         ):

@@ -18,18 +18,25 @@ from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import get_time, run_in_thread_if_large
+from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 
 LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
 MAX_VIEW_GAP_SECONDS = 5.0
+INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
 
 
 class Committer:
     """While it runs, it is the only writer of its query's status and outputs."""
 
     def __init__(
-        self, query: StoredQuery, job: ClusterJob, machine: MasterMachine, queue: CommitQueue, publisher: Publisher
+        self,
+        query: StoredQuery,
+        job: ClusterJob,
+        machine: MasterMachine,
+        queue: CommitQueue,
+        publisher: Publisher,
+        tasks: TaskSet,
     ) -> None:
         self.query = query
         self.job = job
@@ -38,7 +45,9 @@ class Committer:
         self._machine = machine
         self._queue = queue
         self._publisher = publisher
+        self._tasks = tasks
         self._batches: list[Partial] = []
+        self._merge_lock = asyncio.Lock()  # Held to change or remove items of `_batches`, but not to append one.
         self._event_count_by_site: Counter[str] = Counter()
         self._end_command: EndQuery | None = None
         self._end_commit: Commit | None = None
@@ -59,6 +68,8 @@ class Committer:
         self._batches.append(batch)
         self._event_count_by_site[site] += self.job.plan.count_events(batch.coverage)
         self.backlog_bytes += batch.byte_count
+        if len(self._batches) > 1 and self.backlog_bytes > SMALL_BLOB_BYTES:
+            self._tasks.spawn(self._merge_waiting_batch())
         self._wakeup.set()
 
     def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
@@ -142,36 +153,38 @@ class Committer:
             async with asyncio.timeout(timeout):
                 await self._wakeup.wait()
 
-    async def _add_batches(self, draft: CommitDraft) -> None:
-        batches, self._batches = self._batches, []
-        draft.event_count_by_site.update(self._event_count_by_site)
-        self._event_count_by_site.clear()
-        await run_in_thread_if_large(self.backlog_bytes + draft.previous.byte_count, draft.add_batches, batches)
+    async def _merge_waiting_batch(self) -> None:
+        """Add the second waiting batch to the first. If their outputs do not match, the commit reports that."""
+        async with self._merge_lock:
+            if len(self._batches) > 1:
+                with contextlib.suppress(OutputError):
+                    await run_in_thread_if_large(self.backlog_bytes, self._batches[0].merge, self._batches[1])
+                    del self._batches[1]
+
+    async def _wait_for_last_batches(self) -> None:
+        """Saving a large live total would delay the final one, so wait for at most the duration of that save."""
+        if self.backlog_bytes <= SMALL_BLOB_BYTES:
+            return
+        save_seconds = self._save_seconds or self.backlog_bytes / INITIAL_SAVE_BYTES_PER_SECOND
+        deadline = get_time() + min(save_seconds, MAX_VIEW_GAP_SECONDS - save_seconds)
+        while self._end_command is None and not self._has_all_batches() and self._are_last_batches_sealed():
+            if (timeout := deadline - get_time()) <= 0.001:
+                return
+            await self._wait_for_wakeup(timeout)
 
     async def _fill_draft(self, draft: CommitDraft) -> int:
-        """Add the waiting batches, and return the part of `backlog_bytes` that is in `draft`.
-
-        Saving a large live total would delay the final one. So if the last batches are on their way, this waits for
-        them, for at most the time that it can gain, and merges each as it arrives.
-        """
-        deadline = get_time() + min(self._save_seconds, MAX_VIEW_GAP_SECONDS - self._save_seconds)
-        while True:
-            byte_count = self.backlog_bytes
-            if self._batches:
-                await self._add_batches(draft)
-            is_waiting = byte_count > SMALL_BLOB_BYTES and get_time() < deadline - 0.001 and self._end_command is None
-            if self._has_all_batches():
-                if not self._batches:
-                    return byte_count
-            elif not (is_waiting and self._are_last_batches_sealed()):
-                return byte_count
-            elif not self._batches:
-                await self._wait_for_wakeup(deadline - get_time())
+        """Add the waiting batches, and return the part of `backlog_bytes` that is in `draft`."""
+        async with self._merge_lock:
+            batches, self._batches, byte_count = self._batches, [], self.backlog_bytes
+            draft.event_count_by_site, self._event_count_by_site = self._event_count_by_site, Counter()
+        await run_in_thread_if_large(byte_count + draft.previous.byte_count, draft.set_batches, batches)
+        return byte_count
 
     async def _commit_batches(self) -> None:
         is_first = not self.query.state.coverage
         interval = max(self.job.spec.options.view_interval, len(self._machine.jobs) / MAX_COMMITS_PER_SECOND)
         self._next_commit_at = get_time() + interval
+        await self._wait_for_last_batches()
         try:
             with metrics.COMMIT_SECONDS.time():
                 draft = await self.query.create_draft()

@@ -211,7 +211,7 @@ class QueryRunner:
         job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
         job.saved_at = saved_at
         committer = self.committers[query.id] = Committer(
-            query, job, self._machine, self._commit_queue, self._publisher
+            query, job, self._machine, self._commit_queue, self._publisher, self._tasks
         )
         if plan := self._table.plans.find_plan(_build_plan_key(query)):
             committer.set_plan(plan)
