@@ -68,6 +68,7 @@ REDUCED_LIMITS = {
     "livehist.scheduling.grants.MAX_UNFINISHED_CHUNKS": 12,
     "livehist.master.queries.commit_draft.MAX_BLOB_COUNT": 3,
     "livehist.scheduling.constants.MAX_READERS_PER_STALLED_SLOT": 1,
+    "livehist.master.queries.committer.SMALL_BLOB_BYTES": 100,
     "livehist.storage.blobs.quorum_writer.SMALL_BLOB_BYTES": 100,
     "livehist.storage.blobs.replica_reads.SMALL_BLOB_BYTES": 100,
     "livehist.tasks.MAX_INLINE_BYTES": 0,

@@ -67,6 +67,7 @@ class Committer:
             self.query.record_event("last batch received")
         self._batches.append(batch)
         self._event_count_by_site[site] += self.job.plan.count_events(batch.coverage)
+        self.job.estimator.partial_bytes = batch.byte_count  # No report announces a batch that needs no credit.
         self.backlog_bytes += batch.byte_count
         if len(self._batches) > 1 and self.backlog_bytes > SMALL_BLOB_BYTES:
             self._tasks.spawn(self._merge_waiting_batch())
