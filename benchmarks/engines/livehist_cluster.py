@@ -14,6 +14,7 @@ class Engine:
             workers_per_site=1,
             slots_per_worker=len(task.cores),
             state_directory=task.directory / "state",
+            node_settings={"worker": {"column_cache_bytes": 0}},  # Like its peers, every run decompresses.
         )
         self._client = stack.enter_context(cluster).connect()
         self.registration_seconds, _ = time_call(self._client.register_dataset, "data1", task.file_names)
