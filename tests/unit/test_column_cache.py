@@ -136,20 +136,24 @@ def test_entries_survive_background_hashing(worker, scan_sample, monkeypatch):
     worker.check_columns(hashed, "next")
 
 
-def test_unverified_entry_is_rejected_once_its_file_is_hashed(worker, scan_sample, monkeypatch):
-    def read_other_values(service, source, file, runs):
-        entries = transcoding.transcode_runs(runs, source.read_runs(runs))
-        contents = map(transcoding.decode_entry, runs, entries)
-        return [encode(replace(item, checksums=[1] * len(item.checksums), data=item.data[:-1])) for item in contents]
+def test_entry_from_other_blocks_is_rejected_once_its_file_is_hashed(worker, scan_sample, monkeypatch):
+    monkeypatch.setattr(worker.cache, "save_runs", save_runs := mock.Mock(wraps=worker.cache.save_runs))
+    worker.check_columns(scan_sample("local", ScanDepth.INDEX))
+    file, (run, *_), (entry, *_) = save_runs.call_args.args
+    content = transcoding.decode_entry(run, entry)
+    other_content = replace(content, checksums=[1] * len(content.checksums), data=memoryview(bytes(64)))
+    worker.cache.save_entries({column_cache.compute_key(file, run): encode(other_content)})
+    save_runs.reset_mock()
+    worker.check_columns(scan_sample("local", ScanDepth.CONTENT), "next")
+    assert [call.args[1] for call in save_runs.call_args_list] == [[run]]
 
-    chunk = Chunk(0, 0, "data", scan_sample("remote", ScanDepth.INDEX), 0, ENTRY_COUNT)
-    worker.service.predictor.record_names(build_job("job"), frozenset(NAMES))
-    with monkeypatch.context() as patch:
-        patch.setattr(FileService, "_read_runs", read_other_values)
-        worker.runner.run(worker.service.prefetch_chunk(build_job("job"), chunk, SERVERS))
-    worker.stop()
-    worker.start()
-    assert worker.check_columns(scan_sample("remote", ScanDepth.CONTENT), "next") == 1 + len(NAMES)
+
+def test_unhashed_remote_file_is_transferred_again_but_decompressed_once(worker, scan_sample, monkeypatch):
+    worker.check_columns(file := scan_sample("remote", ScanDepth.INDEX))
+    monkeypatch.delattr(lzma, "LZMADecompressor")
+    monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
+    assert worker.check_columns(file, "next") == len(NAMES)
+    assert worker.check_columns(scan_sample("remote", ScanDepth.CONTENT), "last") == 1  # For the hashed index.
 
 
 @pytest.mark.parametrize("replica", ["local", "remote"])

@@ -64,6 +64,13 @@ class BlockRun(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, di
     def _list_column(self, index: int) -> list[int]:
         return memoryview(self.rows).cast("q")[index::3].tolist()
 
+    def add_checksums(self, stored: Buffer) -> "BlockRun":
+        """Return this run with checksums: its own, or else those of the concatenated blocks `stored`."""
+        if self.checksums:
+            return self
+        checksums = map(xxhash.xxh3_64_intdigest, split_content(stored, self.sizes))
+        return msgspec.structs.replace(self, checksums=struct.pack(f"<{len(self.sizes)}Q", *checksums))
+
     def verify_blocks(self, blocks: Sequence[Buffer]) -> None:
         self.verify_checksums(map(xxhash.xxh3_64_intdigest, blocks))
 

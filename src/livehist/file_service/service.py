@@ -14,7 +14,7 @@ from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
 from livehist.events.planning import MAX_PREFETCH_BYTES, plan_prefetch
 from livehist.events.runs import BlockRun, check_request_size, list_ranges, pack_buffers
-from livehist.events.sources import FileSource, join_location, open_source
+from livehist.events.sources import FileSource, is_local, join_location, open_source
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue
@@ -173,8 +173,11 @@ class FileService:
         return descriptions
 
     def _read_runs(self, source: FileSource, file: FileRecord, runs: list[BlockRun]) -> list[Buffer]:
-        """A run that this node has transcoded is sent in that form, which spares the caller its decompression."""
-        cached = [self._column_cache.load_run(file, run) for run in runs]
+        """A run that this node has transcoded is sent in that form, which spares the caller its decompression.
+
+        The stamp of a URL can survive an edit, so its runs need checksums for that.
+        """
+        cached = [self._column_cache.load_run(file, run) if run.checksums or is_local(source) else None for run in runs]
         stored = iter(source.read_runs([run for run, entry in zip(runs, cached, strict=True) if entry is None]))
         return [next(stored) if entry is None else entry for entry in cached]
 

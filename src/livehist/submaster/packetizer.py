@@ -214,6 +214,7 @@ class Packetizer(OutputCollector):
         assignment.is_speculative = is_speculative
         if chunks := BitMap([chunk.index for chunk in assignment.chunks]):
             self._assign(worker, job, chunks, assignment)
-            self._affinity.record_packet(job, worker.name, assignment.chunks)
+            if not is_speculative:  # A duplicate may be cancelled before it has read anything.
+                self._affinity.record_packet(job, worker.name, assignment.chunks)
             self._packets.update_unfinished(job, worker, self.slot_count)
         self._return_chunks(job, BitMap(indexes) - chunks)

@@ -19,6 +19,7 @@ class ServedReplica:
     file: FileRecord
     network: Network
     address: str
+    cached_file: FileRecord  # For the keys of its runs in the column cache.
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
         """Return the encoded index or no bytes, and then an entry for each run of `plan_prefetch`."""
@@ -39,6 +40,7 @@ class LocatedReplica:
     readers: ReaderPool
     fetch_artifacts: FetchArtifacts
     request_index: Callable[[], Awaitable[None]] | None
+    cached_file: FileRecord
 
     @property
     def file(self) -> FileRecord:

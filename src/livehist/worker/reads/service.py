@@ -10,9 +10,11 @@ from typing import TypeVar
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache, TTLCache
+from msgspec.structs import replace
 
 from livehist.errors import LivehistError, ReadError
 from livehist.events.column_cache import ColumnCache, compute_key, compute_marker_key
+from livehist.events.identity import awaits_hashing
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
 from livehist.events.planning import batch_cacheable_runs, plan_prediction, plan_prefetch
@@ -49,6 +51,10 @@ logger = logging.getLogger(__name__)
 
 def _get_prefetch_key(job: Job, chunk: Chunk) -> _PrefetchKey:
     return job.id, chunk.index, chunk.file.replicas[0]
+
+
+def _is_path(location: FileLocation | None) -> bool:
+    return location is not None and not is_url(location.location)
 
 
 def _compute_index_key(replica: Replica) -> str:
@@ -157,7 +163,7 @@ class ReadService:
         for chunk, location in zip(packet.chunks[: usage.chunk_count], packet.locations, strict=False):
             if (key := (compute_marker_key(chunk), hash(names))) not in self._scheduled_transcodings:
                 replica = self._get_replica(packet.job, chunk, location, servers)
-                is_local = location is not None and not is_url(location.location)
+                is_local = _is_path(location)
                 if self.idle_queue.add_task(functools.partial(self._transcode_chunk, replica, chunk, names, is_local)):
                     self._scheduled_transcodings[key] = None
 
@@ -179,22 +185,26 @@ class ReadService:
     def _get_replica(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
     ) -> Replica:
+        cached_file = chunk.file
+        if not _is_path(location) and awaits_hashing(chunk.file.revisions):
+            # A server's stamp can survive an edit, so only this job may reuse the runs that have no checksums.
+            cached_file = replace(chunk.file, revisions=(*chunk.file.revisions, job.id.encode()))
         if location is not None:
             request_index = None
             if self._request_index and (root := self._roots.get(chunk.file.replicas[0])):
                 request_index = functools.partial(self._request_index, root, chunk.file)
             return LocatedReplica(
-                OpenFile(job.id, location, chunk.file), self._readers, self._fetch_artifacts, request_index
+                OpenFile(job.id, location, chunk.file), self._readers, self._fetch_artifacts, request_index, cached_file
             )
         assert self._network is not None
-        return ServedReplica(chunk.file, self._network, servers[chunk.file.replicas[0]])
+        return ServedReplica(chunk.file, self._network, servers[chunk.file.replicas[0]], cached_file)
 
     def _start_prefetch(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
     ) -> bool:
         """Return False if the chunk needs a prefetch but too many are running."""
         key = _get_prefetch_key(job, chunk)
-        if key in self._prefetches or (location is not None and not is_url(location.location)):
+        if key in self._prefetches or _is_path(location):
             return True
         prediction = self._predict_columns(job, chunk)
         if key in self._prefetched_names and prediction.names <= self._prefetched_names[key]:
@@ -216,7 +226,9 @@ class ReadService:
         try:
             index, has_runs = await self._load_index(replica, prediction)
             runs = [] if has_runs else plan_prefetch(decode_record(index, FileIndex), prediction)
-            await self._fetch_runs(replica, [run for run in runs if compute_key(replica.file, run) not in self._cache])
+            await self._fetch_runs(
+                replica, [run for run in runs if compute_key(replica.cached_file, run) not in self._cache]
+            )
         except LivehistError as error:
             return error
         except Exception:  # The index of a URL comes from an untrusted process.
@@ -231,8 +243,10 @@ class ReadService:
             if (index := await self._load_cached_index(replica)) is not None:
                 return index, False
             index, *entries = await replica.read_index(prediction)
-            if entries:
-                self._cache.save_runs(replica.file, plan_prefetch(decode_record(index, FileIndex), prediction), entries)
+            runs = plan_prefetch(decode_record(index, FileIndex), prediction) if entries else []
+            for run, entry in zip(runs, entries, strict=True):
+                if compute_key(replica.cached_file, run) not in self._cache:  # The cached one may be transcoded.
+                    self._cache.save_runs(replica.cached_file, [run], [entry])
             if isinstance(replica, LocatedReplica):
                 self._cache.keep_in_memory(key, index)
             elif index:
@@ -250,12 +264,16 @@ class ReadService:
         return [entry_by_run.get(run, b"") for run in request.runs]
 
     async def _transcode_runs(self, replica: Replica, entry_by_run: _EntryByRun, requires_speedup: bool) -> _EntryByRun:
-        """Save and return the entries that replace those of `entry_by_run` that are not transcoded yet."""
+        """Return replacements for the entries that are not transcoded. Those made from equal blocks are reused."""
         stored = {run: entry for run, entry in entry_by_run.items() if not is_transcoded(run, entry)}
-        request = TranscodeRuns(list(stored), requires_speedup)
-        if stored and (entries := await self._readers.call_reader(request, list(stored.values()))):
-            return self._cache.save_runs(replica.file, request.runs, entries)
-        return {}
+        run_by_hashed_run = {run.add_checksums(entry): run for run, entry in stored.items()}
+        cached = await self._load_cached_runs(replica, list(run_by_hashed_run))
+        transcoded = {run: entry for run, entry in cached.items() if is_transcoded(run, entry)}
+        if runs := [run for run in run_by_hashed_run if run not in transcoded]:
+            payload = [stored[run_by_hashed_run[run]] for run in runs]
+            if entries := await self._readers.call_reader(TranscodeRuns(runs, requires_speedup), payload):
+                transcoded |= self._cache.save_runs(replica.cached_file, runs, entries)
+        return {run_by_hashed_run[run]: entry for run, entry in transcoded.items()}
 
     async def _load_cached_index(self, replica: Replica) -> Buffer | None:
         key = _compute_index_key(replica)
@@ -263,8 +281,10 @@ class ReadService:
 
     async def _load_cached_runs(self, replica: Replica, runs: list[BlockRun]) -> _EntryByRun:
         return await self._call_cache(
-            (compute_key(replica.file, run) for run in runs),
-            lambda: {run: entry for run in runs if (entry := self._cache.load_run(replica.file, run)) is not None},
+            (compute_key(replica.cached_file, run) for run in runs),
+            lambda: {
+                run: entry for run in runs if (entry := self._cache.load_run(replica.cached_file, run)) is not None
+            },
         )
 
     async def _call_cache(self, keys: Iterable[str], load: Callable[[], T]) -> T:
@@ -274,4 +294,4 @@ class ReadService:
         return load()
 
     async def _fetch_runs(self, replica: Replica, runs: list[BlockRun]) -> dict[BlockRun, Buffer]:
-        return self._cache.save_runs(replica.file, runs, await replica.read_runs(runs)) if runs else {}
+        return self._cache.save_runs(replica.cached_file, runs, await replica.read_runs(runs)) if runs else {}
