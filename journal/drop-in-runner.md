@@ -26,4 +26,4 @@ Not run: the two cases of `test_checkpointing`, which loop until coffea's checkp
 Its driver ran up to the saved histograms, with inference, on nine generated files. The Runner's import and the executor's setup were
 the only code changes. Where the driver leaves the loading of its models to the workers, it also needs `files=["models"]`.
 In 22 histograms, 15 of 17 variations equal coffea's bit for bit. `pt_res_up` is random. In `pt_scale_up`, the model picks another jet
-permutation for one event.
+permutation for one event, unless coffea also runs with the numeric profile's cap on numpy's SIMD dispatch.

@@ -13,6 +13,8 @@ import pytest
 
 from livehist.errors import OutputError
 from livehist.outputs.accumulator import OutputAccumulator
+from livehist.outputs.parts import assign_part_index
+from livehist.outputs.tree import Outputs
 from livehist.outputs.user_instances import restore_instance
 from tests.unit.output_samples import merge_randomly
 
@@ -65,6 +67,15 @@ def test_sums_are_exact_in_any_merge_order():
     for seed in range(5):
         outputs = merge_randomly([Values("sum", np.array([value])) for value in values], random.Random(seed))
         assert outputs.to_user().values.tolist() == [math.fsum(values)]
+
+
+def test_parts_of_a_split_chunk_are_all_counted():
+    total = Outputs()
+    for rank, part_index in [(0, 0), (0, 1), (1, 0), (1, 1), (1, 2)]:
+        part = Outputs.from_user(Values("sum", np.ones(2)), rank)
+        assign_part_index(part.root, part_index)
+        total.merge(part)
+    assert total.to_user().values.tolist() == [5, 5]
 
 
 class Summary:
