@@ -180,10 +180,11 @@ print(sorted({"awkward", "boost_histogram", "coffea", "hist", "numba", "uproot"}
 
 def test_kernel_cache_skips_unwritable_paths_and_replaces_corrupt_files(tmp_path, monkeypatch):
     results = iter([b"first", b"second", b"third"])
-    monkeypatch.setattr(object_code, "_run_compiler", lambda: next(results))
+    monkeypatch.setattr(object_code, "_run_compiler", lambda _: next(results))
+    group = object_code.KernelGroup.READING
     (tmp_path / "file").touch()
     paths = [tmp_path / "file" / "kernels.bin", tmp_path / "cache" / "kernels.bin"]
-    assert [object_code.get_object_code(paths) for _ in range(2)] == [b"first"] * 2
+    assert [object_code.get_object_code(group, paths) for _ in range(2)] == [b"first"] * 2
     paths[1].write_bytes(paths[1].read_bytes()[:-1])
-    assert [object_code.get_object_code(paths) for _ in range(2)] == [b"second"] * 2
-    assert object_code.get_object_code(paths[:1]) == b"third"
+    assert [object_code.get_object_code(group, paths) for _ in range(2)] == [b"second"] * 2
+    assert object_code.get_object_code(group, paths[:1]) == b"third"

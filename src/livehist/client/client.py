@@ -42,6 +42,7 @@ from livehist.model.message import Done, Message
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.model.view import EventRange
+from livehist.outputs.object_code import KernelGroup, compile_in_background
 from livehist.transport.interface import Response
 
 DEFAULT_RECONNECT_TIMEOUT = 300.0
@@ -104,6 +105,7 @@ class Client:
         except BaseException:
             self.close()
             raise
+        compile_in_background(KernelGroup.READING)
 
     def register_dataset(
         self,

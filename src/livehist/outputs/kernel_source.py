@@ -1,4 +1,4 @@
-"""The source of the kernels. Running this module writes their object code for this CPU to standard output.
+"""The source of the kernels. Running this module prints the object code of one group for this CPU.
 
 Only the compiler process imports it. The kernels take raw pointers, and must neither allocate nor raise, because
 numba's runtime is absent where they run. `kernels` documents and checks their arguments.
@@ -25,9 +25,10 @@ from livehist.outputs.kernels import (
     PARAMETER_TYPES,
     RAW_PAIR_BYTES,
     TILE_LENGTH,
+    get_kernel_group,
     two_sum,
 )
-from livehist.outputs.object_code import create_target_machine
+from livehist.outputs.object_code import KernelGroup, create_target_machine
 
 _RAW_TAG = 15
 _FIRST_EXPONENT_BYTE = 0x3C  # A tag's three exponent bits cover magnitudes from 2**-62 to 2**65.
@@ -289,9 +290,11 @@ def unpack_pairs(
     return position
 
 
-def compile_object_code() -> bytes:
+def compile_object_code(group: KernelGroup) -> bytes:
     module = llvm.parse_assembly("")
     for name, codes in PARAMETER_TYPES.items():
+        if get_kernel_group(name) is not group:
+            continue
         parameters = [
             types.int64 if code == "n" else types.CPointer(numba.from_dtype(np.dtype(code))) for code in codes
         ]
@@ -312,4 +315,4 @@ def compile_object_code() -> bytes:
 if __name__ == "__main__":
     # numba would spend seconds on importing these optional extensions, which the kernels do not use.
     sys.modules.update(dict.fromkeys(["awkward", "scipy", "vector"]))  # type: ignore[arg-type]
-    sys.stdout.buffer.write(compile_object_code())
+    sys.stdout.buffer.write(compile_object_code(KernelGroup(sys.argv[1])))

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.model.codec import Buffer
+from livehist.outputs.object_code import KernelGroup, create_engine
 
 Floats = NDArray[np.float64]
 LowTerm = NDArray[Any]  # float64 or float32
@@ -40,10 +41,11 @@ PARAMETER_TYPES = {
     "add_scattered": "ddndnqqnqqnqqd",
 }
 MAX_BATCHED_PARAMETERS = 8
+_READING_KERNELS = ("add_rows", "unpack_pairs", "measure_packed_size", "run_calls")
 _MAX_BRIEF_ADDITION_LENGTH = 8192
 _MAX_BRIEF_SCAN_LENGTH = 2**18
 _EmptyBuffer = ctypes.c_char * 0
-_LOAD_LOCK = threading.Lock()
+_LOAD_LOCKS = {group: threading.Lock() for group in KernelGroup}
 
 
 class Rows(NamedTuple):
@@ -67,39 +69,31 @@ def two_sum(left: Any, right: Any) -> Any:
     return total, (left - (total - rounded_right)) + (right - rounded_right)
 
 
-@functools.cache
-def load_kernels() -> dict[str, _Kernel]:
-    """Return the kernels of this process's only engine.
-
-    `functools.cache` runs concurrent first calls in parallel and keeps one result. Without the lock, the engines of the
-    other threads would be freed while their code runs.
-    """
-    with _LOAD_LOCK:
-        return _create_kernels()
+def get_kernel_group(name: str) -> KernelGroup:
+    return KernelGroup.READING if name in _READING_KERNELS else KernelGroup.WRITING
 
 
 @functools.cache
-def _create_kernels() -> dict[str, _Kernel]:
-    from livehist.outputs.object_code import create_engine  # A client that gets only small outputs needs no LLVM.
-
-    engine = create_engine()
-    kernels = {}
-    for name, codes in PARAMETER_TYPES.items():
-        signature = [ctypes.c_int64, *(ctypes.c_int64 if code == "n" else ctypes.c_void_p for code in codes)]
+def load_kernel(name: str) -> _Kernel:
+    group = get_kernel_group(name)
+    with _LOAD_LOCKS[
+        group
+    ]:  # `functools.cache` would run concurrent first calls in parallel, each with its own engine.
+        engine = create_engine(group)
         address = engine.get_function_address(name)
-        functions = (prototype(*signature)(address) for prototype in (ctypes.PYFUNCTYPE, ctypes.CFUNCTYPE))
-        kernels[name] = _Kernel(engine, *functions)
-    return kernels
+    parameters = [ctypes.c_int64 if code == "n" else ctypes.c_void_p for code in PARAMETER_TYPES[name]]
+    prototypes = (ctypes.PYFUNCTYPE, ctypes.CFUNCTYPE)
+    return _Kernel(engine, *(prototype(ctypes.c_int64, *parameters)(address) for prototype in prototypes))
 
 
 def call_kernel(name: str, *arguments: Any) -> int:
     """Call a kernel with integers and arrays. It keeps the GIL, so daemons should not use this for long calls."""
     converted = [_get_pointer(argument) if type(argument) is np.ndarray else argument for argument in arguments]
-    return cast(int, load_kernels()[name].with_gil(*converted))
+    return cast(int, load_kernel(name).with_gil(*converted))
 
 
 def _select_kernel(name: str, rows: Rows, max_brief_length: int) -> Any:
-    kernel = load_kernels()[name]
+    kernel = load_kernel(name)
     return kernel.with_gil if len(rows.offsets) * rows.length <= max_brief_length else kernel.without_gil
 
 
@@ -110,7 +104,7 @@ def _run_batch(function: Any, calls: Sequence[Sequence[Any]]) -> list[int]:
     address = ctypes.cast(function, ctypes.c_void_p).value
     padding = [0] * (MAX_BATCHED_PARAMETERS - len(calls[0]))
     table = np.array([[address, *map(_to_integer, call), *padding] for call in calls], np.int64)
-    load_kernels()["run_calls"].without_gil(_get_pointer(table), len(table))
+    load_kernel("run_calls").without_gil(_get_pointer(table), len(table))
     return cast(list[int], table[:, 0].tolist())
 
 
@@ -171,7 +165,7 @@ def pack_pairs(pairs: Sequence[tuple[Floats, LowTerm]], destination: Bytes) -> l
         (high, low, _get_item_size(low), len(high), np.empty(len(high), np.uint8), destination, end, words)
         for high, low in pairs
     ]
-    data = np.split(destination, _run_batch(load_kernels()["pack_pairs"].without_gil, calls))
+    data = np.split(destination, _run_batch(load_kernel("pack_pairs").without_gil, calls))
     return [(tags, data[index]) for index, (*_, tags, _, _, _) in enumerate(calls)]
 
 
@@ -187,7 +181,7 @@ def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]], low_dtype: type = n
         high, low = np.empty(len(tags)), np.empty(len(tags), low_dtype) if term_count == 2 else ABSENT_TERM
         calls.append((high, low, _get_item_size(low), len(high), tags, data, words, len(data) - RAW_PAIR_BYTES))
         terms.append([high, low][:term_count])
-    sizes = _run_batch(load_kernels()["unpack_pairs"].without_gil, calls)
+    sizes = _run_batch(load_kernel("unpack_pairs").without_gil, calls)
     if failed := [index for index, size in enumerate(sizes) if size < 0 or size != calls[index][-1]]:
         if low_dtype is np.float64:
             raise ValueError("the tags of a packed array do not describe its data")
@@ -201,7 +195,7 @@ def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]], low_dtype: type = n
 
 def measure_packed_sizes(tags_by_pair: Sequence[Bytes]) -> list[int]:
     """Return the size of the data, padding included, that each array of tags describes."""
-    return _run_batch(load_kernels()["measure_packed_size"].without_gil, [(tags, len(tags)) for tags in tags_by_pair])
+    return _run_batch(load_kernel("measure_packed_size").without_gil, [(tags, len(tags)) for tags in tags_by_pair])
 
 
 def join_buffers(buffers: Sequence[Buffer], destination: Bytes) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -10,8 +11,9 @@ from livehist.errors import LivehistError, OutputError
 from livehist.model.codec import Buffer
 from livehist.model.derived import REFERENCE_BYTES, PartsByTarget, merge_parts
 from livehist.outputs.encoding import PartialFields, Splits, decode_partial, encode_partial
-from livehist.outputs.kernels import load_kernels
+from livehist.outputs.kernels import PARAMETER_TYPES, load_kernel
 from livehist.outputs.mapping import AnyNode, DictNode
+from livehist.outputs.object_code import KernelGroup
 from livehist.outputs.segmented import SegmentedArray
 from livehist.outputs.tree import Outputs
 
@@ -100,4 +102,5 @@ def merge_partials(partials: Iterable[Partial]) -> Partial:
 
 def warm_up() -> None:
     """Load the kernels now, so that the first merge does not wait for them."""
-    load_kernels()
+    with ThreadPoolExecutor(len(KernelGroup)) as pool:  # Groups that are not cached compile in parallel.
+        list(pool.map(load_kernel, PARAMETER_TYPES))
