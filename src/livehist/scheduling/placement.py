@@ -74,6 +74,7 @@ class Placement:
         ledger, estimate = job.ledger, job.estimator.estimate
         self._queued = {name: job.compute_queued(name) for name in ledger.holders}
         begun = ledger.received.union(*(holder.held - self._queued[name] for name, holder in ledger.holders.items()))
+        self._cached = BitMap().union(*job.cached.values())
         self._unstarted, self._readable = ledger.owned - begun, readable
         for candidate in candidates:
             candidate.slowdown = job.estimator.estimate_slowdown(candidate.name)
@@ -215,6 +216,10 @@ class Placement:
         source_rate, target_rate = (self._seconds_per_weight * item.slowdown for item in (source, target))
         if is_local and not chunks.intersect(source.local):
             source_rate += self._compute_read_overhead(source)
+        if is_local and self._cached:
+            chunks = chunks - self._find_misses(target, chunks) or chunks
+            source_rate += job.miss_seconds_per_weight * (self._find_misses(source, chunks) == chunks)
+            target_rate += job.miss_seconds_per_weight * (self._find_misses(target, chunks) == chunks)
         saved_rate, penalty, max_count = source_rate, 1.0, len(chunks)
         if not is_local:
             # A non-local read uses the CPUs at both ends, which a busy target can spend on other jobs' local chunks.
@@ -222,10 +227,6 @@ class Placement:
             saved_rate -= self._transfer_seconds_per_weight
             penalty += min(1.0, target.contention)
             max_count = self._count_allowed_reads(source, target)
-        elif uncached := chunks - job.cached.get(source.name, BitMap()):
-            chunks = uncached
-        else:
-            target_rate += job.miss_seconds_per_weight
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
         indexes = job.table.sort_tail_by_weight(chunks)
         weights = job.table.weights[indexes].astype(np.float64)
@@ -274,7 +275,13 @@ class Placement:
     def _estimate_slot_seconds(self, candidate: Candidate, chunks: BitMap) -> float:
         table = self._job.table
         seconds = table.sum_weights(chunks) * self._seconds_per_weight * candidate.slowdown
+        if self._cached:
+            seconds += table.sum_weights(self._find_misses(candidate, chunks)) * self._job.miss_seconds_per_weight
         return seconds + table.sum_weights(chunks - candidate.local) * self._compute_read_overhead(candidate)
+
+    def _find_misses(self, candidate: Candidate, chunks: BitMap) -> BitMap:
+        """Return the local `chunks` that only another child has cached. A non-local read uses its server's cache."""
+        return (chunks & self._cached & candidate.local) - self._job.cached[candidate.name]
 
     def _compute_read_overhead(self, candidate: Candidate) -> float:
         """Return the extra slot seconds per weight of a non-local chunk. All slots of `candidate` share one link."""
