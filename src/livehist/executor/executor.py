@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from numba.core.event import install_timer
 from pyroaring import BitMap
 
 from livehist.errors import LivehistError, OutputError, ReadError
@@ -228,10 +229,14 @@ class Executor:
             with self._environment_guard.check_reads():
                 return self._loader.analysis(columns.build_events(_build_metadata(job, chunk)))
 
+        def record_startup(seconds: float) -> None:
+            usage.startup_seconds += seconds
+
         load_start = time.monotonic()
         reset_state()
-        usage.startup_seconds += time.monotonic() - load_start
-        value = self._state_guard.run_analysis(run_chunk, reset_state)
+        record_startup(time.monotonic() - load_start)
+        with install_timer("numba:compiler_lock", record_startup):  # Otherwise the scheduler takes the file for costly.
+            value = self._state_guard.run_analysis(run_chunk, reset_state)
         if columns.read_error is not None:
             return
         derived_outputs = DerivedOutputs(self._read_channel, position, chunk, job.options.sample not in (None, 1))
