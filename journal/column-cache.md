@@ -20,10 +20,40 @@ Times are from a shared AMD EPYC VM with a warm page cache. They vary by 30% wit
 
 The unit is a run: the consecutive blocks of one stream that a chunk needs. A transcoded run keeps the baskets' own bytes, so one
 format serves numbers, vectors, objects and RNTuple pages, and the reader needs no numba. Basket trailers are stored apart as
-deltas, and a hit on a counted list never decodes them. A run carries its byte ranges, checksums and type, and all are hashed
-into its key. A request can therefore come from an untrusted executor.
+deltas, and a hit on a counted list never decodes them. A run's byte ranges and type are hashed into its key, and its
+checksums are compared with the entry's. A request can therefore come from an untrusted executor.
 
-zlib is not transcoded. It decodes 7 times faster than LZMA, so the same cost of a miss would be about half of the read.
+## Other codecs
+
+One zstd chunk of 18 NanoAOD columns takes 8 ms to read and 88 to decompress. Transcoding it takes 132 ms, and decoding the result 12.
+
+| Design | Result |
+| --- | --- |
+| Transcode on the first or the second read, as for LZMA | Not built: by those times, that read is at least 40% slower. |
+| Executors ask the daemon before every local read | Not built: a round trip for each chunk of the fastest queries. |
+| **The daemon transcodes a finished chunk's columns in the background** | A hit is 3.4x faster on zstd and 2.8x on zlib. A first read runs the same code as without a cache. |
+
+An empty marker entry tells the daemon which local chunks are worth a request. The reader times both forms, so no rule names a
+codec, except that LZMA is transcoded at once. A busy worker spends 3% of its time on this, since it would otherwise never fill
+its cache. 58 zlib chunks on one shared core took 7.0, 8.5 and 7.2 s on a miss, against 6.6, 6.4 and 6.9 s without a cache.
+Each run transcoded at most one chunk, about 0.2 s, which does not explain the second pair; the host's load was 30.
+
+## The daemon
+
+A hit of 10 MB took 5.7 to 7.8 ms of the event loop. With a thread that sends the reply it takes 3.0 to 3.7 ms, and one slot's
+rate is unchanged. 16 slots that run a compiled loop of 60 ms per chunk would still use 85% of the loop. Scaling was not measurable: the
+host gave a 16-slot worker 2 to 3 cores. `sendfile` is the next option. An executor's first chunk is slow because of
+750 page faults on its new heap, which took 8 to 111 ms of system time, and less because of its 18 requests.
+
+## Hashing
+
+Reruns took 3.0, 5.0, 5.3 and then 0.9 s (16 LZMA files, four workers). We had blamed placement alone, but the second and third
+missed nearly everywhere, also on the same workers: background hashing had added a revision and checksums to every key. Now the key omits
+both, and an entry has the checksums of the blocks that it was made from.
+
+A file on a server can be edited without a change of its stamp, and a new registration then got the old columns. Unhashed
+non-local runs are therefore reused only within their job. A later job transfers them again, and takes the transcoded entry if
+the checksums match. That loses the saved transfer until the file is hashed.
 
 ## Codec
 
@@ -52,3 +82,11 @@ columns often need zstd, a whole analysis takes 4.0 s without the cache, 4.45 s 
 Files on a worker's own disk return to that worker anyway. With shared storage, the hit rate falls with the number of workers unless
 the scheduler repeats its choices. With the frame cache, four workers reran 64 LZMA files in 0.81 s without a preference, and in
 0.41 s with one.
+
+Rendezvous hashing forgets balancing moves: 6 of 16 chunks missed in the first rerun above. A site now remembers each chunk's
+last worker and the read time of a miss, and placement charges that time. With this and the stable keys, four reruns had no miss
+(1.2 to 1.35 s at a higher load). One cache per host was not built: it helps only hosts with several workers.
+
+Compiled loops still missed in 4 of 6 reruns. Each move was charged only for its own miss, and compilation became a cost factor
+of a worker's first file. Misses now add to finish times, and compilation counts as start-up: 3 of 12 reruns missed. A worker
+that compiles for longer than the others still looks stalled, which we suspect causes the rest.

@@ -35,8 +35,7 @@ with a landing pad catches C++ exceptions. It is compiled once per process: 23 m
 docs/compiled.md has the figures of `benchmarks.agc_loop`. On zstd the loop misses 20 times coffea and 3 times
 RDataFrame. In the profile of one chunk of 100,000 events, reading takes 134 of 182 ms, of which zstd alone takes 73,
 and the loop takes 41. RDataFrame decompresses the same baskets. Building vectors only for events with two b tags, in
-both engines, changed nothing measurable (1.19 and 1.23 s). Only the column cache avoids the decompression, and it holds
-LZMA columns only.
+both engines, changed nothing measurable (1.19 and 1.23 s). Only the column cache avoids the decompression.
 
 A second LZMA series gave 1.70, 0.72, 1.39 and 0.70 s for the compiled loop, against 11.1 to 13.0 s for coffea and
-3.0 to 4.0 s for RDataFrame. Its slow runs were not profiled; we suspect chunks that ran on the worker without their columns.
+3.0 to 4.0 s for RDataFrame. [column-cache.md](column-cache.md) has the causes of such misses.

@@ -14,6 +14,7 @@ from contextlib import suppress
 
 import awkward as ak
 import msgspec
+import numba
 import numpy as np
 import psutil
 import pytest
@@ -49,6 +50,15 @@ def test_packet_has_outputs_coverage_and_usage(node):
     assert list(result.partial.coverage) == [0, 1, 2, 3]
     assert result.usage.chunk_count == 4
     assert result.usage.node_bytes > 0
+
+
+def test_compilation_counts_as_startup_time(node):
+    def measure_compilation(events):
+        (function := numba.njit(lambda: np.ones(2).sum()))()
+        return function.get_metadata(())["timers"]["compiler_lock"]
+
+    result = node.run_analysis(measure_compilation)
+    assert result.usage.startup_seconds >= result.partial.outputs.to_user() > 0
 
 
 def test_metadata_is_fresh_for_each_chunk(node):
