@@ -176,6 +176,27 @@ def test_skim_replaces_only_a_derived_dataset_of_its_user(cluster, client):
         run_query(client, skim_events, arguments={"dataset": "main"})
 
 
+@pytest.mark.parametrize(
+    ("analysis", "arguments", "name", "limit"),
+    [
+        (add_score, {"name": "full"}, "main+admin+full", {"fraction": 0.1}),
+        (add_score, {"name": "full"}, "main+admin+full", {"max_events": 800}),
+        (skim_events, {"dataset": "full"}, "full", {"sample": 0.1}),
+    ],
+)
+def test_trial_does_not_replace_a_full_result(client, analysis, arguments, name, limit):
+    run_query(client, analysis, arguments=arguments)
+    expected = client.get_dataset(name)
+    query = client.submit(functools.partial(analysis, **arguments), "main", **limit)
+    with pytest.raises(livehist.QueryFailedError, match="made without that limit"):
+        query.result(timeout=120)
+    assert client.get_dataset(name) == expected
+    client.delete_dataset(name)
+    query.resume()
+    assert query.result(timeout=120).event_count == 800
+    assert client.get_dataset(name).origin.query_id == query.id
+
+
 def write_text_files(events):
     os.makedirs("parts/nominal", exist_ok=True)
     Path(f"parts/nominal/{events.id[0]}.txt").write_text(str(len(events)))

@@ -5,6 +5,7 @@ import contextlib
 import difflib
 import functools
 import itertools
+import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
@@ -87,6 +88,7 @@ MAX_METADATA_BYTES = 64 << 10
 MAX_VERIFICATION_PROBLEMS = 1000
 MAX_UNREGISTERED_COUNT = 10_000
 ROOTS_PER_COMMIT = 50
+UNLIMITED_VALUE_BY_OPTION = {"max_events": math.inf, "fraction": 1.0, "sample": 1.0}
 # Counts encoded bytes; a decoded manifest takes about five times as many.
 MANIFEST_CACHE_BYTES = 96 << 20
 # A submission that has looked up a manifest gets this long to pin it before a replacement lets it be collected.
@@ -277,19 +279,25 @@ class Catalog:
     def list_derived_datasets(self) -> list[tuple[DatasetInfo, Origin]]:
         return [(entry.info, entry.info.origin) for entry in self._entries.values() if entry.info.origin]
 
-    def check_derived_name(self, name: str, user: str) -> None:
-        """A query may replace only a data set that another query of the same user has made."""
-        if (entry := self._entries.get(name)) and (entry.info.owner != user or entry.info.origin is None):
-            raise OutputError(
-                f"an output would replace the data set {name!r} of user {entry.info.owner!r}; "
-                "choose another name, or delete that data set and resume the query"
-            )
+    def check_derived_name(self, name: str, user: str, options: Mapping[str, Any]) -> None:
+        """A query with `options` may replace only a derived data set of its user that had no higher event limit."""
+        if (entry := self._entries.get(name)) is None:
+            return
+        advice = "choose another name, or delete that data set and resume the query"
+        if entry.info.owner != user or entry.info.origin is None:
+            raise OutputError(f"an output would replace the data set {name!r} of user {entry.info.owner!r}; {advice}")
+        for option, unlimited in UNLIMITED_VALUE_BY_OPTION.items():
+            if (options[option] or unlimited) < (entry.info.origin.options[option] or unlimited):
+                raise OutputError(
+                    f"an output of a query with {option}={options[option]} would replace the data set {name!r}, "
+                    f"which was made without that limit; {advice}"
+                )
 
     async def add_derived_dataset(
         self, name: str, user: str, files: Sequence[FileRecord], metadata: Mapping[str, Any], origin: Origin
     ) -> None:
         async with self._get_lock(DATASET_PREFIX + name):
-            self.check_derived_name(name, user)
+            self.check_derived_name(name, user, origin.options)
             await self.add_dataset(name, user, files, metadata, origin=origin)
 
     async def remember_roots(self, names: Iterable[str]) -> None:

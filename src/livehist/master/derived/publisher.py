@@ -51,8 +51,9 @@ class Publisher:
         if query.total.derived:
             self._stores.unswept_query_ids.add(query.id)
         kind_by_name: dict[str, str] = {}
+        options = msgspec.to_builtins(query.state.info.options)
         for target in query.total.derived:
-            self._catalog.check_derived_name(name := build_dataset_name(target, query.user), query.user)
+            self._catalog.check_derived_name(name := build_dataset_name(target, query.user), query.user, options)
             if kind_by_name.setdefault(name, target.kind) != target.kind:
                 raise OutputError(f"outputs of the kinds {kind_by_name[name]} and {target.kind} both write {name!r}")
             if name in query.definition.metadata_by_dataset:
