@@ -79,6 +79,15 @@ def test_sample_is_spread_reproducible_and_equal_to_run_local(client, root, resu
     check_estimates(view, result)
 
 
+def test_instance_with_its_own_addition_is_not_scaled(client):
+    class Highest(float):
+        def __add__(self, other):
+            return Highest(max(self, other))
+
+    view = client.submit(lambda events: {"highest": Highest(7)}, "ttbar", sample=0.1).result()
+    assert (view.scaled_outputs, view.unscaled_paths) == ({"highest": 7}, [("highest",)])
+
+
 def test_slice_has_the_errors_of_its_bins(client):
     query = client.submit(count_jets, list(FILE_COUNTS), sample=0.1)
     whole = query.result().scaled_outputs["by_category"]

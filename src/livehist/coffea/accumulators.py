@@ -5,7 +5,7 @@ from typing import Any
 
 from coffea.processor import list_accumulator
 
-from livehist.outputs.user_instances import has_own_addition
+from livehist.model.user_classes import has_own_addition
 from livehist.outputs.user_values import contains_histogram
 
 

@@ -15,11 +15,12 @@ from hist.chunked import ChunkedHist
 from livehist.errors import OutputError
 from livehist.model.derived_values import SelectedEntries
 from livehist.model.queries import Status
+from livehist.model.user_classes import has_own_addition
 from livehist.model.view import View
 from livehist.outputs.column import Column
 from livehist.outputs.extrema import Extremum, TopK
 from livehist.outputs.user_histograms import ACCUMULATOR_CLASSES
-from livehist.outputs.user_instances import UnmergedInstances, get_state, has_own_addition
+from livehist.outputs.user_instances import UnmergedInstances, get_state
 from livehist.outputs.user_values import index_histogram_list
 
 METADATA_DIRECTORY = "livehist"

@@ -8,6 +8,8 @@ from typing import Any, NamedTuple, Self
 import boost_histogram as bh
 import numpy as np
 
+from livehist.model.user_classes import has_own_addition
+
 Path = tuple[Any, ...]
 
 
@@ -74,6 +76,9 @@ class OutputScaler:
         def scale_item(key: Any, item: Any) -> Any:
             return self.scale_output(item, moments.get(key) if isinstance(moments, dict) else None, (*path, key))
 
+        if has_own_addition(type(value)):  # That addition need not be a sum.
+            self.unscaled_paths.append(path)
+            return value
         if isinstance(value, dict):
             scaled = copy.copy(value)  # It has the same class as in a complete view.
             for key, item in value.items():

@@ -16,11 +16,11 @@ import cachetools
 import numpy as np
 
 from livehist.errors import OutputError
+from livehist.model.user_classes import has_own_addition
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.user_instances import (
     add_instances,
     get_state,
-    has_own_addition,
     is_histogram_class,
     restore_instance,
 )

@@ -8,25 +8,19 @@ import functools
 import inspect
 import operator
 import sys
-import threading
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterator, Set
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from types import MemberDescriptorType
 from typing import Any
 
-import cachetools
 import numpy as np
 
 from livehist.errors import OutputError
+from livehist.model.user_classes import has_own_addition, list_user_bases
 
 ClassName = tuple[str, str]  # Module and name. Shipping a class by value does not preserve its qualified name.
 
-# The addition of these libraries' classes is either implemented by a node, or refused.
-_LIBRARY_PREFIXES = (
-    *("builtins.", "collections.Counter", "collections.abc.", "numpy.", "awkward."),
-    *("hist.", "boost_histogram.", "coffea.processor.accumulator."),
-)
 _IMMUTABLE_BASES = (int, float, str, bytes, tuple, frozenset)
 _MUTABLE_BASES = (list, set, OrderedDict, dict)
 
@@ -37,24 +31,6 @@ class UnmergedInstances:
 
     undefined_class: str
     states: list[Any] = field(repr=False)
-
-
-def _list_user_bases(value_class: type) -> list[type]:
-    return [
-        base for base in value_class.__mro__ if not f"{base.__module__}.{base.__name__}".startswith(_LIBRARY_PREFIXES)
-    ]
-
-
-@cachetools.cached(cachetools.LRUCache(256), lock=threading.Lock())
-def has_own_addition(value_class: type) -> bool:
-    method_names = ["__add__", "__iadd__"]
-    if any(base.__name__ == "AccumulatorABC" for base in value_class.__mro__):
-        method_names.append("add")
-    if issubclass(value_class, Set):
-        method_names += ["__or__", "__ior__"]
-    if issubclass(value_class, np.ndarray):
-        method_names.append("__array_ufunc__")
-    return any(name in vars(base) for base in _list_user_bases(value_class) for name in method_names)
 
 
 def is_histogram_class(value_class: type) -> bool:
@@ -119,7 +95,7 @@ def get_state(instance: Any) -> tuple[Any, ...]:
     attributes = dict(getattr(instance, "__dict__", {}))
     if contents is None and isinstance(state := instance.__getstate__(), dict):
         attributes = dict(state)
-    for base in _list_user_bases(type(instance)):
+    for base in list_user_bases(type(instance)):
         for name, member in vars(base).items():
             if isinstance(member, MemberDescriptorType) and hasattr(instance, name):
                 attributes[name] = getattr(instance, name)

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livehist.errors import OutputError
+from livehist.model.user_classes import has_own_addition
 from livehist.outputs.column import Column
 from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.extrema import Max, Min, TopK
@@ -34,7 +35,7 @@ from livehist.outputs.plain import decode_plain, encode_plain
 from livehist.outputs.ranking import ExtremumNode, TopKNode
 from livehist.outputs.sets import SetNode
 from livehist.outputs.user_columns import build_column, convert_column
-from livehist.outputs.user_instances import get_state, has_own_addition, sum_instances
+from livehist.outputs.user_instances import get_state, sum_instances
 from livehist.outputs.user_rankings import build_top_k, convert_top_k
 
 # The only classes that a node can name, as a container or as a default factory.
