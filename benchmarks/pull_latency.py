@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import psutil
 
+from benchmarks.datasets import SITES
 from benchmarks.simulated_workers import FleetSettings, check_view, start_fleet
 from benchmarks.timing import QUERY_TIMEOUT
 
@@ -61,7 +62,8 @@ def measure_pulls(fleet, threads, datasets, query_count, arguments):
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--workers", type=int, default=1000, help="divided among six sites; each has one disk")
+    parser.add_argument("--workers", type=int, default=1000, help="divided among the sites; each has one disk")
+    parser.add_argument("--sites", type=int, default=len(SITES), choices=range(1, len(SITES) + 1))
     parser.add_argument("--slots", type=int, default=10, help="slots per worker")
     parser.add_argument("--processes", type=int, default=12, help="processes that simulate the workers")
     parser.add_argument("--datasets", type=int, default=20, help="each of N queries reads every Nth")
@@ -80,7 +82,10 @@ def main():
         arguments.workers, arguments.slots, arguments.processes, arguments.files, arguments.chunk_seconds
     )
     datasets = [f"sample{index:05}" for index in range(arguments.datasets)]
-    with start_fleet(settings, master_count=3) as fleet, ThreadPoolExecutor(max(arguments.queries)) as threads:
+    with (
+        start_fleet(settings, master_count=3, sites=SITES[: arguments.sites]) as fleet,
+        ThreadPoolExecutor(max(arguments.queries)) as threads,
+    ):
         for dataset in datasets:
             fleet.client.register_dataset(dataset, dataset)
         for query_count in arguments.queries * arguments.repeats:

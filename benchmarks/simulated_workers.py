@@ -248,11 +248,11 @@ class Fleet:
 
 
 @contextlib.contextmanager
-def start_fleet(settings, master_count):
-    """Start real masters and sub-masters at six sites, 40 ms apart, and attach simulated workers to them."""
+def start_fleet(settings, master_count, sites=SITES):
+    """Start real masters and sub-masters at `sites`, 40 ms apart, and attach simulated workers to them."""
     context = multiprocessing.get_context("spawn")
     with contextlib.ExitStack() as resources:
-        cluster = resources.enter_context(livehist.LocalCluster(dict.fromkeys(SITES), 0, master_count=master_count))
+        cluster = resources.enter_context(livehist.LocalCluster(dict.fromkeys(sites), 0, master_count=master_count))
         submasters = [load_config(node.config_path) for node in cluster.nodes if node.role == "submaster"]
         pipes = [context.Pipe() for _ in range(settings.process_count)]
         for index, (_, child_connection) in enumerate(pipes):

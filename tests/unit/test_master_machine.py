@@ -1,10 +1,12 @@
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
-from livehist.model.control_messages import Backlog, JobEvents, JobReport
+from livehist.model.control_messages import Backlog, Capacity, JobEvents, JobReport
 from livehist.model.queries import Usage
+from livehist.scheduling.grants import concentrate_grant
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
 
 
@@ -56,6 +58,26 @@ def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, e
     assert bool(take_recalled_chunks(machine, job, slow, now=10.0)) == expects_recall
     slow.send_report(JobReport(slow.assigned, buffered, ready_bytes=20_000_000), now=10.0)
     assert bool(machine.credits.grant_periodic(1e9, now=11.0)) == expects_credit
+
+
+@pytest.mark.parametrize(("user_count", "expected_root_count"), [(12, 20), (300, 2)])
+def test_grants_of_many_users_fill_few_storage_roots_each_and_all_together(user_count, expected_root_count):
+    machine, roots = MasterMachine("master", 1, {}, ["a"]), [f"disk{index}" for index in range(20)]
+    site = FakeChild(machine, "a")
+    site.uplink.set_capacity(Capacity("site", {"a": 200}, {root: ["a"] for root in roots}))
+    site.send_report(None, now=0.0)
+    spec, plan = build_job([[root] for root in roots] * 50)
+    chunks = BitMap().union(*(plan.chunks_by_replica[root][:5] for root in roots))
+    used_roots = set()
+    for index in range(100):
+        job = ClusterJob(replace(spec, id=str(index)), BitMap(), Usage())
+        job.set_plan(plan)
+        job.planned["a"] = plan.all_chunks
+        grant = concentrate_grant(job, plan, machine.children["a"], chunks, plan.all_chunks, user_count)
+        grant_roots = {root for root in roots if grant.intersect(plan.chunks_by_replica[root])}
+        assert (len(grant), len(grant_roots)) == (len(chunks), expected_root_count)
+        used_roots |= grant_roots
+    assert used_roots == set(roots)
 
 
 def test_edit_starts_with_the_costs_of_the_previous_query():

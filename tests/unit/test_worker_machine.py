@@ -66,6 +66,28 @@ def test_only_packet_of_a_job_travels_in_its_report():
     assert Partial.decode(report.partials["job"]).outputs.to_user() == 7
 
 
+def test_claimed_and_unclaimed_partials_travel_as_one_and_are_kept_until_accepted():
+    machine, runs = start_worker(build_packet([0, 1]), slot_count=2)
+    finish_packet(machine, runs[0], 3)
+    send_directive(machine, {"job": JobDirective(claimed=runs[0].indexes)})
+    [report] = finish_packet(machine, runs[1], 4)
+    attached = Partial.decode(report.partials["job"])
+    assert (attached.coverage, attached.outputs.to_user()) == (BitMap([0, 1]), 7)
+    assert machine.outputs.has_chunks()
+    send_directive(machine, {"job": JobDirective(accepted=attached.coverage)})
+    assert not machine.outputs.has_chunks()
+
+
+def test_refused_claim_on_an_attachment_costs_only_its_own_run():
+    machine, runs = start_worker(build_packet([0, 1]), slot_count=2)
+    finish_packet(machine, runs[0], 3)
+    finish_packet(machine, runs[1], 4)
+    send_directive(machine, {"job": JobDirective(revoked=runs[1].indexes)})
+    [send] = take_commands(machine, Send)
+    attached = Partial.decode(send.message.partials["job"])
+    assert (attached.coverage, attached.outputs.to_user()) == (runs[0].indexes, 3)
+
+
 @pytest.mark.parametrize(
     "value",
     [np.ones(10_000), hist.Hist.new.Var(np.arange(1e5)).StrCat([], growth=True).Double()],

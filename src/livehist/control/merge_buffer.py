@@ -21,6 +21,10 @@ class MergeBuffer:
     def merging_bytes(self) -> int:
         return sum(merge.byte_count for merge in self._merges)
 
+    def list_partials(self) -> list[Partial] | None:
+        """Return the partials without removing them, or None while a merge is running."""
+        return None if self._merges else list(self._partials)
+
     def add_partial(self, partial: Partial) -> None:
         self._partials.append(partial)
         self.coverage |= partial.coverage

@@ -18,6 +18,8 @@ LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
 MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chunks.
 MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
+MIN_REPORT_INTERVAL_SECONDS = 0.2  # These two limit only reports of mere progress.
+MAX_REPORTS_PER_SECOND = 250  # From all children.
 
 
 class ScheduledJob(Protocol):
@@ -137,8 +139,9 @@ class Parent(ABC, Generic[J]):
             directive = self._build_directive(child.report, lease)
             directive.base_sequence, child.base_sequence = child.base_sequence, self._sequence
             directive.job_directives = self._take_job_directives(child)
-            ended_job_ids = child.report.job_reports.keys() - self.jobs.keys()
-            directive.ended_job_ids = sorted(ended_job_ids | (child.report.executor_job_ids - self.jobs.keys()))
+            job_ids = {*child.report.job_reports, *child.report.executor_job_ids}
+            directive.ended_job_ids = sorted(job_ids.difference(self.jobs))
+            directive.report_interval = max(MIN_REPORT_INTERVAL_SECONDS, len(self.children) / MAX_REPORTS_PER_SECOND)
             commands.append(Send(child.report.address, directive))
         if commands:
             self._sequence += 1

@@ -1,6 +1,7 @@
 """The leader's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
 import math
+from collections import Counter
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -13,7 +14,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
-from livehist.scheduling.grants import select_grant
+from livehist.scheduling.grants import concentrate_grant, select_grant
 from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
 
@@ -54,10 +55,12 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._history = CostHistory()
+        self._job_counts: Counter[str] = Counter()  # By user.
         self._commands: list[Command] = []
 
     def start_job(self, job: ClusterJob, now: float) -> None:
         self.jobs[job.spec.id] = job
+        self._job_counts[job.spec.user] += 1
         job.costs = self._history.get_costs(job.spec.user, job.query_name)
         job.estimator.set_prior(job.costs.select_estimate())
         self.credits.add_job(job.spec.id, job.spec.options)
@@ -77,6 +80,7 @@ class MasterMachine(Parent[ClusterJob]):
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.get(job_id):
             self._planner.remove_job(job)
+            self._job_counts -= Counter([job.spec.user])
         super().end_job(job_id)
 
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
@@ -193,6 +197,7 @@ class MasterMachine(Parent[ClusterJob]):
                 job_count = 1 + len(self._job_directives.get(name, ()))
                 max_count = max(MIN_GRANT_LIMIT, MAX_CHUNKS_PER_DIRECTIVE // job_count)
                 if chunks := select_grant(job, name, local, job.availability.readable, max_count, len(self.jobs)):
+                    chunks = concentrate_grant(job, job.plan, site, chunks, local, len(self._job_counts))
                     self._send_grant(job, site, chunks)
 
     def _send_grant(self, job: ClusterJob, site: Child, chunks: BitMap, is_speculative: bool = False) -> None:

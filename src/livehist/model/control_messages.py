@@ -182,6 +182,7 @@ class Directive(Message):
     base_sequence: int = 0
     needs_capacity: bool = False
     profile: dict[str, str] | None = None
+    report_interval: float = 0.0  # Between a worker's reports of mere progress, in seconds.
 
 
 class ReportOverheard(Message):

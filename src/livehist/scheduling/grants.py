@@ -1,9 +1,12 @@
 """Flow control for grants: how many of the chunks that are planned for a site it gets now."""
 
 import math
+import zlib
 
 from pyroaring import BitMap
 
+from livehist.control.parent import Child
+from livehist.model.chunks import ChunkPlan
 from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
@@ -29,3 +32,28 @@ def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, ma
         count = max(0, min(max_count, window - len(unfinished - local)))
         remote = BitMap(job.table.sort_by_weight(remote)[:count].tolist())
     return remote | (assignable & local)[: max_count - len(remote)]
+
+
+def concentrate_grant(
+    job: PlannedJob, plan: ChunkPlan, site: Child, chunks: BitMap, stored: BitMap, user_count: int
+) -> BitMap:
+    """Exchange those of `chunks` that are `stored` at `site` for as many others on fewer storage roots.
+
+    Among many users, a job needs only a few workers at a time. Its window then fills whole packets for those, instead
+    of giving every worker a chunk or two. No chunk advances in index order by more than one packet per worker.
+    """
+    crowding = user_count / constants.UNCROWDED_USER_COUNT
+    if crowding <= 1 or not (local := chunks & stored):
+        return chunks
+    chunk_seconds = job.table.sum_weights(local) / len(local) * job.estimator.estimate.seconds_per_weight
+    packet_chunk_count = site.slot_count * math.ceil(constants.MAX_RUN_SECONDS / chunk_seconds)
+    horizon = max(len(local), min(packet_chunk_count, int(len(local) * crowding)))
+    remaining, selected = (job.compute_assignable(site.name) & stored)[:horizon], BitMap()
+    while remaining and len(selected) < len(local):
+        # Jobs on one data set must choose different roots. A root that lags has more chunks here, so it is likelier.
+        index = remaining[zlib.crc32(f"{job.spec.id}/{remaining.max()}/{len(selected)}".encode()) % len(remaining)]
+        replicas = plan.build_chunks(BitMap([index]))[0].file.replicas
+        root = next(filter(site.capacity.servers_by_root.__contains__, replicas), replicas[0])
+        selected |= (remaining & plan.chunks_by_replica[root])[: len(local) - len(selected)]
+        remaining -= selected
+    return (chunks - local) | selected

@@ -2,7 +2,7 @@
 
 import bisect
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import Generic, Protocol, TypeVar
 
 from livehist.model.queries import Job
@@ -41,10 +41,11 @@ class FairQueue(Generic[M]):
         self.members: list[M] = []
         self._get_priority = get_priority
         self._virtual_times: dict[M, float] = {}  # Also of former members that are ahead of `_clock`.
+        self._tags: dict[M, float] = {}
         self._clock = 0.0  # The highest tag that a charged member has reached, ignoring the last tenth.
 
     def get_tag(self, member: M) -> float:
-        return self._virtual_times[member] - self._get_priority(member)
+        return self._tags[member]
 
     def get_lag(self, member: M) -> float:
         return self._clock - self.get_tag(member)
@@ -53,20 +54,20 @@ class FairQueue(Generic[M]):
         """A new member starts at the median, since one member with slots to itself can advance the clock."""
         median = self.get_tag(self.members[len(self.members) // 2]) if self.members else self._clock
         time = self._virtual_times.get(member, median)
-        self._virtual_times[member] = max(time, median, self._compute_min_time(member))
-        bisect.insort(self.members, member, key=self.get_tag)
+        self._virtual_times[member] = max(time, median, self._compute_min_time(self._get_priority(member)))
+        self._insert_member(member)
 
     def remove_member(self, member: M, may_return: bool) -> None:
-        self.members.remove(member)
+        self._pop_member(member)
         if not self.members:
             self._virtual_times.clear()
         elif not may_return:
             del self._virtual_times[member]
 
     def charge_member(self, member: M, seconds: float) -> None:
-        self.members.remove(member)
+        self._pop_member(member)
         self._virtual_times[member] += seconds
-        bisect.insort(self.members, member, key=self.get_tag)
+        self._insert_member(member)
         outlier_count = len(self.members) // 10
         self._clock = max(self._clock, min(self.get_tag(member), self.get_tag(self.members[-1 - outlier_count])))
 
@@ -75,12 +76,22 @@ class FairQueue(Generic[M]):
         times = self._virtual_times
         self._virtual_times = {member: time for member, time in times.items() if time > self._clock}
         for member in self.members:
-            max_time = self._clock + self._get_priority(member) + constants.MAX_LAG_SECONDS
-            self._virtual_times[member] = min(max(times[member], self._compute_min_time(member)), max_time)
-        self.members.sort(key=self.get_tag)
+            priority = self._get_priority(member)
+            max_time = self._clock + priority + constants.MAX_LAG_SECONDS
+            self._virtual_times[member] = min(max(times[member], self._compute_min_time(priority)), max_time)
+            self._tags[member] = self._virtual_times[member] - priority
+        self.members.sort(key=self._tags.__getitem__)
 
-    def _compute_min_time(self, member: M) -> float:
-        return self._clock - max(0.0, constants.MAX_LAG_SECONDS - self._get_priority(member))
+    def _insert_member(self, member: M) -> None:
+        self._tags[member] = self._virtual_times[member] - self._get_priority(member)
+        bisect.insort(self.members, member, key=self._tags.__getitem__)
+
+    def _pop_member(self, member: M) -> None:
+        start = bisect.bisect_left(self.members, self._tags[member], key=self._tags.__getitem__)
+        del self.members[self.members.index(member, start)], self._tags[member]
+
+    def _compute_min_time(self, priority: float) -> float:
+        return self._clock - max(0.0, constants.MAX_LAG_SECONDS - priority)
 
 
 class JobOrder(Generic[J]):
@@ -98,10 +109,15 @@ class JobOrder(Generic[J]):
         self.crowding = 1.0  # Seconds of virtual time per second of all slots.
 
     def __iter__(self) -> Iterator[J]:
-        if (promoted := self.promoted) is not None:
+        return self.iter_jobs(self._jobs_by_user)
+
+    def iter_jobs(self, users: Container[str]) -> Iterator[J]:
+        if (promoted := self.promoted) is not None and promoted.spec.user in users:
             yield promoted
-        for user in self._users.members:
-            yield from (job for job in self._jobs_by_user[user].members if job is not promoted)
+        for user in filter(users.__contains__, self._users.members):
+            for job in self._jobs_by_user[user].members:
+                if job is not promoted:
+                    yield job
 
     def add_job(self, job: J) -> None:
         jobs = self._jobs_by_user.setdefault(job.spec.user, FairQueue(self.get_priority))

@@ -31,15 +31,16 @@ class PacketScheduler(Generic[J]):
         self.order: JobOrder[J] = JobOrder()
         self._unfinished: defaultdict[str, dict[J, _Unfinished]] = defaultdict(dict)  # By worker.
         self._worker_counts: Counter[J] = Counter()  # Of the workers with unfinished chunks.
-        self._offers: defaultdict[str, set[J]] = defaultdict(set)  # By worker: jobs that may have chunks for it.
+        # By worker, then user: the jobs that may have chunks for the worker.
+        self._offers: defaultdict[str, dict[str, set[J]]] = defaultdict(dict)
 
     def remove_job(self, job: J) -> None:
         self.order.remove_job(job)
         del self._worker_counts[job]
         for unfinished in self._unfinished.values():
             unfinished.pop(job, None)
-        for offers in self._offers.values():
-            offers.discard(job)
+        for worker in self._offers:
+            self._remove_offer(job, worker)
 
     def remove_worker(self, worker: str) -> None:
         self._worker_counts.subtract(self._unfinished.pop(worker, {}).keys())
@@ -47,8 +48,9 @@ class PacketScheduler(Generic[J]):
 
     def offer_job(self, job: J, worker: str) -> bool:
         """Return whether the offer is new. An old one is considered whenever `worker` reports."""
-        is_new = job not in self._offers[worker]
-        self._offers[worker].add(job)
+        jobs = self._offers[worker].setdefault(job.spec.user, set())
+        is_new = job not in jobs
+        jobs.add(job)
         return is_new
 
     def update_unfinished(self, job: J, worker: Child, site_slot_count: int) -> None:
@@ -106,11 +108,18 @@ class PacketScheduler(Generic[J]):
 
     def _iter_offers(self, worker: str) -> Iterator[J]:
         offers = self._offers[worker]
-        for job in itertools.islice(filter(offers.__contains__, self.order), len(offers)):
-            if job.planned[worker].intersect(job.ledger.pending):
-                yield job
-            else:
-                offers.remove(job)
+        for job in self.order.iter_jobs(offers):
+            if job in offers.get(job.spec.user, ()):
+                if job.planned[worker].intersect(job.ledger.pending):
+                    yield job
+                else:
+                    self._remove_offer(job, worker)
+
+    def _remove_offer(self, job: J, worker: str) -> None:
+        if jobs := self._offers[worker].get(job.spec.user):
+            jobs.discard(job)
+            if not jobs:
+                del self._offers[worker][job.spec.user]
 
     def _would_start_soon(self, job: J, worker: Child) -> bool:
         """A job does not wait for much longer ones while its user lags, or for those far behind it in the order.

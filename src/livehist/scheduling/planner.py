@@ -1,5 +1,6 @@
 """Decides when each job's plan is revised, and tracks the load that the plans put on each child."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Generic, NamedTuple, TypeVar
@@ -41,14 +42,20 @@ class Planner(Generic[J]):
         self._max_copy_count = 3 if is_cross_site else 2  # A second site may have read from the stalled replica.
         self._budget = BUDGET_PER_TICK
         self._due_times: dict[J, float] = {}
+        self._requested_jobs: set[J] = set()  # Those whose next plan is not optional.
+        self._planned_at = -math.inf
         self._loads: defaultdict[str, float] = defaultdict(float)  # By child: the number of jobs that keep it busy.
         self._loads_by_job: dict[J, dict[str, float]] = {}
 
-    def request_plan(self, job: J, due_at: float) -> None:
+    def request_plan(self, job: J, due_at: float, is_optional: bool = False) -> None:
+        """An optional plan could only balance the children better, like a periodic one."""
+        if not is_optional:
+            self._requested_jobs.add(job)
         self._due_times[job] = min(due_at, self._due_times.get(job, due_at))
 
     def remove_job(self, job: J) -> None:
         self._due_times.pop(job, None)
+        self._requested_jobs.discard(job)
         self._remove_loads(job)
 
     @property
@@ -57,15 +64,23 @@ class Planner(Generic[J]):
         return self._budget > -2 * BUDGET_PER_TICK
 
     def iter_due_jobs(self, now: float) -> Iterator[J]:
-        """Yield the jobs to plan in this tick. If too many are due, those with a high priority wait less."""
+        """Yield the jobs to plan in this tick. If too many are due, those with a high priority wait less.
+
+        While every worker has many jobs, none can become idle, so optional plans are rare.
+        """
         interval = constants.MAX_PLAN_INTERVAL_SECONDS
-        urgencies = {job: (now - at + interval) * job.priority for job, at in self._due_times.items() if at <= now}
+        is_saturated = min(self._loads.values(), default=0.0) > constants.UNCROWDED_USER_COUNT
+        allows_optional = self._is_cross_site or not is_saturated or now >= self._planned_at + interval
+        urgencies = {
+            job: (now - due_at + interval) * job.priority
+            for job, due_at in self._due_times.items()
+            if due_at <= now and (allows_optional or job in self._requested_jobs)
+        }
         self._budget = min(0, self._budget) + BUDGET_PER_TICK
         for job in sorted(urgencies, key=urgencies.__getitem__, reverse=True):
             if self._budget <= 0:
                 break
-            child_count = len(self._loads_by_job.get(job, ()))
-            self._due_times[job] = now + interval * max(1.0, child_count / CHILDREN_PER_INTERVAL)
+            self._due_times[job], self._planned_at = now + interval, now
             yield job
 
     def plan_job(
@@ -91,8 +106,12 @@ class Planner(Generic[J]):
         }
         for name, load in loads.items():
             self._loads[name] += load
-        if finish_times := [item.finish_seconds for item in candidates if item.planned or item.started]:
-            self.request_plan(job, now + max(finish_times) / constants.PLANS_PER_FINISH_TIME)
+        finish_times = [item.finish_seconds for item in candidates if item.planned or item.started]
+        self._requested_jobs.discard(job)
+        self._due_times[job] = now + min(
+            constants.MAX_PLAN_INTERVAL_SECONDS * max(1.0, len(candidates) / CHILDREN_PER_INTERVAL),
+            max(finish_times, default=math.inf) / constants.PLANS_PER_FINISH_TIME,
+        )
         overdue, replicable = self._find_overdue_chunks(job, overdue_by_child)
         replicable &= readable
         return Stragglers(overdue, list(placement.iter_duplicates(replicable)) if replicable else [])

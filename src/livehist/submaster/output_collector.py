@@ -15,6 +15,7 @@ from livehist.submaster.site_job import SiteJob
 FLUSH_BUDGET_BYTES = 300_000_000  # Per job.
 PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
 MAX_IDLE_PARTIAL_BYTES = 100_000_000  # Per worker.
+SWEEP_CHECKS_PER_TICK = 20
 
 
 class OutputCollector(Parent[SiteJob]):
@@ -26,6 +27,7 @@ class OutputCollector(Parent[SiteJob]):
         self._rounds: dict[Key, Round] = {}  # By job and member.
         self._new_rounds: list[Round] = []
         self._round_count = 0
+        self._sweep_job_ids: list[str] = []  # The rest of one round-robin pass over the jobs.
         self._withheld_job_ids: dict[str, None] = {}  # Those with final partials that wait for their peers.
         self._has_new_final_partial = False
 
@@ -105,8 +107,9 @@ class OutputCollector(Parent[SiteJob]):
         bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
         supplied_job_ids = {job_id for job_id, job in self.jobs.items() if job.ledger.received}
         self._send_credits(self.credits.grant_periodic(bytes_per_second, now, supplied_job_ids))
-        for job_id, job in self.jobs.items():
-            partials = self.credits.get_ready_partials(job_id)
+        self._sweep_job_ids = self._sweep_job_ids[SWEEP_CHECKS_PER_TICK:] or list(self.jobs)
+        for job_id in filter(self.jobs.__contains__, self._sweep_job_ids[:SWEEP_CHECKS_PER_TICK]):
+            job, partials = self.jobs[job_id], self.credits.get_ready_partials(job_id)
             if sweeps.is_sweep_due(job, partials, now) and self.credits.backlog_bytes[job_id] < FLUSH_BUDGET_BYTES:
                 job.swept = job.ledger.claimed - job.contested
                 self._flush_partials(job, partials, now)

@@ -17,6 +17,8 @@ from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.site_job import SiteJob
 
+MAX_SORTED_JOBS_PER_SECOND = 600
+
 
 class Packetizer(OutputCollector):
     def __init__(self, address: str, incarnation: str, profile: dict[str, str], locality: Locality) -> None:
@@ -26,6 +28,7 @@ class Packetizer(OutputCollector):
         self.capacity_version = 0
         self._packets: PacketScheduler[SiteJob] = PacketScheduler()
         self._planner: Planner[SiteJob] = Planner(is_cross_site=False)
+        self._next_sort_at = -math.inf
         self._affinity = CacheAffinity()
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
@@ -49,7 +52,7 @@ class Packetizer(OutputCollector):
         if job_directive.assignments:
             is_planned = job.ledger.pending.issubset(BitMap().union(*job.planned.values()))
             if not (is_planned and job.ledger.holders):
-                self._planner.request_plan(job, now)
+                self._planner.request_plan(job, now, is_optional=is_planned)
             if not is_planned and self._planner.may_borrow:
                 self._plan_job(job, now)
             else:
@@ -77,7 +80,9 @@ class Packetizer(OutputCollector):
 
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
-        self._packets.order.sort_jobs()
+        if now >= self._next_sort_at:
+            self._next_sort_at = now + len(self.jobs) / MAX_SORTED_JOBS_PER_SECOND
+            self._packets.order.sort_jobs()
         for job in self._planner.iter_due_jobs(now):
             self._plan_job(job, now)
         self._start_periodic_flushes(now)

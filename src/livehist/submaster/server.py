@@ -149,7 +149,7 @@ class SubmasterServer:
     async def _merge_partials(self, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
             self._machine.finish_merge(merge, partial)
-        self._execute_commands()
+        self._schedule_commands()
 
     async def _perform_round(self, round_: Round) -> None:
         await perform_round(self._machine, self._network, round_)

@@ -24,7 +24,6 @@ from livehist.scheduling.slots import Demand, SlotCommand, SlotScheduler
 from livehist.worker.output_machine import OutputCommand, OutputMachine
 
 HEARTBEAT_SECONDS = 0.6
-MAX_REPORT_DELAY_SECONDS = 0.2
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
 DRAIN_TIMEOUT_SECONDS = 10.0
@@ -52,6 +51,7 @@ class WorkerMachine:
         self._commands: list[Command] = []
         self._is_report_due = False
         self._has_deferred_report = False
+        self._report_interval = 0.0
         self._probed_at = -math.inf
         self._covered_times: dict[str, float] = {}  # By job ID: the time of the last report that covered it.
 
@@ -59,6 +59,7 @@ class WorkerMachine:
         if not self.uplink.accept_directive(directive, now):
             return
         self._attach_deadline = now + SILENCE_TIMEOUT_SECONDS
+        self._report_interval = directive.report_interval
         self._is_report_due |= self.uplink.needs_snapshot
         for job_id in directive.ended_job_ids:
             self.outputs.end_job(job_id)
@@ -112,7 +113,7 @@ class WorkerMachine:
         elif now >= self._attach_deadline:
             self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
         self._is_report_due |= self._is_heartbeat_due(now)
-        self._is_report_due |= self._has_deferred_report and now - self.uplink.reported_at >= MAX_REPORT_DELAY_SECONDS
+        self._is_report_due |= self._has_deferred_report and now - self.uplink.reported_at >= self._report_interval
         self.slots.tick(now)
         if self._submaster_index != 0 and now - self._probed_at >= HEARTBEAT_SECONDS:
             self._probed_at = now
@@ -123,11 +124,11 @@ class WorkerMachine:
         address = self._submaster_addresses[self._submaster_index]
         commands += self.slots.take_commands(now < self.uplink.lease_deadline, now)
         self._is_report_due |= self._has_deferred_report and self.slots.estimate_demand() > self._reported_demand
-        commands += self.outputs.take_commands(address)
         # With one report in flight per worker, a busy sub-master gets fewer and larger reports instead of a backlog.
         may_report = self.uplink.is_acknowledged or self.uplink.needs_snapshot or self._is_heartbeat_due(now)
         if may_report and (self._is_report_due or self.outputs.is_report_due):
             commands.append(Send(address, self._build_report(now)))
+        commands += self.outputs.take_commands(address)  # A partial that is being merged cannot be attached.
         return commands
 
     def _build_report(self, now: float) -> Report:

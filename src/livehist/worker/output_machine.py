@@ -9,10 +9,11 @@ from livehist.control.commands import Merge
 from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
+from livehist.errors import OutputError
 from livehist.model.codec import Buffer
 from livehist.model.control_messages import Contribution, JobDirective, JobEvents, JobReport
 from livehist.model.queries import ChunkFailure
-from livehist.outputs.partial import Partial
+from livehist.outputs.partial import Partial, merge_partials
 
 MAX_ATTACHED_PARTIAL_BYTES = 32 * 1024
 
@@ -55,7 +56,7 @@ class _JobOutputs:
         self.deliveries: list[Merge] = []
         self.frozen: FrozenPartial | None = None
         self._job_id = job_id
-        self._attached: Partial | None = None
+        self._attached_coverage = BitMap()
 
     def list_buffers(self) -> list[MergeBuffer]:
         return [self.buffer, self.frozen.buffer] if self.frozen else [self.buffer]
@@ -103,14 +104,18 @@ class _JobOutputs:
         )
 
     def encode_attachment(self) -> bytes | None:
-        """Return the small partial of a job's only packet, once. In a report it needs no credit and no call."""
-        if self.buffer.coverage or len(self.unclaimed) != 1:
+        """Return the sum of the partials once, if it is small. In a report it needs no credit and no call."""
+        buffered, coverage = self.buffer.list_partials(), self.compute_coverage()
+        if buffered is None or self.frozen or self.buffer.has_credit or coverage == self._attached_coverage:
             return None
-        [partial] = self.unclaimed
-        if partial is self._attached or partial.byte_count > MAX_ATTACHED_PARTIAL_BYTES:
+        self._attached_coverage, partials = coverage, buffered + self.unclaimed
+        if not partials or any(partial.byte_count > MAX_ATTACHED_PARTIAL_BYTES for partial in partials):
             return None
-        self._attached = partial
-        return b"".join(partial.encode())
+        try:  # The originals stay apart, since the claim on one of them may be refused.
+            total = merge_partials(partial.copy() for partial in partials) if partials[1:] else partials[0]
+        except OutputError:  # The merge for the delivery reports it.
+            return None
+        return b"".join(total.encode()) if total.byte_count <= MAX_ATTACHED_PARTIAL_BYTES else None
 
 
 class OutputMachine:
@@ -144,6 +149,7 @@ class OutputMachine:
             self._discard_chunks(job, job_directive.revoked)
         if accepted := job_directive.accepted:
             job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(accepted)]
+            self.is_report_due |= not job.buffer.discard_overlapping(accepted).issubset(accepted)
             if job.frozen is not None and job.frozen.contribution.chunks.intersect(accepted):
                 job.frozen, self.is_report_due = None, True
         job.set_contribution(job_directive.contribution)
