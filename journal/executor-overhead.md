@@ -1,6 +1,6 @@
 # What an executor repeats for every chunk
 
-All figures are from a machine with a load of 35 to 65 on 32 cores.
+All figures are from a machine with a load of 25 to 65 on 32 cores.
 
 ## Corrections
 
@@ -20,6 +20,9 @@ validates the unused corrections of a large file. Small files, which users write
 What remains is correctionlib's evaluation: 45% of the time, at 280 to 570 ns per jet. No expensive call repeats, so
 caching results would gain nothing.
 
+Against coffea on Dask, with only two chunks per executor, the gain is within the noise: two series gave 1.32x and 1.49x, after
+1.41x before. The same query used between 21 and 33 s of CPU time on this machine.
+
 ## Closed files
 
 `with open(path) as file` at module level leaves an object that cannot be pickled, so the shipped modules were imported again for
@@ -32,6 +35,14 @@ stream must not change, since stored queries resume. numba seeds the same algori
 is copied. The rest of that profile is flat: opening the chunk 14%, building `events` 13%, listing the working directory 10%,
 comparing the state 8% and merging 7%. The directory's modification time cannot replace the listing, because its resolution is
 longer than such a chunk.
+
+CPU ms per chunk of 2 ms on 8 slots, in three alternating runs: 0.60, 0.51 and 0.56 at 2d79583; 1.12, 1.39 and 1.10 before this
+change; 1.08, 1.09 and 0.83 with it.
+
+## Large tables
+
+A module's table of 250,000 dicts with a list each takes 0.6 s to load, 1.0 s to save once per executor, and 85 ms to compare after
+each chunk. This has not been reduced.
 
 ## Further fast paths
 
