@@ -10,6 +10,7 @@ import uproot
 
 from livehist import AuthenticationError, LocalCluster, NotFoundError, RegistrationError
 from livehist.errors import InvalidRequestError
+from tests.access_report import ACCESS_REPORT_HOOK
 from tests.storage_servers import start_https_server, start_xrootd_server
 
 
@@ -233,15 +234,23 @@ def test_url_is_a_logical_name_under_a_storage_root_and_its_own_replica_elsewher
                 client.register_dataset("urls", f"{server.url}external/absent.root")
 
 
-def test_cluster_without_storage_roots_scans_urls(tmp_path, monkeypatch, require_program):
+def test_cluster_without_storage_roots_scans_urls_in_a_confined_process(tmp_path, monkeypatch, require_program):
     with start_https_server(tmp_path, monkeypatch, require_program) as server:
         write_events(server.directory / "a.root", [1])
         with LocalCluster({"cern": None}, workers_per_site=1) as cluster:
             client = cluster.connect("analyst")
             client.register_dataset("urls", f"{server.url}/a.root")
             assert list_values(client, "urls") == [1]
-        with LocalCluster({"cern": None}, workers_per_site=0) as cluster:
+        (hook_directory := tmp_path / "hook").mkdir()
+        (hook_directory / "sitecustomize.py").write_text(ACCESS_REPORT_HOOK)
+        for name in ("token", "hidden"):
+            (hook_directory / name).write_text(name)
+        monkeypatch.setenv("PYTHONPATH", str(hook_directory), prepend=":")
+        settings = {"submaster": {"hidden_paths": [str(hook_directory / "hidden")]}}
+        with LocalCluster({"cern": None}, workers_per_site=0, node_settings=settings) as cluster:
             assert cluster.connect().register_dataset("urls", f"{server.url}/a.root").event_count == 1
+            log_text = "".join(path.read_text() for path in (cluster.state_directory / "logs").iterdir())
+            assert "readable secrets: ['token']" in log_text
 
 
 def test_literal_name_excludes_its_glob_matches_under_every_root(storage, client):

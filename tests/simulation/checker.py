@@ -49,6 +49,7 @@ class QueryHistory:
         self.commits = []
         self.logged_chunks = BitMap()
         self.saved_times = {}
+        self.archived_blobs = []
         self.shown_sequence = -1
         self.actions = set()  # Requested, and not yet answered.
         self.started_at = None  # Of the current attempt.
@@ -84,6 +85,7 @@ class Checker:
         self._blob_contents = {}
         self._blobs_by_key = {}
         self._uncompacted_keys = set()  # Of segments that a query has left. Only these may be rewritten.
+        self._rewritten_keys = set()
 
     def list_referenced_blobs(self):
         return {name for names in self._blobs_by_key.values() for name in names}
@@ -138,6 +140,10 @@ class Checker:
             self._reference_blobs(key, state.blobs)
             history = self.histories[state.info.id]
             (self._record_restoration if history.segment_key else self._record_commit)(history, state)
+
+    def check_transaction_end(self):
+        if keys := sorted(self._rewritten_keys.intersection(self._blobs_by_key)):
+            raise Violation("P2", f"the segments {keys} remain beside their rewritten copies")
 
     def check_deletion(self, host, names):
         self._world.trace(f"{host} DELETE {names}")
@@ -255,10 +261,14 @@ class Checker:
             if query_id in segment.query_ids.split():
                 if not history.has_ended or history.segment_key not in (None, key, *self._uncompacted_keys):
                     raise Violation("P2", f"query {query_id} was archived twice or before its end")
-                self._world.counts["archived query compacted"] += history.segment_key not in (None, key)
+                if history.segment_key not in (None, key):
+                    self._world.counts["archived query compacted"] += 1
+                    self._rewritten_keys.add(history.segment_key)
+                if history.segment_key is None:
+                    entry_keys = (DEFINITION_PREFIX + query_id, STATE_PREFIX + query_id)
+                    history.archived_blobs = [name for item in entry_keys for name in self._blobs_by_key[item]]
                 history.segment_key = key
-                for prefix in (DEFINITION_PREFIX, STATE_PREFIX):
-                    names += self._blobs_by_key.get(prefix + query_id, [])
+                names += history.archived_blobs
             elif history.segment_key == key:
                 raise Violation("P2", f"query {query_id} left the archive without being restored")
         if key not in self._blobs_by_key:
@@ -281,7 +291,7 @@ class Checker:
 
 
 def _check_splits(query, partial, subject):
-    if not query.memory_per_entry:
+    if not query.memory_per_entry and not partial.splits:
         return
     listed = {(index, entry) for index, entries in partial.splits.items() for entry in entries}
     if listed != (executed := partial.outputs.to_user().get("splits", set())):
@@ -308,5 +318,7 @@ def _check_outputs(query, coverage, outputs, subject):
     }
     if len(coverage) == 1 and query.defects.get(coverage.min()) == "schema":
         expected["weight"] = [0]
-    if {key: value for key, value in outputs.items() if key != "splits"} != (expected if coverage else {}):
+    if query.memory_per_entry:
+        outputs = {key: value for key, value in outputs.items() if key != "splits"}
+    if outputs != (expected if coverage else {}):
         raise Violation("P1", f"{subject} has {outputs}, but chunks {format_value(coverage)} give {expected}")

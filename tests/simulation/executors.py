@@ -54,7 +54,7 @@ class SimulatedExecutors(TimedExecutors):
 
     def truncate_run(self, run_id):
         chunks = list(self._runs[run_id].chunks) if run_id in self._runs else []
-        if (released := super().truncate_run(run_id)) and released.min() % 7 == 0:
+        if (released := super().truncate_run(run_id)) and released.min() % 3 == 0:
             self._runs[run_id].chunks.append(chunks[-len(released)])  # The executor has already begun that chunk.
             self._record_start(self._runs[run_id], chunks[-len(released)])
         return released

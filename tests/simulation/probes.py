@@ -54,6 +54,8 @@ PROBES = {
     "blob read from another master": (replica_reads, "_fetch_blob", _accept_any),
     "blob copied again": (BlobMaintenance, "_copy_blob", _accept_any),
 }
+# Masters and sub-masters share this code, so each role is counted separately.
+PLANNER_LABELS = ("overdue chunks duplicated", "chunks moved to another child")
 ROUND_PROBES = {
     "round started": (OutputCollector, "take_rounds", bool),
     "partial frozen": (MergeBuffer, "start_last_merge", bool),
@@ -76,8 +78,11 @@ def build_probe_patches(world):
         def count_call(*arguments, **options):
             result = function(*arguments, **options)
             if predicate(result):
+                host = world.hosts[asyncio.get_running_loop().name]
                 world.counts[label] += 1
-                world.reach_step(label, world.hosts[asyncio.get_running_loop().name])
+                if label in PLANNER_LABELS:
+                    world.counts[f"{label} by a {host.role}"] += 1
+                world.reach_step(label, host)
             return result
 
         return count_call

@@ -58,6 +58,7 @@ class Simulation:
         await self._wait_for_cleanup()
         if self._world.scenario.expires_queries:
             await self._expire_queries()
+        await self._restore_last_submaster()
 
     async def _start_cluster(self):
         for host in self._world.hosts.values():
@@ -120,6 +121,16 @@ class Simulation:
             lambda: all(history.is_expired for history in histories), CLEANUP_TIMEOUT_SECONDS, "a query has not expired"
         )
         await self._wait_for_cleanup()
+
+    async def _restore_last_submaster(self):
+        """`list_leaks` exempts some resources of workers without any sub-master. Its return must free them."""
+        submasters = self._world.list_hosts("submaster")
+        if all(host.is_destroyed for host in submasters):
+            await asyncio.sleep(self._world.faults_end_at - self._world.kernel.now)
+            self._world.counts["last sub-master restored"] += 1
+            submasters[0].is_destroyed = False
+            self._cluster.start_host(submasters[0])
+            await self._wait_for_cleanup()
 
     async def _wait_until(self, predicate, timeout, description):
         deadline = self._world.kernel.now + timeout

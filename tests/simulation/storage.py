@@ -121,6 +121,7 @@ class MetadataClient:
                 else:
                     self._entries[key] = value
                 self._checker.record_write(key, value)
+            self._checker.check_transaction_end()
             if is_commit:
                 world.reach_step("commit applied", self._host)
             return True

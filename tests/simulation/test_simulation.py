@@ -5,17 +5,21 @@ import os
 import subprocess
 import sys
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from livehist.master.queries.commit_queue import CommitQueue
+from livehist.master.queries.table import QueryTable
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.probes import PROBES, ROUND_PROBES
-from tests.simulation.runner import run_seed
+from tests.simulation.probes import PLANNER_LABELS, PROBES, ROUND_PROBES
+from tests.simulation.runner import Simulation, run_seed
 from tests.simulation.scenario import MAX_FAULT_RATES, ROUND_SEEDS, ROUND_STEPS, Scenario
+from tests.simulation.world import World
 
 QUICK_SEED_COUNT = 150
+DIRECTED_SEED_COUNT = 30
 MAX_SEED_COUNT = 1500
 DETERMINISM_SEED_COUNT = 15
 MIN_COMMIT_WAIT_COUNT = 3
@@ -29,6 +33,9 @@ def summarize_seeds():
 def test_seeds_pass_and_reach_rare_paths():
     expected_labels = {
         *PROBES,
+        *(f"{label} by a {role}" for label in PLANNER_LABELS for role in ("master", "submaster")),
+        "last sub-master restored",
+        "resumed after stopped",
         "executor evicted",
         "executor oversized",
         *(f"fault: {name}" for name in MAX_FAULT_RATES),
@@ -77,6 +84,46 @@ def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):
     outcomes = [run_seed(seed) for seed in range(QUICK_SEED_COUNT) if len(Scenario(seed).queries) > 2]
     assert [outcome.error for outcome in outcomes if outcome.error] == []
     assert any(outcome.counts["archived query restored"] for outcome in outcomes)
+
+
+def test_segment_is_rewritten_after_one_of_its_queries_has_resumed(monkeypatch):
+    build_query, group_queries = Scenario._build_query, QueryTable._group_finished_queries
+
+    def build_resumed_query(scenario, index, query_count):
+        return replace(build_query(scenario, index, query_count), actions=[(0.2, "stop"), (3 + 4 * index, "resume")])
+
+    def merge_older_groups(table):
+        groups = group_queries(table)
+        return [next(groups, []), list(itertools.chain(*groups))]
+
+    monkeypatch.setattr("livehist.master.queries.table.SEGMENT_BYTES", 1)
+    monkeypatch.setattr(Scenario, "_build_query", build_resumed_query)
+    monkeypatch.setattr(QueryTable, "_group_finished_queries", merge_older_groups)
+    outcomes = [run_seed(seed) for seed in range(DIRECTED_SEED_COUNT) if len(Scenario(seed).queries) > 2]
+    assert [outcome.error for outcome in outcomes if outcome.error] == []
+    assert any(outcome.counts["archived query compacted"] for outcome in outcomes)
+
+
+def test_run_that_is_suspended_without_any_submaster_is_freed_when_one_returns(monkeypatch):
+    reach_step, restore_submaster, suspended_runs = World.reach_step, Simulation._restore_last_submaster, []
+
+    def destroy_submasters_at_suspension(world, step, host):
+        if step == "run suspended" and world.kernel.now < world.faults_end_at:
+            for submaster in world.list_hosts("submaster"):
+                submaster.is_destroyed = True
+                submaster.process.kill()
+        reach_step(world, step, host)
+
+    async def record_runs_and_restore(simulation):
+        workers = [host for host in simulation._world.list_hosts("worker") if host.process.is_alive]
+        suspended_runs.extend(run for host in workers for run in host.server._run_tasks if run.is_suspended)
+        await restore_submaster(simulation)
+
+    monkeypatch.setattr(World, "reach_step", destroy_submasters_at_suspension)
+    monkeypatch.setattr(Simulation, "_restore_last_submaster", record_runs_and_restore)
+    outcomes = [run_seed(seed) for seed in range(DIRECTED_SEED_COUNT) if len(Scenario(seed).queries) > 2]
+    assert [outcome.error for outcome in outcomes if outcome.error] == []
+    assert suspended_runs
 
 
 def test_seeds_pass_with_more_jobs_than_a_heartbeat_covers(monkeypatch):

@@ -21,6 +21,7 @@ from livehist.model.codec import encode
 from livehist.model.files import ColumnPrediction, StorageRoot
 from livehist.testing.generator import write_file
 from livehist.transport.interface import Request, Response
+from tests.access_report import ACCESS_REPORT_HOOK
 from tests.storage_servers import start_https_server
 
 
@@ -228,23 +229,6 @@ def test_url_is_not_fetched_on_a_kernel_without_isolation(network, tmp_path, mon
         with pytest.raises(RegistrationError, match="allow_unconfined_executors"):
             asyncio.run(network.call("server:1", DescribeFiles(EXTERNAL_ROOT), payload, timeout=60))
         assert server.response_sizes == []
-
-
-# Makes a confined process print which of the node's secrets it can read.
-ACCESS_REPORT_HOOK = """
-import contextlib, os, pathlib, sys
-from livehist.system import isolation
-
-def isolate_and_report(*arguments, isolate_process=isolation.isolate_process):
-    isolate_process(*arguments)
-    secrets = [os.getenv("BEARER_TOKEN")]
-    for name in ("home/private", "token", "hidden"):
-        with contextlib.suppress(OSError):
-            secrets.append((pathlib.Path(__file__).parent / name).read_text())
-    print("readable secrets:", list(filter(None, secrets)), file=sys.stderr)
-
-isolation.isolate_process = isolate_and_report
-"""
 
 
 def scan_urls(tasks, hidden_paths=()):

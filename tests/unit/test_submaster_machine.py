@@ -5,11 +5,12 @@ from msgspec.structs import replace
 from prometheus_client import REGISTRY
 from pyroaring import BitMap
 
-from livehist.model.control_messages import Assignment, Backlog, Capacity, JobDirective, JobReport
+from livehist.model.control_messages import Assignment, Backlog, Capacity, JobDirective, JobEvents, JobReport
+from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.submaster.machine import SubmasterMachine
-from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job, deliver_directives
+from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_estimate, build_job, deliver_directives
 
 
 def start_site(worker_names, slot_count=1):
@@ -20,7 +21,8 @@ def start_site(worker_names, slot_count=1):
 
 def grant_chunks(machine, workers, spec, chunks, now, chunk_seconds=1.0, cost_factors=()):
     grants = [Assignment(chunks, cost_factors=dict(cost_factors))]
-    job_directive = JobDirective(spec, grants, estimate=build_estimate(chunk_seconds), priority=1.0)
+    estimate = None if chunk_seconds is None else build_estimate(chunk_seconds)
+    job_directive = JobDirective(spec, grants, estimate=estimate, priority=1.0)
     machine.packetizer.apply_job_directive(spec.id, job_directive, now)
     deliver_directives(machine, workers, now)
     return machine.packetizer.jobs[spec.id]
@@ -35,14 +37,38 @@ def tick_without_progress(machine, workers, times):
         deliver_directives(machine, workers, now)
 
 
-def test_packet_of_an_ended_job_is_not_duplicated_when_the_job_is_granted_again():
+@pytest.mark.parametrize(("has_ended", "expected_duplicates"), [(True, []), (False, [0])])
+def test_packet_of_an_ended_job_is_not_duplicated_when_the_job_is_granted_again(has_ended, expected_duplicates):
     machine, workers = start_site("ab")
     spec, plan = build_job("aa")
-    grant_chunks(machine, workers, spec, plan.chunks[:1], now=0.0)
-    machine.packetizer.end_job(spec.id)
-    grant_chunks(machine, workers, spec, [], now=0.0)
+    grant_chunks(machine, workers, spec, plan.chunks[:1], now=0.0, chunk_seconds=0.01)
+    if has_ended:
+        machine.packetizer.end_job(spec.id)
+    grant_chunks(machine, workers, spec, [], now=0.0, chunk_seconds=0.01)
     tick_without_progress(machine, workers, [0.4, 0.8])
-    assert [list(worker.assigned) for worker in workers] == [[0], []]
+    assert [list(worker.assigned) for worker in workers] == [[0], expected_duplicates]
+
+
+@pytest.mark.parametrize("chunk_seconds", [None, 0.001, 1.0])
+def test_repeated_grants_do_not_starve_the_chunks_of_a_worker_that_cannot_start_the_job(chunk_seconds):
+    machine, workers = start_site("ab")
+    spec, plan = build_job("aaaaa")
+    grant_chunks(machine, workers, spec, plan.chunks[:2], 0.0, chunk_seconds)
+    workers[0].uplink.add_events(JobEvents("job", startup_error="the import failed"))
+    workers[0].send_report(JobReport(), now=0.1)
+    for index in (2, 3, 4):
+        machine.tick(0.1 * index)
+        grant_chunks(machine, workers, spec, [plan.chunks[index]], 0.1 * index, chunk_seconds)
+        workers[1].send_report(JobReport(finished=workers[1].assigned.copy()), now=0.1 * index)
+    assert BitMap([0, 1]).issubset(workers[1].assigned)
+
+
+def test_sample_without_a_duration_does_not_stop_the_job():
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("a" * 100)
+    grant_chunks(machine, [worker], spec, plan.chunks, now=0.0)
+    worker.uplink.add_events(JobEvents("job", usage=Usage(1), weight=CHUNK_WEIGHT))
+    assert worker.send_report(JobReport(finished=worker.assigned.copy()), now=0.1).assignments
 
 
 def test_repeated_grants_do_not_starve_the_chunks_of_a_busy_worker():

@@ -13,7 +13,7 @@ from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.scheduling.slots import PrepareEnvironment, ResumeRun, StartRun, SuspendRun, TruncateRun
-from livehist.worker.machine import WorkerMachine
+from livehist.worker.machine import DRAIN_TIMEOUT_SECONDS, WorkerMachine
 from tests.unit.scheduling_fakes import build_estimate, build_job
 
 SEQUENCES = itertools.count(1)
@@ -136,11 +136,27 @@ def test_runs_share_a_report_while_the_queue_is_long():
     assert [job_report.finished for job_report in take_job_reports(machine)] == [runs[0].indexes | runs[1].indexes]
 
 
-def test_worker_that_returns_to_its_own_site_first_withdraws_its_slots():
+def start_draining_worker():
     machine = WorkerMachine("worker", "worker:1", "first", ["own:1", "other:1"], Capacity("site", {"worker": 1}, {}))
     for now in (0.0, 30.0):
         machine.tick(now, is_stalled=False)
     machine.receive_probe_reply(30.0)
+    return machine
+
+
+def test_draining_worker_returns_to_its_own_site_although_it_is_offered_packets():
+    machine = start_draining_worker()
+    for index in range(math.ceil(DRAIN_TIMEOUT_SECONDS) + 1):
+        now = 30.0 + index
+        directive = Directive("other:1", "parent", next(SEQUENCES), "first", math.inf, math.inf, build_packet([index]))
+        machine.receive_directive(directive, now)
+        machine.receive_probe_reply(now)
+        machine.tick(now, is_stalled=False)
+        assert machine.take_commands(now)[-1].address == ("other:1" if index < DRAIN_TIMEOUT_SECONDS else "own:1")
+
+
+def test_worker_that_returns_to_its_own_site_first_withdraws_its_slots():
+    machine = start_draining_worker()
     send = machine.take_commands(30.0)[-1]
     assert (send.address, send.message.capacity.slots_by_worker) == ("other:1", {"worker": 0})
     machine.tick(30.1, is_stalled=False)
