@@ -222,7 +222,7 @@ class Scenario:
         if self.seed in ROUND_SEEDS:
             fixed_bytes = fixed_bytes or 15e6
         defect = random.choice([None] * 20 + ["crash", "exception", "schema"]) if len(plan.chunks) > 1 else None
-        actions = random.choice([[]] * 9 + [["stop"], ["cancel"], ["cancel", "resume"], ["stop", "resume"] * 2])
+        actions = random.choice([[]] * 9 + [["stop"], ["cancel"], ["stop", "resume"], ["stop", "resume"] * 2])
         unstartable_rate = random.choice([0] * 40 + [0.4, 0.8, 1])
         workers = [host.name for host in self.hosts if host.role == "worker"]
         return QuerySpec(
@@ -238,6 +238,7 @@ class Scenario:
             bytes_per_chunk=int(bytes_per_chunk),
             defects={random.randrange(len(plan.chunks)): defect} if defect else {},
             unstartable_workers=[name for name in workers if random.random() < unstartable_rate],
-            actions=[(random.random() ** 2 * self.fault_seconds / 2, action) for action in actions],
+            actions=[(random.random() ** 2 * self.fault_seconds / 2, action) for action in actions]
+            + [(0.0, "resume")] * ("cancel" in actions),  # It must be refused.
             resumes_incomplete=random.random() < 0.5,
         )
