@@ -148,7 +148,7 @@ class MasterMachine(Parent[ClusterJob]):
         if (job_report := site.report.job_reports.get(job.spec.id)) is None:
             return
         job.estimator.partial_bytes = job_report.ready_bytes or job.estimator.partial_bytes
-        job.deliveries.record_report(site.name, job_report.is_sending, now)
+        job.deliveries.record_report(site.name, job_report.is_sending or job_report.has_unlogged_outputs, now)
         job.startup_errors.pop(site.name, None)
         if (backlog := job_report.backlog) is not None:
             job.availability.set_slow_roots(site.name, backlog.slow_roots)

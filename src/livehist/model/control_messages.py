@@ -53,6 +53,7 @@ class JobReport(Struct, array_like=True):
     is_sending: bool = False
     backlog: Backlog | None = None
     is_due: bool = False
+    has_unlogged_outputs: bool = False  # A sub-master's disk has refused outputs that it still holds.
 
 
 class JobEvents(Struct, array_like=True):

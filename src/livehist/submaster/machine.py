@@ -144,6 +144,7 @@ class SubmasterMachine:
         """Keep `partial` in memory until the disk accepts it."""
         if outbox := self._release_batch(batch):
             outbox.batches.remove(batch)
+            outbox.unlogged_chunks = batch.coverage
             outbox.buffer.add_partial(partial)
             outbox.retry_at = now + RETRY_SECONDS
 
@@ -288,6 +289,7 @@ class SubmasterMachine:
             is_final=self._is_final(job_id),
             is_due=self.packetizer.has_swept(job_id, outbox.buffer.coverage),
             is_sending=outbox.buffer.has_credit or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
+            has_unlogged_outputs=outbox.unlogged_chunks.intersect(outbox.buffer.coverage),
         )
         if job := self.packetizer.jobs.get(job_id):
             if not job_report.is_due and self.packetizer.is_finishing(job):

@@ -35,6 +35,7 @@ class Outbox:
         self.buffer = MergeBuffer(job_id)
         self.batches: list[Batch] = []
         self.retry_at = -math.inf
+        self.unlogged_chunks = BitMap()  # Of the last batch that the disk refused.
 
     def compute_coverage(self) -> BitMap:
         return BitMap().union(self.buffer.coverage, *(batch.coverage for batch in self.batches))
