@@ -59,6 +59,19 @@ passed at a31e846.
 | Leaks | Stricter. A worker without any sub-master was not checked; its tasks and busy slots now are. For other workers, a sum of non-negative counts became two, which is equivalent. |
 | Set-up | At least as strict for every promise. 275 of these 1,000 seeds now submit to a starting cluster, with no new exemption. They no longer assert that every worker attaches within 5 s, which is not a promise; the other 725 do. |
 
+## Review after the new scheduler and rounds
+
+A model that wrote none of these changes compared the fault tests with those of 2d79583, including how many seeds reach each path.
+
+| Loss of strictness | Correction |
+| --- | --- |
+| Suspended runs of a worker without any sub-master were exempt from the leak check. They cannot resume without a lease, but nothing showed that they are ever freed. | A sub-master returns at the end of such a seed, and the check repeats without exemptions. A directed test destroys the sub-masters at a suspension. |
+| No sampled seed rewrote an archive segment. The checker would have accepted a surviving old segment, and the deletion of a retained query's blobs. | Both are checked, and a directed test reaches the rewrite. |
+| Four probes had become two, which either a master or a sub-master satisfied. | They are counted by role. |
+| The race between truncation and the next chunk occurred for every seventh chunk index. | Every third, as before. |
+| Of 500 seeds, 82 had resumed a cancelled query, which is now refused. | Those seeds stop and resume. Every cancellation is followed by a resumption that must have no effect. |
+| Claims were yielded in 15 of 3,000 seeds. With the merge tree it was 43 of 500. | A directed test fills one site's disk while another has every file. It failed: each report between two write attempts reset the master's stall timer. Reports now have `has_unlogged_outputs`. Keeping the credit instead would have held the job's byte budget against other sites. |
+
 ## 100,000 seeds
 
 Three bugs appeared only beyond 30,000 seeds. Their seeds are now regression tests. Later scheduler changes altered those

@@ -42,10 +42,8 @@ PROBES = {
     "schema mismatch at a sub-master": (SubmasterMachine, "fail_merge", _accept_any),
     "schema mismatch at a worker": (OutputMachine, "fail_merge", _accept_any),
     "merged partial discarded": (MergeBuffer, "discard_overlapping", bool),
-    "claims yielded": (Ledger, "yield_claims", bool),
     "worker returned from another site": (WorkerMachine, "receive_probe_reply", _accept_any),
     "overdue chunks duplicated": (Planner, "plan_job", lambda stragglers: bool(stragglers.duplicates)),
-    "stalled outputs recomputed": (DeliveryTimes, "find_stalled_outputs", bool),
     "chunks moved to another child": (Placement, "_move_chunks", bool),
     "chunks removed from a worker's queue": (ChunkQueue, "remove_queued_chunks", bool),
     "run truncated": (ChunkQueue, "return_chunks", _accept_any),
@@ -66,6 +64,10 @@ ROUND_PROBES = {
     "frozen partial returned to the buffer": (MergeBuffer, "add_buffer", _accept_any),
     "unreachable worker excluded from a round": (PeerGroups, "is_excluded", bool),
     "sweep started": (sweeps, "is_sweep_due", bool),
+}
+STALL_PROBES = {
+    "claims yielded": (Ledger, "yield_claims", bool),
+    "stalled outputs recomputed": (DeliveryTimes, "find_stalled_outputs", bool),
 }
 _RARE_PROBES = {"rounds disabled for a job": (OutputCollector, "disable_rounds", _accept_any)}
 
@@ -89,5 +91,5 @@ def build_probe_patches(world):
 
     return [
         patch.object(owner, name, wrap_function(label, getattr(owner, name), predicate))
-        for label, (owner, name, predicate) in (PROBES | ROUND_PROBES | _RARE_PROBES).items()
+        for label, (owner, name, predicate) in (PROBES | ROUND_PROBES | STALL_PROBES | _RARE_PROBES).items()
     ]

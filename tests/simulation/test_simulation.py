@@ -9,11 +9,12 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from msgspec import structs
 
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.table import QueryTable
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.probes import PLANNER_LABELS, PROBES, ROUND_PROBES
+from tests.simulation.probes import PLANNER_LABELS, PROBES, ROUND_PROBES, STALL_PROBES
 from tests.simulation.runner import Simulation, run_seed
 from tests.simulation.scenario import MAX_FAULT_RATES, ROUND_SEEDS, ROUND_STEPS, Scenario
 from tests.simulation.world import World
@@ -124,6 +125,26 @@ def test_run_that_is_suspended_without_any_submaster_is_freed_when_one_returns(m
     outcomes = [run_seed(seed) for seed in range(DIRECTED_SEED_COUNT) if len(Scenario(seed).queries) > 2]
     assert [outcome.error for outcome in outcomes if outcome.error] == []
     assert suspended_runs
+
+
+def test_outputs_behind_a_full_disk_are_recomputed_by_another_site(monkeypatch):
+    """Only about 1 unmodified seed in 200 reaches this path."""
+    build_files, has_condition = Scenario._build_files, World.has_condition
+
+    def build_replicated_files(scenario, name):
+        return [structs.replace(file, replicas=tuple(scenario.root_names)) for file in build_files(scenario, name)]
+
+    def has_condition_or_full_disk(world, name, *subjects):
+        is_full = (name, *subjects) == ("full disk", world.hosts["s0"]) and world.kernel.now < world.faults_end_at
+        return is_full or has_condition(world, name, *subjects)
+
+    monkeypatch.setattr(Scenario, "_build_files", build_replicated_files)
+    monkeypatch.setattr(World, "has_condition", has_condition_or_full_disk)
+    scenarios = map(Scenario, range(DIRECTED_SEED_COUNT))
+    outcomes = [run_seed(item.seed) for item in scenarios if len(item.sites) > 1 and item.fault_seconds >= 10]
+    assert [outcome.error for outcome in outcomes if outcome.error] == []
+    for label in STALL_PROBES:
+        assert sum(outcome.counts[label] > 0 for outcome in outcomes) > 1, label
 
 
 def test_seeds_pass_with_more_jobs_than_a_heartbeat_covers(monkeypatch):
