@@ -238,10 +238,13 @@ class ChunkPlan:
     def list_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
         """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
         ranges: list[tuple[str, str, int, int]] = []
-        for chunk in sorted(self.build_chunks(coverage), key=attrgetter("rank")):
-            for start, stop in list_ranges(chunk.file.entries, chunk.start, chunk.stop):
-                is_adjacent = ranges and ranges[-1][:2] == (chunk.dataset, chunk.file.name) and ranges[-1][3] == start
-                ranges.append((chunk.dataset, chunk.file.name, ranges.pop()[2] if is_adjacent else start, stop))
+        selection = np.asarray(coverage.to_array())
+        rows = self._rows[selection[np.argsort(self._ranks[selection])], :3]
+        for position, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
+            dataset, file = self._datasets[position], self._files[position]
+            for start, stop in list_ranges(file.entries, chunk_start, chunk_stop):
+                is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, file.name)
+                ranges.append((dataset, file.name, ranges.pop()[2] if is_adjacent else start, stop))
         return ranges
 
     def _group_chunks(self, keys_of_files: Sequence[tuple[str, ...]]) -> dict[str, BitMap]:
