@@ -21,17 +21,18 @@ _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 MAX_DEPTH = 200
 
 
-def _list_cells(function: FunctionType) -> Sequence[CellType]:
-    """Return the closure of `function`, without the cache that a call of a `singledispatch` function fills."""
+def _list_function_parts(function: FunctionType) -> list[Any]:
+    """Return the module name, code and closure of `function`, without the cache that `singledispatch` fills."""
     cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
     cache_names = ("cache_token", "dispatch_cache") if function.__globals__ is vars(functools) else ()
-    return [cell for name, cell in cells.items() if name not in cache_names]
+    closure = tuple(cell for name, cell in cells.items() if name not in cache_names)
+    return [function.__module__, function.__code__, closure]
 
 
 def list_definition_parts(value: Any) -> Sequence[Any] | None:
     """Return what determines a function, class or decorated function, or None for any other object."""
     if isinstance(value, FunctionType):
-        return [value.__module__, value.__code__, _list_cells(value)]
+        return _list_function_parts(value)
     if isinstance(value, type):
         return [value.__module__, value.__qualname__, value.__bases__]
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
@@ -89,8 +90,9 @@ def _compute_code_digest(code: CodeType, directories: tuple[str, ...]) -> bytes:
 
 
 @functools.lru_cache(maxsize=8192)
-def _compute_function_digest(module_name: str, code: CodeType, directories: tuple[str, ...]) -> bytes:
-    return compute_digest([module_name, code, []], directories)
+def _compute_function_digest(parts: tuple[Any, ...], directories: tuple[str, ...]) -> bytes:
+    """`parts` are the definition parts of a function without a closure, which are all immutable."""
+    return compute_digest(list(parts), directories)
 
 
 @functools.lru_cache(maxsize=64)
@@ -102,7 +104,7 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
     """Hash the content of `value`, except for `directories` in strings and the state of `ignored_types`."""
     prefixes = _sort_prefixes(tuple(directories))
     if type(value) is FunctionType and not value.__closure__:
-        return _compute_function_digest(value.__module__, value.__code__, prefixes)
+        return _compute_function_digest(tuple(_list_function_parts(value)), prefixes)
     digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
 
     def remove_directories(text: str) -> str:
