@@ -44,7 +44,7 @@ def _is_compared_as_float(*value_types: Any) -> bool:
 def _emit_array_power(emit_power: Any, context: Any, builder: Any, signature: Any, values: Any) -> Any:
     emitter = Emitter(context, builder, "in numpy.power")
     exponent = emitter.widen_integer(Operand(values[1], signature.args[1]))
-    emitter.raise_if(emitter.is_negative(exponent), ValueError, "integer to a negative power; use a float base")
+    emitter.check_exponent(exponent)
     return emit_power(context, builder, signature, values)
 
 

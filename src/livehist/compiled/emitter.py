@@ -93,5 +93,8 @@ class Emitter:
     def is_negative(self, value: Any) -> Any:
         return self.builder.icmp_signed("<", value, INT128(0))
 
+    def check_exponent(self, exponent: Any) -> None:
+        self.raise_if(self.is_negative(exponent), ValueError, "integer to a negative power; use a float base")
+
     def emit_abs(self, value: Any) -> Any:
         return self.builder.select(self.is_negative(value), self.builder.neg(value), value)

@@ -53,7 +53,7 @@ def _emit_divmod(emitter: Emitter, dividend: Any, divisor: Any) -> tuple[Any, An
 
 def _emit_power(emitter: Emitter, base: Any, exponent: Any, result_type: Any) -> Any:
     builder = emitter.builder
-    emitter.raise_if(emitter.is_negative(exponent), ValueError, "integer to a negative power; use a float base")
+    emitter.check_exponent(exponent)
     # Above 64, only the bases -1, 0 and 1 do not overflow, and only the parity of `exponent` matters for them.
     count = emitter.call_intrinsic("umin", exponent, builder.or_(builder.and_(exponent, INT128(1)), INT128(64)))
     product = cgutils.alloca_once_value(builder, INT128(1))

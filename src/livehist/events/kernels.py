@@ -8,9 +8,10 @@ from numba.core import cgutils, types
 from numba.core.extending import intrinsic
 from numpy.typing import NDArray
 
+from livehist.events.root_framing import BYTE_COUNT_FLAG
+
 # `extract_lists` copies in units of this many bytes, so both of its buffers need this much padding.
 COPY_SIZE = 32
-_BYTE_COUNT_FLAG = 0x40000000
 
 
 def can_cache_kernels() -> bool:
@@ -66,7 +67,7 @@ def extract_lists(
     data_size, total, stop = len(content) - COPY_SIZE, 0, 0
     for index in range(len(sizes)):
         start = stop + header_size
-        stop = ends[index] if len(ends) else stop + 4 + (_load_big_endian(source_address + stop) ^ _BYTE_COUNT_FLAG)
+        stop = ends[index] if len(ends) else stop + 4 + (_load_big_endian(source_address + stop) ^ BYTE_COUNT_FLAG)
         size = stop - start
         if size < 0 or stop > data_size or total + size + COPY_SIZE > len(destination):
             return -1

@@ -5,6 +5,8 @@ import os
 import time
 from typing import Any
 
+HUGE_PAGE_BYTES = 2 << 20
+
 _MFD_CLOEXEC = 1
 _PR_SET_PDEATHSIG = 1
 

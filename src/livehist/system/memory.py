@@ -9,10 +9,9 @@ from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
-from livehist.system.linux import libc
+from livehist.system.linux import HUGE_PAGE_BYTES, libc
 
 _MADV_COLLAPSE = 25
-_HUGE_PAGE_BYTES = 2 << 20
 _ANONYMOUS_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p \w+ 00:00 0 +(?:\[heap\])?$", re.MULTILINE)
 _PROCESS_MEMORY = re.compile(rb"\nRssAnon:\s*(\d+).*?\nRssShmem:\s*(\d+).*?\nVmSwap:\s*(\d+)", re.DOTALL)
 
@@ -114,6 +113,6 @@ def list_pids_by_group() -> defaultdict[int, list[int]]:
 def collapse_into_huge_pages() -> None:
     """Move this process's anonymous memory into huge pages, which its forks share with one page table entry each."""
     for start, stop in _ANONYMOUS_MAPPING.findall(Path("/proc/self/maps").read_bytes()):
-        for index in range(-(-int(start, 16) // _HUGE_PAGE_BYTES), int(stop, 16) // _HUGE_PAGE_BYTES):
+        for index in range(-(-int(start, 16) // HUGE_PAGE_BYTES), int(stop, 16) // HUGE_PAGE_BYTES):
             # One call for the whole mapping would stop at its first empty page. Before Linux 6.1, every call fails.
-            libc.madvise(ctypes.c_void_p(index * _HUGE_PAGE_BYTES), _HUGE_PAGE_BYTES, _MADV_COLLAPSE)
+            libc.madvise(ctypes.c_void_p(index * HUGE_PAGE_BYTES), HUGE_PAGE_BYTES, _MADV_COLLAPSE)

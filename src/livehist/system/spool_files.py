@@ -18,13 +18,13 @@ from pathlib import Path
 import numpy as np
 
 from livehist.model.codec import Buffer
+from livehist.system.linux import HUGE_PAGE_BYTES
 
 MAX_IDLE_BYTES = 1 << 30
 MAX_IDLE_SECONDS = 15.0  # The kernel writes dirty pages to disk after 30 s.
 _EXPIRY_INTERVAL_SECONDS = 1.0
 _MIN_FILE_BYTES = 32 << 20  # Smaller buffers share a file, which takes two descriptors.
 _SIZE_CLASS_BITS = 3  # A new slot is up to a quarter larger than its buffer, so that it fits similar ones.
-_HUGE_PAGE_BYTES = 2 << 20
 _MAX_SLOT_SIZE_RATIO = 1.5
 
 
@@ -35,8 +35,8 @@ class SpoolMapping(mmap.mmap):
         """Unmap `part`, and the pages around it that the kernel has mapped along with it."""
         array = np.frombuffer(part, np.uint8)
         offset = array.ctypes.data - np.frombuffer(self, np.uint8).ctypes.data
-        start, stop = offset - offset % _HUGE_PAGE_BYTES, offset + len(array)
-        self.madvise(mmap.MADV_DONTNEED, start, stop + -stop % _HUGE_PAGE_BYTES - start)
+        start, stop = offset - offset % HUGE_PAGE_BYTES, offset + len(array)
+        self.madvise(mmap.MADV_DONTNEED, start, stop + -stop % HUGE_PAGE_BYTES - start)
 
 
 class _SpoolFile:

@@ -11,12 +11,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-_WORD = struct.Struct(">I")
+from livehist.events.root_framing import BYTE_COUNT_FLAG, NEW_CLASS_TAG, WORD
+
 _POINTER = struct.Struct(">II")  # byte count, class tag
 
-_BYTE_COUNT_FLAG = 0x40000000
 _CLASS_FLAG = 0x80000000
-_NEW_CLASS_TAG = 0xFFFFFFFF
 _TAG_OFFSET = 2
 _LONG_STRING_MARKER = 255
 _LAYOUT_ERRORS = (ValueError, LookupError, struct.error)
@@ -148,7 +147,7 @@ class _RecordReader:
     def read_string(self) -> str:
         start, size = self.position + 1, self.record[self.position]
         if size == _LONG_STRING_MARKER:
-            start, (size,) = start + _WORD.size, _WORD.unpack_from(self.record, start)
+            start, (size,) = start + WORD.size, WORD.unpack_from(self.record, start)
         self.position = start + size
         return self.record[start : self.position].decode()
 
@@ -166,26 +165,26 @@ class _RecordReader:
 
     def enter_object(self, layout: _Layout) -> int:
         """Read the start of an object, whose only field is its byte count, and return the position of its end."""
-        return int(self.position + _WORD.size + (self.read_fields(layout)[0] ^ _BYTE_COUNT_FLAG))
+        return int(self.position + WORD.size + (self.read_fields(layout)[0] ^ BYTE_COUNT_FLAG))
 
     def skip_object(self) -> None:
-        (byte_count,) = _WORD.unpack_from(self.record, self.position)
-        _require(byte_count & _BYTE_COUNT_FLAG)
-        self.position += _WORD.size + (byte_count ^ _BYTE_COUNT_FLAG)
+        (byte_count,) = WORD.unpack_from(self.record, self.position)
+        _require(byte_count & BYTE_COUNT_FLAG)
+        self.position += WORD.size + (byte_count ^ BYTE_COUNT_FLAG)
 
     def read_class(self, position: int) -> bytes:
         """Return the class name of the pointer at `position`, which must be followed by its object."""
         byte_count, class_tag = _POINTER.unpack_from(self.record, position)
-        _require(byte_count & _BYTE_COUNT_FLAG)
-        if class_tag == _NEW_CLASS_TAG:
-            class_tag, start = (position + self.tag_offset + _WORD.size) | _CLASS_FLAG, position + _POINTER.size
+        _require(byte_count & BYTE_COUNT_FLAG)
+        if class_tag == NEW_CLASS_TAG:
+            class_tag, start = (position + self.tag_offset + WORD.size) | _CLASS_FLAG, position + _POINTER.size
             self.class_by_tag[class_tag] = self.record[start : self.record.index(0, start)]
         return self.class_by_tag[class_tag]
 
     def enter_pointer(self) -> bytes:
         """Advance to the object that follows a pointer, and return its class name."""
         class_name = self.read_class(self.position)
-        is_new_class = _POINTER.unpack_from(self.record, self.position)[1] == _NEW_CLASS_TAG
+        is_new_class = _POINTER.unpack_from(self.record, self.position)[1] == NEW_CLASS_TAG
         self.position += _POINTER.size + is_new_class * (len(class_name) + 1)
         return class_name
 
@@ -218,7 +217,7 @@ def _parse_header(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranc
         f"I {fields_start - object_start + 6}s"  # The byte count, and the rest up to the end of TAttFill
         "12xi8x 11s"  # fWriteBasket, fIOFeatures
         f"4xI4xq24x {leaf_start - fields_start - 85}s"  # fMaxBaskets, fEntries, and from fBranches to the leaf's tag
-        f"I {reader.position - leaf_start - _POINTER.size - _WORD.size}s I"  # That tag, the leaf, fLeafCount
+        f"I {reader.position - leaf_start - _POINTER.size - WORD.size}s I"  # That tag, the leaf, fLeafCount
     )
     reader.position = start
     constants = _select_constants(layout.unpack_from(reader.record, start))
@@ -234,7 +233,7 @@ def _read_branch(
     if start + size > len(record) or _select_constants(fields := layout.unpack_from(record, start)) != constants:
         return False
     class_tag, _, byte_count, _, count, _, capacity, entry_count, _, leaf_class_tag, _, counter_tag = fields
-    if _NEW_CLASS_TAG in (class_tag, leaf_class_tag):
+    if NEW_CLASS_TAG in (class_tag, leaf_class_tag):
         classes = reader.read_class(start), reader.read_class(start + leaf_offset)
     else:
         classes = class_by_tag[class_tag], class_by_tag[leaf_class_tag]
@@ -244,7 +243,7 @@ def _read_branch(
     reader.position = start + size
     reader.skip_object()  # fBaskets
     sizes, boundaries, offsets = reader.read_basket_arrays(count, capacity)
-    end = start + _POINTER.size + len(constants[0]) + _WORD.size + (byte_count ^ _BYTE_COUNT_FLAG)
+    end = start + _POINTER.size + len(constants[0]) + WORD.size + (byte_count ^ BYTE_COUNT_FLAG)
     _require(
         0 <= count < capacity
         and (counter is None or ("int" in counter.dtype and counter.counter is None))

@@ -12,12 +12,12 @@ from numpy.typing import NDArray
 
 from livehist.events.conversions import DTYPE_BY_PACKED_TYPE, decode_numbers, parse_packing
 from livehist.events.formats.interface import SourceFile, UnsupportedTypeError
+from livehist.events.root_framing import WORD
 
 PACKED_TYPE = re.compile(
     r"(?P<vector>(?:vector|ROOT::VecOps::RVec)<)?(?P<name>Float16_t|Double32_t)(?:>|(?P<pointer>\*))?"
 )
 
-_WORD = struct.Struct(">I")
 _ITEM_VERSION = struct.Struct(">6xh")  # It follows the byte count and version of the vector.
 
 _parse_packing_cached = functools.lru_cache(maxsize=1024)(parse_packing)
@@ -77,9 +77,9 @@ class ObjectVector(uproot.containers.AsVector):
         if not is_memberwise:
             return super().read(chunk, cursor, context, file, selffile, parent)
         version = cursor.field(chunk, _ITEM_VERSION, context)
-        cursor.skip(0 if version > 0 else _WORD.size)  # A class without a version has a checksum.
+        cursor.skip(0 if version > 0 else WORD.size)  # A class without a version has a checksum.
         model = file.class_named(uproot.model.classname_decode(self.values.__name__)[0], version or "max")
-        item_count = cursor.field(chunk, _WORD, context)
+        item_count = cursor.field(chunk, WORD, context)
         if item_count > size:
             raise UnsupportedTypeError(f"a memberwise {self.typename} with {item_count} items in {size} bytes")
 

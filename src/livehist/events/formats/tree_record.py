@@ -3,7 +3,6 @@
 With `minimal_ttree_metadata=False`, uproot would also read `fUserInfo`, whose classes it may not support.
 """
 
-import struct
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -11,10 +10,8 @@ import numpy as np
 import uproot
 
 from livehist.events.basket_keys import KEY_END, KEY_START, POSITION_DTYPE, encode_basket
+from livehist.events.root_framing import BYTE_COUNT_FLAG, NEW_CLASS_TAG, WORD
 
-_WORD = struct.Struct(">I")
-_BYTE_COUNT_FLAG = 0x40000000
-_NEW_CLASS_TAG = 0xFFFFFFFF
 _ARRAY_HEADER_SIZE = 17  # An unnamed TObjArray, up to its length.
 _BASKET_ROW_SIZE = 20  # An item of each of fBasketBytes, fBasketEntry and fBasketSeek.
 _GENERATED_OFFSETS_FLAG = 80
@@ -36,13 +33,13 @@ def read_relations(tree: Any) -> TreeRelations:
     cursor.skip(leaves.num_bytes)
 
     def skip_pointer() -> bool:
-        word = cursor.field(chunk, _WORD, {})
-        cursor.skip(word ^ _BYTE_COUNT_FLAG if word & _BYTE_COUNT_FLAG else 0)
+        word = cursor.field(chunk, WORD, {})
+        cursor.skip(word ^ BYTE_COUNT_FLAG if word & BYTE_COUNT_FLAG else 0)
         return bool(word)
 
     skip_pointer()  # fAliases
     for item_size in (8, 4):  # fIndexValues, fIndex
-        cursor.skip(item_size * cursor.field(chunk, _WORD, {}))
+        cursor.skip(item_size * cursor.field(chunk, WORD, {}))
     has_index = skip_pointer()
     friends = uproot.deserialization.read_object_any(chunk, cursor, {}, tree.file, tree.file, tree)
     return TreeRelations(list(friends or []), has_index)
@@ -73,20 +70,20 @@ def read_embedded_baskets(branch: Any, first_index: int) -> Iterator[tuple[bytes
             yield encode_basket(basket.data.tobytes(), basket.num_entries, basket.byte_offsets), basket.num_entries
         return
     cursor.skip(_ARRAY_HEADER_SIZE)
-    basket_count = cursor.field(chunk, _WORD, {})
-    cursor.skip(_WORD.size)  # fLowerBound
+    basket_count = cursor.field(chunk, WORD, {})
+    cursor.skip(WORD.size)  # fLowerBound
     for index in range(basket_count):
-        if not (byte_count := cursor.field(chunk, _WORD, {})):
+        if not (byte_count := cursor.field(chunk, WORD, {})):
             continue
-        record = cursor.bytes(chunk, byte_count ^ _BYTE_COUNT_FLAG, {}).tobytes()
-        is_new_class = _WORD.unpack_from(record)[0] == _NEW_CLASS_TAG
-        record = record[_WORD.size + is_new_class * len(b"TBasket\0") :]
+        record = cursor.bytes(chunk, byte_count ^ BYTE_COUNT_FLAG, {}).tobytes()
+        is_new_class = WORD.unpack_from(record)[0] == NEW_CLASS_TAG
+        record = record[WORD.size + is_new_class * len(b"TBasket\0") :]
         key_size = KEY_START.unpack_from(record)[2]
         entry_count, data_end = KEY_END.unpack_from(record, key_size - KEY_END.size)
         if index < first_index or not entry_count:
             continue
         flag, positions = record[key_size - 1], None
         if flag < _GENERATED_OFFSETS_FLAG and flag % 10 == 1:
-            starts = np.frombuffer(record, POSITION_DTYPE, entry_count, key_size + _WORD.size)
+            starts = np.frombuffer(record, POSITION_DTYPE, entry_count, key_size + WORD.size)
             positions = np.append(starts, data_end) - key_size
         yield encode_basket(record[len(record) - data_end + key_size :], entry_count, positions), entry_count
