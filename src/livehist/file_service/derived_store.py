@@ -17,7 +17,7 @@ from livehist.events.index import FileIndex
 from livehist.events.index_store import IndexStore
 from livehist.events.sources import join_location
 from livehist.model.codec import Buffer
-from livehist.model.derived import DERIVED_ROOT_PREFIX, parse_tree
+from livehist.model.derived import DERIVED_ROOT_PREFIX, parse_tree_name
 from livehist.model.files import FileRecord, StorageRoot
 from livehist.system.durable_files import create_directory, sync_path
 
@@ -74,7 +74,9 @@ class _DirectoryUpload:
             return replace(index, fingerprint=fingerprint, external_files=())
 
         with translate_errors(name):
-            file = describe_file(str(path), name, parse_tree(name), self._root.index_directory, indexer=adopt_index)
+            file = describe_file(
+                str(path), name, parse_tree_name(name), self._root.index_directory, indexer=adopt_index
+            )
         return replace(file, replicas=(self._root.name,))
 
 
@@ -101,7 +103,7 @@ class DirectoryStore:
     def _delete_files(self, names: list[str]) -> None:
         for name in names:
             path = Path(join_location(self.root.location, name))
-            IndexStore(str(path), parse_tree(name), self.root.index_directory).delete()
+            IndexStore(str(path), parse_tree_name(name), self.root.index_directory).delete()
             path.unlink(missing_ok=True)
             with contextlib.suppress(OSError):  # It has other files.
                 path.parent.rmdir()

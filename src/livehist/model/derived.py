@@ -103,7 +103,7 @@ def parse_query_id(file_name: str) -> str:
     return file_name.partition("/")[0]
 
 
-def parse_tree(file_name: str) -> str:
+def parse_tree_name(file_name: str) -> str:
     return unquote(file_name.split("-", 5)[4])
 
 

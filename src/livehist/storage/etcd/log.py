@@ -1,4 +1,4 @@
-"""Reads and amends the write-ahead log of a stopped etcd member, for `etcd_process.SUPPORTED_VERSIONS`."""
+"""Reads and amends the write-ahead log of a stopped etcd member, for `process.SUPPORTED_VERSIONS`."""
 
 import contextlib
 import io
