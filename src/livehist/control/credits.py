@@ -32,6 +32,10 @@ class _JobQueue:
     in_flight: dict[str, int] = field(default_factory=dict)  # Bytes by child name.
     next_flush_at: float | None = None
     paced_until: float = 0.0  # When the next flush is within the byte rate.
+    has_large_partials: bool = False
+
+    def may_flush(self, now: float) -> bool:
+        return self.next_flush_at is None or now >= self.next_flush_at or self.options.flush_interval is not None
 
 
 class Credits:
@@ -49,7 +53,7 @@ class Credits:
 
     @property
     def in_flight_bytes(self) -> int:
-        return sum(sum(queue.in_flight.values()) for queue in self._queues.values())
+        return sum(sum(queue.in_flight.values()) for queue in self._queues.values() if queue.in_flight)
 
     def add_job(self, job_id: str, options: QueryOptions) -> None:
         self._queues[job_id] = _JobQueue(options)
@@ -60,7 +64,9 @@ class Credits:
 
     def request(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
         """Record that a child has a partial to deliver, and none in flight."""
-        ready = self._queues[key[0]].ready.setdefault(key[1], ReadyPartial(now, byte_count))
+        queue = self._queues[key[0]]
+        queue.has_large_partials = byte_count >= SMALL_PARTIAL_BYTES
+        ready = queue.ready.setdefault(key[1], ReadyPartial(now, byte_count))
         ready.byte_count = byte_count
         if not is_final or ready.final_since is None:
             ready.final_since = now if is_final else None
@@ -100,6 +106,10 @@ class Credits:
                 granted.append(self._grant(key))
         return granted
 
+    def list_paced_jobs(self, now: float) -> list[str]:
+        """Return the jobs whose next flush would exceed their byte rate."""
+        return [job_id for job_id, queue in self._queues.items() if now < queue.paced_until]
+
     def grant_periodic(self, bytes_per_second: float, now: float, supplied_job_ids: Container[str] = ()) -> list[Key]:
         """The jobs with large partials share `bytes_per_second` equally.
 
@@ -108,8 +118,9 @@ class Credits:
         """
         granted = []
         queues = {job_id: queue for job_id, queue in self._queues.items() if queue.ready}
-        large_count = sum(next(iter(q.ready.values())).byte_count >= SMALL_PARTIAL_BYTES for q in queues.values())
-        for job_id, queue in sorted(queues.items(), key=lambda item: item[1].next_flush_at or 0.0):
+        large_count = sum(queue.has_large_partials for queue in queues.values())
+        due = [item for item in queues.items() if item[1].may_flush(now)]
+        for job_id, queue in sorted(due, key=lambda item: item[1].next_flush_at or 0.0):
             is_paced = job_id in supplied_job_ids and queue.options.flush_interval is None
             while queue.ready and not (is_paced and now < queue.paced_until):
                 name, ready = next(iter(queue.ready.items()))

@@ -13,6 +13,7 @@ from livehist.scheduling.job import PlannedJob
 # These bound a sub-master's memory, and its work after a burst of submissions.
 MAX_UNFINISHED_CHUNKS = 20_000  # Per job and site.
 MAX_CHUNKS_PER_SITE = 100_000
+BUFFERED_GRANT_COUNT = 4  # A site that holds this many full grants gets smaller ones.
 
 
 def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, max_count: int, job_count: int) -> BitMap:
@@ -20,6 +21,8 @@ def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, ma
     if not (assignable := job.compute_assignable(site)):
         return assignable
     unfinished = job.compute_unfinished(site)
+    if len(unfinished) >= BUFFERED_GRANT_COUNT * max_count:  # Pulls wait while a sub-master takes in a grant.
+        max_count //= BUFFERED_GRANT_COUNT
     free_count = min(MAX_UNFINISHED_CHUNKS, math.ceil(MAX_CHUNKS_PER_SITE / job_count)) - len(unfinished)
     if free_count < min(len(unfinished), len(assignable), max_count):
         return BitMap()

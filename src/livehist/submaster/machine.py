@@ -67,6 +67,7 @@ class SubmasterMachine:
         self._master_addresses = master_addresses
         self._outboxes: dict[str, Outbox] = {}
         self._changed_job_ids: dict[str, None] = {}
+        self._waiting_job_ids: dict[str, None] = {}  # Those whose outbox may be waiting for a lease or a retry.
         self._commands: list[Command] = []
         self._batch_count = 0
         self._capacity_version = 0
@@ -99,6 +100,7 @@ class SubmasterMachine:
             return
         if self.uplink.needs_snapshot:
             self._unreported_job_ids = dict.fromkeys(self._outboxes)
+            self._waiting_job_ids = dict.fromkeys(self._outboxes)  # A new leader needs every batch again.
         for job_id in directive.ended_job_ids:
             self.packetizer.end_job(job_id)
             self._discard_chunks(job_id, self._get_outbox(job_id).compute_coverage())
@@ -161,9 +163,8 @@ class SubmasterMachine:
 
     def tick(self, now: float) -> None:
         self.packetizer.tick(now)
-        for job_id, outbox in self._outboxes.items():
-            if outbox.batches or outbox.buffer.has_credit:  # It may be waiting for a lease or a retry.
-                self._changed_job_ids[job_id] = None
+        self._changed_job_ids |= self._waiting_job_ids
+        self._waiting_job_ids = {}
         if now >= self._heartbeat_at:
             self._heartbeat_at, self._is_report_due = now + HEARTBEAT_SECONDS, True
             for job_id in itertools.islice(self._reported_queue_lengths, JOBS_PER_HEARTBEAT):
@@ -256,6 +257,8 @@ class SubmasterMachine:
                 if not batch.is_busy and now < self.uplink.lease_deadline:
                     batch.is_busy = True
                     self._commands.append(DeliverBatch(batch, self.uplink.parent_address))
+        if undelivered or buffer.has_credit:
+            self._waiting_job_ids[job_id] = None
         if merge := buffer.start_merge():
             self._commands.append(merge)
 

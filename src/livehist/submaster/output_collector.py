@@ -105,7 +105,7 @@ class OutputCollector(Parent[SiteJob]):
         for key in list(self._rounds):
             self._check_contribution(key, now)
         bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
-        supplied_job_ids = {job_id for job_id, job in self.jobs.items() if job.ledger.received}
+        supplied_job_ids = {job_id for job_id in self.credits.list_paced_jobs(now) if self.jobs[job_id].ledger.received}
         self._send_credits(self.credits.grant_periodic(bytes_per_second, now, supplied_job_ids))
         self._sweep_job_ids = self._sweep_job_ids[SWEEP_CHECKS_PER_TICK:] or list(self.jobs)
         for job_id in filter(self.jobs.__contains__, self._sweep_job_ids[:SWEEP_CHECKS_PER_TICK]):
