@@ -20,3 +20,10 @@ first start from 10.2 s to 6.5 s.
 The cost is that kernels take raw pointers and can neither allocate nor raise. The first attempt still referred to 13
 functions of Python and numba, from the exception path of numba's C wrappers. Giving the inner functions internal linkage
 and optimizing again removes that path. The compiler now fails if any such reference remains.
+
+## A new client
+
+A newly installed client compiled every kernel at its first large view, in about 10 s of CPU on a busy machine. The four that
+read a view are now a group of their own (5.8 s), which a background process compiles from the first `connect` on. A thread would
+lose its work whenever a short script ends. Leaving out `add_rows` failed, since sparse segments need it. Daemons compile both
+groups in parallel, in 13 s of CPU.

@@ -89,7 +89,20 @@ about 155 MB is that of an idle daemon. Spilled page cache is not included.
 `benchmarks.uneven.large_result` with 2 GB, 30 files and six workers on one shared machine took 58 s and equalled `run_local`.
 The master grew by 562 MB and other daemons by at most 234 MB. Another user's p95 went from 0.21 to 0.45 s.
 
-The typical query of `benchmarks.main_job` became about 0.3 s slower. Its six last batches arrive before a commit is due, and
-merging them then takes 0.18 to 0.30 s, because they are unpacked there; 2d79583 unpacked each on arrival. Summing packed
-addends in one threaded pass showed no gain, but was measured only on an overloaded machine. Starting the draft before its
-commit is due has not been tried.
+## The last batches
+
+The typical query of `benchmarks.main_job` first became about 0.3 s slower. Its six last batches arrived before a commit was
+due, and were unpacked only there, in 0.18 to 0.30 s. Summing packed addends in one threaded pass showed no gain on an overloaded
+machine. A trace of a `LocalCluster` with three masters then showed three waits:
+
+| Wait | In that trace | Change |
+| --- | --- | --- |
+| Merging at the commit | 0.26 s for five batches | Waiting batches are added to each other on arrival, also while a commit is being saved. This replaced the growing draft, which packed its total again for each batch. |
+| A first live commit ahead of the final one | 0.19 s | The wait for sealed last batches is limited to the duration of the previous commit, which was 0 for the first. It is now estimated from the size. |
+| The credit for a last batch | 0.05 s | A last batch under 32 MB needs none. |
+
+Together, in three alternating runs on an idle machine, the typical query went from 2.09, 2.29 and 2.21 s to 1.89, 1.95 and
+1.94 s. The changes were not timed apart, or on real links.
+
+**Wrong guess:** that low terms dominate the transfers. An exact sum of six batches had 21.9 MB, and its rounded view 19.2 MB.
+Not tried: striping a view's download, opening bulk connections in advance, and replicating a final total during a live commit.
