@@ -255,13 +255,5 @@ class Query:
         header, partial = response.get_message(ViewHeader), Partial.decode(response.payload)
         timeout = None if deadline == math.inf else max(deadline - time.monotonic(), RESPONSE_GRACE_SECONDS)
         plan = pending_plan.result(timeout)
-        view = View(
-            header.info,
-            plan,
-            partial.coverage,
-            header.missing_chunks_by_reason,
-            partial.outputs.to_user,
-            partial.splits,
-            partial.moments.to_user,
-        )
+        view = partial.build_view(header.info, plan, header.missing_chunks_by_reason)
         return DescribedView(view, header.description or [])

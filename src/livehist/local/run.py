@@ -288,15 +288,7 @@ def run_local(
         usage=run.usage,
         requirements=code.requirements,
     )
-    view = View(
-        info,
-        plan,
-        run.partial.coverage,
-        run.missing_chunks_by_reason,
-        run.partial.outputs.to_user,
-        run.partial.splits,
-        run.partial.moments.to_user,
-    )
+    view = run.partial.build_view(info, plan, run.missing_chunks_by_reason)
     if view.missing:
         raise IncompleteResultError(view)
     return view

@@ -1,15 +1,18 @@
 """Coverage together with the outputs of exactly those chunks."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
 from livehist.errors import LivehistError, OutputError
+from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import Buffer
 from livehist.model.derived import REFERENCE_BYTES, PartsByTarget, merge_parts
+from livehist.model.queries import QueryInfo
+from livehist.model.view import View
 from livehist.outputs.encoding import PartialFields, Splits, decode_partial, encode_partial
 from livehist.outputs.kernels import PARAMETER_TYPES, load_kernel
 from livehist.outputs.mapping import AnyNode, DictNode
@@ -65,6 +68,11 @@ class Partial:
     def count_heap_bytes(self) -> int:
         """Return the part of `byte_count` that is outside segments, and so cannot spill to disk."""
         return self.byte_count - _count_segment_bytes(self.outputs.root)
+
+    def build_view(self, info: QueryInfo, plan: ChunkPlan, missing_chunks_by_reason: Mapping[str, BitMap]) -> View:
+        return View(
+            info, plan, self.coverage, missing_chunks_by_reason, self.outputs.to_user, self.splits, self.moments.to_user
+        )
 
     def encode(self, *, dense: bool = False) -> list[Buffer]:
         """Return buffers whose concatenation `decode` accepts. They stay valid after a merge, unless `dense` is set.
