@@ -67,10 +67,8 @@ class FileService:
         self._process_count = process_count
         self._scanners = ScannerPool(process_count)
         self.index_requests = IndexRequests(self._scanners)
-        root_paths = [path for root in storage_roots for path in (root.location, root.index_directory) if path]
-        self._url_scanner = UrlScanner(
-            process_count, hidden_paths, [path for path in root_paths if not is_url(path)], url_policy
-        )
+        root_paths = [path for root in storage_roots for path in root.list_local_paths()]
+        self._url_scanner = UrlScanner(process_count, hidden_paths, root_paths, url_policy)
         self._read_queues = {name: ReadQueue() for name in self._roots}
 
     async def start(self) -> None:

@@ -27,6 +27,9 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     index_directory: str | None = None
     data_server_count: int | None = None
 
+    def list_local_paths(self) -> list[str]:
+        return [path for path in (self.location, self.index_directory) if path and not is_url(path)]
+
 
 class FileRecord(Struct, frozen=True, array_like=True, gc=False):
     """One logical file.

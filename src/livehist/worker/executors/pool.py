@@ -99,7 +99,7 @@ class ExecutorPool:
         self._derived_storage = derived_storage
         code_root = Path(scratch_directory).resolve() / "code"
         environment_store = environment_store or EnvironmentStore(code_root.with_name("environments"))
-        root_paths = [path for root in self._roots.values() for path in (root.location, root.index_directory)]
+        root_paths = [path for root in self._roots.values() for path in root.list_local_paths()]
         self._memory = WorkerMemory(
             node_memory_limit_bytes,
             slot_count,
@@ -111,7 +111,7 @@ class ExecutorPool:
         self._settings = TemplateSettings(
             node_name,
             hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root), str(environment_store.directory)],
-            readable_paths=[path for path in (*root_paths, *readable_paths) if path is not None and not is_url(path)],
+            readable_paths=root_paths + [path for path in readable_paths if not is_url(path)],
             memory_limit_bytes=self._budget.executor_limit_bytes,
             scratch_limit_bytes=scratch_limit_bytes or _compute_scratch_limit(code_root.parent, slot_count),
             execution_log=None if execution_log is None else os.path.abspath(execution_log),
