@@ -51,7 +51,7 @@ class MasterMachine(Parent[ClusterJob]):
     def __init__(self, address: str, term: int, profile: dict[str, str], site_names: list[str]) -> None:
         super().__init__(address, f"{address}/{term}", profile, BATCH_BUDGET_BYTES)
         self.topology_version = 0
-        self._unheard_sites = set(site_names)
+        self._sites_without_report = set(site_names)
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._history = CostHistory()
@@ -93,8 +93,8 @@ class MasterMachine(Parent[ClusterJob]):
         self._remove_silent_children(now)
         self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
         if now >= self._adoption_deadline:
-            self._unheard_sites.clear()
-        for job in self._planner.iter_due_jobs(now) if not self._unheard_sites else ():
+            self._sites_without_report.clear()
+        for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
         self._send_credits(self.credits.grant_periodic(PERIODIC_BYTES_PER_SECOND, now))
 
@@ -108,7 +108,7 @@ class MasterMachine(Parent[ClusterJob]):
         self.topology_version += 1
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
-        self._unheard_sites.discard(child.name)
+        self._sites_without_report.discard(child.name)
         for events in job_events:
             self._apply_events(self.jobs[events.job_id], child, events, now)
         for job in [self.jobs[job_id] for job_id in child.dirty_job_ids if job_id in self.jobs]:
@@ -164,7 +164,7 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _prepare_job(self, job: ClusterJob, now: float) -> bool:
         """Bring the job's availability up to date, and return whether it may be scheduled."""
-        if job.is_ending or not job.has_plan or self._unheard_sites:
+        if job.is_ending or not job.has_plan or self._sites_without_report:
             return False
         job.availability.refresh(self.children, self.topology_version, job.ledger.owned, now)
         return True
