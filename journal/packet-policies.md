@@ -4,7 +4,7 @@ Are our packet size and locality rules better than PROOF's and than simpler ones
 
 ## Model
 
-`python -m benchmarks.packet_policies` runs the production servers in virtual time and replaces one rule at a time. Six
+In 2d79583, `python -m benchmarks.packet_policies` runs the production servers in virtual time and replaces one rule at a time. Six
 sites, 40 ms apart, have ten one-slot workers each. By default there are 6,000 files of 0.1 s and 0.9 MB, a quarter of
 them with a second replica. Reads queue at the disk (200 MB/s), the serving worker (80 MB/s) and the link (125 MB/s). A
 remote read takes two round trips. A packet costs 1 ms plus 2 ms per MB of result. Connection set-up, executor start-up

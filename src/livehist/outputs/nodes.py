@@ -21,7 +21,7 @@ NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
 _SEGMENT_HEADER_BYTES = 12
 
 Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
-# The last four each hold one attribute of an instance, and are never merged.
+# The last five each hold one attribute of an instance, and are never merged.
 SequenceContainer = Literal[
     "list",
     "tuple",

@@ -62,7 +62,7 @@ class Executors(Protocol):
         """Return the run's CPU time so far, or 0 for an unknown ID."""
 
     def list_job_ids(self) -> list[str]:
-        """Return the jobs that have idle executors."""
+        """Return the jobs for which this node keeps idle executors or a memory history."""
 
     def end_jobs(self, job_ids: Container[str]) -> None:
         """Discard the idle executors of `job_ids`, with their scratch directories."""
