@@ -333,6 +333,9 @@ def test_run_local_writes_and_reads_derived_data(sites, tmp_path):
         (lambda events: livehist.Snapshot(events, "../s"), "dataset must be a name"),
         (lambda events: livehist.Snapshot(events, "s", format="csv"), "format='csv' is not supported"),
         (lambda events: livehist.Snapshot({"x": [[[1]]]}, "s", format="ttree"), "cannot store the columns"),
+        (lambda events: livehist.Snapshot({"x": np.ones(1, "f2")}, "s"), "'x' has the dtype float16; convert"),
+        (lambda events: livehist.Snapshot({"x": [[{"y": 1j}]]}, "s"), "'x' has the dtype complex128"),
+        (lambda events: livehist.Snapshot({"x": np.zeros(1, "M8[s]")}, "s"), "'x' has the dtype datetime64"),
     ],
 )
 def test_invalid_outputs_are_refused_by_name(sites, tmp_path, analysis, message):

@@ -97,7 +97,17 @@ def _write_rntuple(directory: uproot.WritableDirectory, tree_name: str, columns:
         ntuple.extend(cluster)
 
 
+def _check_root_dtypes(columns: Columns) -> None:
+    for name, column in columns.items():
+        for dtype in column.layout.form.column_types():
+            if isinstance(dtype, np.dtype) and dtype.kind not in "biu" and dtype not in (np.float32, np.float64):
+                raise TypeError(
+                    f"column {name!r} has the dtype {dtype}; convert it to booleans, integers, float32 or float64"
+                )
+
+
 def _write_root(file: _MemoryFile, columns: Columns, encoding: Encoding) -> None:
+    _check_root_dtypes(columns)
     codec = None if encoding.compression == "none" else _create_codec(encoding)
     with uproot.recreate(file, compression=codec) as directory:
         (_write_ttree if encoding.format == "ttree" else _write_rntuple)(directory, encoding.tree, columns)
