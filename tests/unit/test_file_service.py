@@ -6,7 +6,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
+from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError, UnavailableError
 from livehist.events.files import describe_file
 from livehist.events.index import FileIndex, IndexBuilder
 from livehist.events.index_store import IndexStore, decode_record
@@ -18,6 +18,7 @@ from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges, ScanDepth
 from livehist.model.codec import encode
+from livehist.model.derived import DERIVED_ROOT_PREFIX
 from livehist.model.files import ColumnPrediction, StorageRoot
 from livehist.testing.generator import write_file
 from livehist.transport.interface import Request, Response
@@ -58,6 +59,17 @@ def read_ranges(network, file, ranges, root="disk"):
 def test_ranges_are_concatenated(network, file, tmp_path):
     content, ranges = (tmp_path / "disk/a.root").read_bytes(), [(500, 250), (0, 4), (9, 0), (7, 1), (file.size - 5, 5)]
     assert read_ranges(network, file, ranges) == b"".join(content[offset : offset + size] for offset, size in ranges)
+
+
+def test_read_of_a_derived_file_ends_when_its_probe_times_out(file, monkeypatch):
+    class PausedNetwork:
+        async def call(self, address, message, payload=(), *, timeout):
+            await asyncio.sleep(timeout / 10)
+            raise UnavailableError(f"{type(message).__name__} timed out")
+
+    monkeypatch.setattr(remote, "PROBE_INTERVAL", 0)
+    with pytest.raises(ReadError, match="ProbeFileService timed out"):
+        read_ranges(PausedNetwork(), file, [(0, 1)], root=DERIVED_ROOT_PREFIX + "worker")
 
 
 def test_index_and_predicted_blocks_take_one_call(network, file, tmp_path):

@@ -6,8 +6,9 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from livehist.errors import LivehistError, ReadError
 from livehist.events.runs import BlockRun, unpack_buffers
-from livehist.model.catalog_messages import ReadIndex, ReadRanges, ReadRuns
+from livehist.model.catalog_messages import ProbeFileService, ReadIndex, ReadRanges, ReadRuns
 from livehist.model.codec import Buffer, encode
+from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
 from livehist.transport.interface import Network
@@ -16,13 +17,16 @@ READ_TIMEOUT = 20.0
 SCAN_STEP_TIMEOUT = 3600.0
 PROBE_INTERVAL = 1.0
 PROBE_TIMEOUT = 10.0
+DERIVED_PROBE_TIMEOUT = 3.0  # A derived file has a second copy in its site, so the failover is cheap.
 
 
-async def _read(
-    network: Network, address: str, message: ReadRanges | ReadIndex | ReadRuns, payload: list[Buffer]
-) -> Buffer:
+async def _read(network: Network, address: str, message: ReadRanges | ReadIndex | ReadRuns, payload: Buffer) -> Buffer:
     try:
-        return (await network.call(address, message, payload, timeout=READ_TIMEOUT)).payload
+        if is_derived_root(message.root):
+            return await call_with_probes(
+                network, address, message, payload, ProbeFileService(), READ_TIMEOUT, DERIVED_PROBE_TIMEOUT
+            )
+        return (await network.call(address, message, [payload], timeout=READ_TIMEOUT)).payload
     except ReadError:
         raise
     except LivehistError as error:
@@ -33,30 +37,38 @@ async def read_remote_ranges(
     network: Network, address: str, root: str, file: FileRecord, ranges: Sequence[tuple[int, int]]
 ) -> Buffer:
     """Return the concatenation of the (offset, size) `ranges` of `file` under the storage root named `root`."""
-    return await _read(network, address, ReadRanges(root, file), [encode(ranges)])
+    return await _read(network, address, ReadRanges(root, file), encode(ranges))
 
 
 async def read_remote_runs(
     network: Network, address: str, root: str, file: FileRecord, runs: list[BlockRun]
 ) -> list[Buffer]:
-    return unpack_buffers(await _read(network, address, ReadRuns(root, file), [encode(runs)]))
+    return unpack_buffers(await _read(network, address, ReadRuns(root, file), encode(runs)))
 
 
 async def read_remote_index(
     network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction
 ) -> list[Buffer]:
-    return unpack_buffers(await _read(network, address, ReadIndex(root, file, prediction), []))
+    return unpack_buffers(await _read(network, address, ReadIndex(root, file, prediction), b""))
 
 
-async def call_with_probes(network: Network, address: str, message: Message, payload: Buffer, probe: Message) -> Buffer:
+async def call_with_probes(
+    network: Network,
+    address: str,
+    message: Message,
+    payload: Buffer,
+    probe: Message,
+    timeout: float = SCAN_STEP_TIMEOUT,
+    probe_timeout: float = PROBE_TIMEOUT,
+) -> Buffer:
     """Return the response's payload of a call that may take minutes. Raise `UnavailableError` once `probe` fails."""
 
     async def send_probes() -> None:
         while True:
             await asyncio.sleep(PROBE_INTERVAL)
-            await network.call(address, probe, timeout=PROBE_TIMEOUT)
+            await network.call(address, probe, timeout=probe_timeout)
 
-    call = asyncio.create_task(network.call(address, message, [payload], timeout=SCAN_STEP_TIMEOUT))
+    call = asyncio.create_task(network.call(address, message, [payload], timeout=timeout))
     probes = asyncio.create_task(send_probes())
     try:
         await asyncio.wait([call, probes], return_when=asyncio.FIRST_COMPLETED)
