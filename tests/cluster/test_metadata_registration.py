@@ -96,6 +96,17 @@ def test_replicas_are_compared_in_full_and_replace_each_other(directory, client)
     assert compute_sums(client, "replicas") == {"replicas": VALUES.sum()}
 
 
+@pytest.mark.parametrize(("site", "other_site"), [("east", "west"), ("west", "east")])
+def test_friend_of_an_unhashed_file_survives_its_replication(directory, client, site, other_site):
+    path = write_large_file(directory / site / f"from_{site}.root")
+    assert client.register_dataset(site, path.name).unhashed_file_count == 1
+    client.submit(lambda events: livehist.Friend({"y": events.x}, "copy"), site).result(timeout=120)
+    shutil.copy(path, directory / other_site)
+    client.refresh_dataset(site)
+    query = client.submit(lambda events: int(np.sum(events.y)), site, friends="copy")
+    assert query.result(timeout=120).outputs == VALUES.sum()
+
+
 def test_query_names_its_files(directory, server, client):
     path, total = write_large_file(directory / "west/direct/a.root"), VALUES.sum()
     url = f"{server.url}/{write_large_file(server.directory / 'direct.root').name}"

@@ -38,10 +38,10 @@ def cluster(directory, server):
         yield cluster
 
 
-def write_file(path):
+def write_file(path, unused_count=3):
     path.parent.mkdir(parents=True, exist_ok=True)
     with uproot.recreate(path, compression=None) as file:
-        file.mktree("Events", {"x": VALUES, "unused": np.zeros((len(VALUES), 3))})
+        file.mktree("Events", {"x": VALUES, "unused": np.zeros((len(VALUES), unused_count))})
     os.utime(path, (1e9, 1e9))
     return path
 
@@ -50,6 +50,10 @@ def corrupt_file(path):
     """Change one byte of the branch x that the fingerprint does not sample, and keep the modification time."""
     invert_byte(path, END_BYTES + SAMPLE_BYTES + 100)
     os.utime(path, (1e9, 1e9))
+
+
+def add_headers(server, monkeypatch, added_headers):
+    monkeypatch.setattr(server, "edit_response", lambda status, headers, body: (status, headers | added_headers, body))
 
 
 def compute_sum(client, dataset):
@@ -109,7 +113,8 @@ def test_urls_that_differ_only_in_parameters_get_distinct_names(server, cluster)
     assert livehist.run_local(list_names, urls, chunk_size=len(VALUES), allow_duplicates=True).outputs == expected
 
 
-def test_unchanged_url_is_downloaded_once_even_across_a_master_restart(server, cluster):
+def test_unchanged_url_is_downloaded_once_even_across_a_master_restart(server, cluster, monkeypatch):
+    add_headers(server, monkeypatch, {"ETag": '"1"'})
     path, client = write_file(server.directory / "once.root"), cluster.connect()
     client.register_dataset("once", f"{server.url}/once.root")
     cluster.restart_node(next(node.name for node in cluster.nodes if node.role == "master"))
@@ -117,3 +122,21 @@ def test_unchanged_url_is_downloaded_once_even_across_a_master_restart(server, c
     client.refresh_dataset("once")
     assert compute_sum(client, "once") == VALUES.sum()
     assert VALUES.nbytes < sum(server.response_sizes) < path.stat().st_size
+
+
+@pytest.mark.parametrize(("name", "headers"), [("root/weak.root", {}), ("weak.root", {"ETag": 'W/"1"'})])
+def test_refresh_does_not_trust_a_weak_validator(server, cluster, monkeypatch, name, headers):
+    add_headers(server, monkeypatch, headers)
+    path, client = write_file(server.directory / name, unused_count=5), cluster.connect()
+    url = f"{server.url}/{name}"
+    assert client.register_dataset("weak", url).unhashed_file_count == 1
+    client.submit(lambda events: livehist.Friend({"y": events.x}, "copy"), "weak").result(timeout=120)
+    client.register_dataset("weak", url, wait_for_hashes=True)
+    assert compute_sum(client, "weak") == VALUES.sum()
+    corrupt_file(path)
+    expected = uproot.open(path)["Events/x"].array(library="np").sum()
+    for _ in range(2):
+        client.refresh_dataset("weak")
+        assert compute_sum(client, "weak") == expected != VALUES.sum()
+        with pytest.raises(LivehistError, match="compute the friend again"):
+            client.submit(len, "weak", friends="copy")

@@ -23,6 +23,7 @@ from livehist.catalog.manifests import (
     MAX_FILE_COUNT,
     assign_public_names,
     find_vanished_directories,
+    inherit_revisions,
     raise_problems,
     truncate_problems,
 )
@@ -410,7 +411,7 @@ class Catalog:
         patterns = await run_gil_bound(_decode_patterns, payload)
         previous = self._entries.get(name)
         previous_files = [] if previous is None else await self._load_previous_files(previous, patterns)
-        depth = ScanDepth.CONTENT if message.wait_for_hashes else ScanDepth.HEADER
+        depth = ScanDepth.CONTENT if message.wait_for_hashes else ScanDepth.REFRESH if expected else ScanDepth.HEADER
         with self.url_indexes.open_cache(previous.index_table_blob if previous else "", previous_files) as url_cache:
             files = await find_files_with_friends(
                 patterns,
@@ -418,6 +419,7 @@ class Catalog:
                     items, self._known_roots, allow_duplicates or bool(items[0].friend), url_cache, depth
                 ),
             )
+            files = await run_gil_bound(inherit_revisions, previous_files, files)
             if not allow_missing:
                 raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files, scan.list_roots()))
             async with self._get_lock(DATASET_PREFIX + name):

@@ -8,7 +8,7 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import RegistrationError
-from livehist.events.identity import awaits_hashing, drop_stamp_revision, have_conflict
+from livehist.events.identity import awaits_hashing, drop_stamp_revision, has_content_revision, have_conflict
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
@@ -127,7 +127,8 @@ def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_dup
             if first is None:
                 file_by_name[file.name] = replace(file, replicas=(file.name if root == EXTERNAL_ROOT else root,))
             elif _have_equal_content(first, file):
-                file_by_name[file.name] = replace(drop_stamp_revision(first), replicas=(*first.replicas, root))
+                revisions = tuple(dict.fromkeys(first.revisions[:-1] + file.revisions))  # Both end with the content's.
+                file_by_name[file.name] = replace(first, replicas=(*first.replicas, root), revisions=revisions)
             else:
                 problems.append(
                     f"the content of {file.name} differs between storage roots {first.replicas[0]} "
@@ -136,6 +137,19 @@ def combine_replicas(descriptions_by_root: Mapping[str, Descriptions], allow_dup
     files = assign_public_names([file_by_name[name] for name in sorted(file_by_name)])
     raise_problems(sorted(problems) + ([] if allow_duplicates else _find_duplicates(files)))
     return files
+
+
+def inherit_revisions(previous_files: Sequence[FileRecord], files: Sequence[FileRecord]) -> list[FileRecord]:
+    """A stamp may survive a modification. It must then not link the new content to the friends of the old."""
+    previous_by_name = {file.name: file for file in previous_files if has_content_revision(file.revisions)}
+
+    def update_file(file: FileRecord) -> FileRecord:
+        if (previous := previous_by_name.get(file.name)) is None or not has_content_revision(file.revisions):
+            return file
+        is_unchanged = _have_equal_content(previous, file)
+        return replace(file, revisions=previous.revisions) if is_unchanged else drop_stamp_revision(file)
+
+    return list(map(update_file, files))
 
 
 def list_replicas(file: FileRecord) -> list[tuple[str, str]]:

@@ -41,7 +41,7 @@ def _hash_key(file: FileRecord, revisions: tuple[bytes, ...], replica: str, part
 
 def _get_initial_revisions(file: FileRecord) -> tuple[bytes, ...]:
     """Return the revisions without the one that background hashing appends."""
-    return file.revisions[:1] if awaits_hashing(file.revisions[:1]) else file.revisions
+    return file.revisions[:-1] if awaits_hashing(file.revisions[:-1]) else file.revisions
 
 
 def compute_key(file: FileRecord, run: BlockRun | None) -> str:

@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from livehist.errors import InternalReadError, LivehistError, ReadError
+from livehist.events.backends.http import is_weak_stamp
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import expand_url, list_files, scan_file
 from livehist.events.identity import has_content_revision
@@ -29,6 +30,7 @@ from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResul
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
 from livehist.model.derived import is_derived_root
 from livehist.model.files import StorageRoot, is_url
+from livehist.model.urls import is_http_url
 from livehist.system.fork_server import ForkServer
 
 _BACKGROUND_NICE_INCREMENT = 19
@@ -87,10 +89,20 @@ def _reuse_stored_index(store: IndexStore) -> BuildIndex:
     return get_index
 
 
+def _resolve_refresh(task: DescribeTask, location: str) -> DescribeTask:
+    if is_http_url(location):
+        with contextlib.closing(get_backend(location).open_file(location)) as handle:
+            if is_weak_stamp(handle.stamp):
+                return msgspec.structs.replace(task, depth=ScanDepth.REPEATED_CONTENT, known_file=None)
+    return msgspec.structs.replace(task, depth=ScanDepth.HEADER)
+
+
 def _describe_file(task: DescribeTask) -> TaskResult:
+    location = task.name if task.root is None else join_location(task.root.location, task.name)
+    if task.depth is ScanDepth.REFRESH:
+        task = _resolve_refresh(task, location)
     if task.root is None:
         return _describe_url(task)
-    location = join_location(task.root.location, task.name)
     index_directory = task.root.index_directory
     indexer = (
         _reuse_stored_index(IndexStore(location, task.tree, index_directory))

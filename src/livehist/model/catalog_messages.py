@@ -18,10 +18,11 @@ class ScanDepth(enum.IntEnum):
     """How much of a file a scan must read. A small file, or one that its stamp cannot identify, is always hashed."""
 
     HEADER = 0  # What a `FileRecord` needs. A large basket index under a storage root is left for its first use.
-    INDEX = 1
-    CONTENT = 2  # Every byte, unless the file has been hashed at its current stamp.
-    BACKGROUND_CONTENT = 3  # The same, one file at a time per node, at the lowest priority.
-    REPEATED_CONTENT = 4  # Every byte in any case.
+    REFRESH = 1  # `REPEATED_CONTENT` if the file's stamp is a weak HTTP validator, and otherwise `HEADER`.
+    INDEX = 2
+    CONTENT = 3  # Every byte, unless the file has been hashed at its current stamp.
+    BACKGROUND_CONTENT = 4  # The same, one file at a time per node, at the lowest priority.
+    REPEATED_CONTENT = 5  # Every byte in any case.
 
 
 class ListFiles(Message):

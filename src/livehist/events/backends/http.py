@@ -117,6 +117,11 @@ def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
     return _RangeResponse(content, file_size, stamp, full_stamp, bool(etag), _compute_stamp_valid_from(headers))
 
 
+def is_weak_stamp(stamp: bytes) -> bool:
+    """Return whether the stamp of an `HttpFile` lacks a strong ETag, so that a modification may preserve it."""
+    return stamp.partition(b" ")[2].startswith((b"None ", b"W/"))
+
+
 def _fetch_range(url: str, byte_range: ByteRange) -> _RangeResponse:
     return call_with_retries(functools.partial(_request_range, url, *byte_range), url, byte_range[1])
 
