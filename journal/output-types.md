@@ -29,8 +29,13 @@ A `HistEFT` of 2 x 30 x 50 x 378 bins stores 2.9 MB after 10 chunks and 6.7 MB a
 `run_local` bit for bit, and coffea to 1e-14. Its `SparseHist` needed two added lines to fill under stock boost-histogram 1.8, in which
 a growing fill replaces the axes.
 
-Memory still grows with the distinct skeletons, as for a class that keeps a per-chunk maximum beside its histogram. Grouping reorders
-the additions, so it applies only to instances with a histogram or an array; small ones keep the sequential order.
+Memory still grows with the distinct skeletons, as for a class that keeps a per-chunk maximum beside its histogram. Grouping applies
+only to instances with a histogram or an array.
+
+Adding each group once, at its first chunk, was wrong: a last-wins attribute over the chunks A, B, A gave B. Merging only adjacent
+chunks would keep a histogram for each gap in a live view's coverage. So a group also has the set of its ranks, and the client adds one
+operand per run, with zeros in all but one. It does that twice, with the sums in the first and in the last runs, and refuses
+a class for which the two differ.
 
 ## Column dtypes
 

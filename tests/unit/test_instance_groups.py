@@ -18,6 +18,8 @@ from livehist.outputs.tree import Outputs
 from livehist.outputs.user_instances import restore_instance
 from tests.unit.output_samples import merge_randomly
 
+MAX_BYTES_PER_RANK = 100
+
 
 def create_histogram(*values):
     return hist.Hist.new.Reg(1000, 0, 10, name="x").Weight().fill(values)
@@ -58,7 +60,7 @@ def test_result_equals_the_addition_and_only_plain_sums_are_merged(addition):
     outputs, first_outputs = (merge_randomly(items, random.Random(0)) for items in (instances, instances[:1]))
     expected = functools.reduce(operator.add, instances)
     np.testing.assert_array_equal(outputs.to_user().values, expected.values, strict=True)
-    is_merged = outputs.root.get_size() == first_outputs.root.get_size()
+    is_merged = outputs.root.get_size() - first_outputs.root.get_size() < len(instances) * MAX_BYTES_PER_RANK
     assert is_merged == (addition in ("sum", "in place", "copy"))
 
 
@@ -108,7 +110,48 @@ def test_size_depends_on_the_distinct_skeletons_and_not_on_the_chunks():
             assert repr(vars(outputs.to_user())) == repr(vars(expected))
             assert outputs.to_user().histograms == expected.histograms
             sizes.add(outputs.root.get_size())
-    assert len(sizes) == 1
+    assert max(sizes) - min(sizes) < 40 * MAX_BYTES_PER_RANK
+
+
+class Eras:
+    """Its addition is associative, but not commutative."""
+
+    def __init__(self, eras, values, histogram):
+        self.eras, self.values, self.histogram = eras, values, histogram
+
+    def __iadd__(self, other):
+        self.eras += other.eras.removeprefix(self.eras[-1])
+        self.values += other.values
+        self.histogram += other.histogram
+        return self
+
+
+@pytest.mark.parametrize("eras", ["ABA", "AABBAACAB", "ABABAB"])
+@pytest.mark.parametrize("parts_per_chunk", [1, 2])
+def test_interleaved_groups_are_added_in_sequential_order(eras, parts_per_chunk):
+    instances = [Eras(era, np.full(2, index), create_histogram(index)) for index, era in enumerate(eras)]
+    total = Outputs()
+    for index, instance in reversed(list(enumerate(instances))):
+        part = Outputs.from_user(copy.deepcopy(instance), index // parts_per_chunk)
+        assign_part_index(part.root, index % parts_per_chunk)
+        total.merge(part)
+    result, expected = total.to_user(), functools.reduce(operator.iadd, instances)
+    assert (result.eras, result.histogram) == (expected.eras, expected.histogram)
+    np.testing.assert_array_equal(result.values, expected.values, strict=True)
+
+
+class LastEra(Eras):
+    def __iadd__(self, other):
+        return super().__iadd__(other) if self.eras == other.eras else other
+
+
+def test_sums_that_depend_on_the_interleaving_are_refused():
+    def add_eras(eras):
+        return merge_randomly([LastEra(era, np.ones(1), create_histogram()) for era in eras], random.Random(0))
+
+    assert add_eras("BAA").to_user().values.tolist() == [2]
+    with pytest.raises(OutputError, match="cannot be grouped"):
+        add_eras("ABA").to_user()
 
 
 class SparseHistogram:

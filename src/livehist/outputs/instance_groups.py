@@ -99,7 +99,7 @@ def _map_leaves(value: Any, function: Callable[[Any], Any], depth: int = 0) -> A
     return function(value)
 
 
-def _list_leaves(state: Any) -> list[Any]:
+def list_leaves(state: Any) -> list[Any]:
     leaves: list[Any] = []
     _map_leaves(state, leaves.append)
     return leaves
@@ -139,7 +139,7 @@ def _trace_addition(value_class: type, skeleton: bytes, summands: Mapping[int, A
         state = get_state(total := add_instances(create_operand(0), create_operand(1)))
         placeholders = {
             index: _build_placeholder(summands[index])
-            for index, leaf in enumerate(_list_leaves(state))
+            for index, leaf in enumerate(list_leaves(state))
             if type(leaf) is _Symbol and sorted(leaf._terms) == [(index, 0), (index, 1)]
         }
         if rejected_indexes := inspected_indexes | (summands.keys() - placeholders.keys()):
@@ -155,7 +155,7 @@ def _trace_addition(value_class: type, skeleton: bytes, summands: Mapping[int, A
 
 def split_state(value_class: type, state: Any, codec: SkeletonCodec) -> tuple[bytes, dict[int, Any]] | None:
     """Return the skeleton and the summands by leaf index, or None unless those include a histogram or an array."""
-    leaves = _list_leaves(state)
+    leaves = list_leaves(state)
     placeholders = {index: item for index, item in enumerate(map(_build_placeholder, leaves)) if item}
     for _ in range(MAX_TRACE_COUNT):
         summands = {index: leaves[index] for index in placeholders}
@@ -176,7 +176,7 @@ def split_state(value_class: type, state: Any, codec: SkeletonCodec) -> tuple[by
 
 def join_state(skeleton: bytes, sums: Mapping[int, Any], codec: SkeletonCodec) -> Any:
     """Invert `split_state`. Each of `sums` gets the dtype of its summands."""
-    placeholders = _list_leaves(state := codec.decode(skeleton))
+    placeholders = list_leaves(state := codec.decode(skeleton))
 
     def restore_dtype(index: int) -> Any:
         _, dtype, *_ = placeholders[index]

@@ -1,10 +1,9 @@
 """Instances of classes with their own addition.
 
 An instance travels as its class name and state. Daemons run no user code, so they add only the states that
-`instance_groups` allows. The client rebuilds the remaining instances and adds them in sequential order.
+`instance_groups` allows. The client rebuilds the remaining instances and adds them; see `instance_sums`.
 """
 
-import functools
 import inspect
 import operator
 import sys
@@ -124,7 +123,7 @@ def _iter_subclasses(base: type) -> Iterator[type]:
             yield from _iter_subclasses(subclass)
 
 
-def _find_class(module_name: str, name: str) -> type | None:
+def find_class(module_name: str, name: str) -> type | None:
     """Return the module's class, or else its only nested or local one. Names from the cluster cause no import."""
     candidates = [getattr(sys.modules.get(module_name), "__dict__", {}).get(name)]
     if not isinstance(candidates[0], type):
@@ -138,14 +137,3 @@ def add_instances(total: Any, instance: Any) -> Any:
     is_addable = hasattr(total, "__add__") or hasattr(total, "__iadd__")
     result = (operator.iadd if is_addable else operator.ior)(total, instance)
     return total if result is None else result  # `WeightStatistics.__iadd__` returns None before coffea 2026.9.
-
-
-def sum_instances(class_names: list[ClassName], states: list[Any]) -> Any:
-    """Return the sum of the instances that `class_names` and `states` describe, from left to right."""
-    class_by_name = {}
-    for class_name in dict.fromkeys(class_names):
-        if (value_class := _find_class(*class_name)) is None:
-            return UnmergedInstances(".".join(class_name), states)
-        class_by_name[class_name] = value_class
-    instances = (restore_instance(class_by_name[name], *state) for name, state in zip(class_names, states, strict=True))
-    return functools.reduce(add_instances, instances)

@@ -19,6 +19,7 @@ from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.histogram import HistogramNode
 from livehist.outputs.instance_groups import SCALAR_CLASSES, SkeletonCodec, join_state, split_state
+from livehist.outputs.instance_sums import InstanceGroup, sum_groups
 from livehist.outputs.key_table import DUPLICATE_KEY_MESSAGE, MIN_TABLE_LENGTH, KeyTable, Numbers
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
 from livehist.outputs.mapping import AnyNode, DictNode, Entry, encode_lookup_key, format_path, prefix_error
@@ -35,7 +36,7 @@ from livehist.outputs.plain import decode_plain, encode_plain
 from livehist.outputs.ranking import ExtremumNode, TopKNode
 from livehist.outputs.sets import SetNode
 from livehist.outputs.user_columns import build_column, convert_column
-from livehist.outputs.user_instances import get_state, sum_instances
+from livehist.outputs.user_instances import get_state
 from livehist.outputs.user_rankings import build_top_k, convert_top_k
 
 # The only classes that a node can name, as a container or as a default factory.
@@ -240,6 +241,7 @@ def _decode_skeleton(skeleton: bytes) -> Any:
 
 
 _SKELETON_CODEC = SkeletonCodec(_encode_skeleton, _decode_skeleton)
+_RANKS_KEY = -1  # The other keys of a group are leaf indexes.
 
 
 def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
@@ -248,7 +250,7 @@ def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
         if (group := split_state(type(instance), state := get_state(instance), _SKELETON_CODEC)) is None:
             return _convert_items("instances", [((module_name, name, rank), state)], _convert_constant, rank, depth)
         skeleton, summands = group
-        items = [((module_name, name, skeleton, 0), summands)]  # See `assign_part_index` for the 0.
+        items = [((module_name, name, skeleton, 0), {**summands, _RANKS_KEY: {rank}})]
         return _convert_items("instances", items, convert_value, rank, depth)
     except OutputError as error:
         reason = str(error).replace(format_path(((module_name, name, rank), 1)), "attribute ")
@@ -323,14 +325,18 @@ def _build_counter(node: DictNode, table: KeyTable) -> dict[Any, Any]:
     return items
 
 
+def _build_instance_group(key: tuple[Any, ...], value: Any) -> InstanceGroup:
+    part_index, rank = divmod(key[-1], 1 << 32)  # See `assign_part_index`.
+    if not isinstance(skeleton := key[2], bytes):
+        return InstanceGroup(key[:2], [(rank, part_index)], {}, lambda _: value)
+    positions = [(rank, part_index) for rank in value.pop(_RANKS_KEY)]
+    return InstanceGroup(key[:2], positions, value, lambda sums: join_state(skeleton, sums, _SKELETON_CODEC))
+
+
 def _build_dict(node: DictNode) -> Any:
     items = _build_counter(node, node.table) if node.table else dict(map(_build_item, node.list_entries()))
     if node.container == "instances":
-        states = [
-            join_state(key[2], value, _SKELETON_CODEC) if isinstance(key[2], bytes) else value
-            for key, value in items.items()
-        ]
-        return sum_instances([key[:2] for key in items], states)
+        return sum_groups([_build_instance_group(key, value) for key, value in items.items()])
     container_class = _load_class(node.container)
     if node.container == "list_accumulator":
         return container_class(items.values())
