@@ -23,6 +23,7 @@ def parse_arguments(argv):
     parser.add_argument("--options", type=json.loads, nargs="+", default=[{}], help="JSON objects, used in turn")
     parser.add_argument("--progress-only", action="store_true", help="do not transfer the histograms of live views")
     parser.add_argument("--timeline", action="store_true")
+    parser.add_argument("--lag", action="store_true", help="also output each chunk's end time, which slows the views")
     return parser.parse_args(argv)
 
 
@@ -37,7 +38,7 @@ def time_query(client, name, options, checksums, arguments):
             arguments.timeout,
             outputs,
             lambda view: first_views.setdefault(name, view),
-            measures_lag=True,
+            measures_lag=arguments.lag,
             **options,
         )
         half_seconds = next((seconds for seconds, fraction in run.progress if fraction >= 0.5), run.seconds)
