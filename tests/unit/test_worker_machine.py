@@ -31,7 +31,7 @@ def build_packet(indexes, chunk_seconds=0.1, user="user", priority=0.0, servers=
     spec, plan = build_job("a" * 100)
     spec = replace(spec, id="job" if user == "user" else user, user=user)
     assignment = Assignment(plan.build_chunks(BitMap(indexes)), dict(servers))
-    return {spec.id: JobDirective(spec, [assignment], estimate=build_estimate(chunk_seconds), priority=priority)}
+    return {spec.id: JobDirective(spec, [assignment], estimate=build_estimate(chunk_seconds), worker_priority=priority)}
 
 
 def send_directive(machine, job_directives, lease_deadline=math.inf):
@@ -192,6 +192,14 @@ def test_short_job_suspends_a_long_chunk_which_resumes_only_under_a_lease():
     assert take_commands(machine, ResumeRun, now=2.0) == []
     send_directive(machine, {})
     assert take_commands(machine, ResumeRun, now=2.0) == [ResumeRun(long_run)]
+
+
+@pytest.mark.parametrize(("priority", "expected_share"), [(6.0, 4 / 5), (8.0, 10 / 11)])
+def test_job_with_little_remaining_work_gets_a_larger_but_bounded_share(priority, expected_share):
+    machine, [run] = start_worker(build_packet([0], priority=priority) | build_packet([0], user="other"))
+    for step in range(10_000):
+        machine.take_commands(now=step / 10)
+    assert run.active_seconds / 1000 == pytest.approx(expected_share, abs=0.03)
 
 
 def test_long_chunks_of_two_users_share_a_slot_equally():

@@ -58,4 +58,7 @@ class ClusterJob(PlannedJob):
         """Extrapolate this job's own CPU time. Its slot time would also reflect the load of other jobs."""
         weight = self._finished_weight
         rate = self._cpu_seconds / weight if weight else constants.DEFAULT_SECONDS_PER_WEIGHT
-        self.priority = compute_priority(max(self._active_seconds, self._total_weight * rate) / max(1, slot_count))
+        cluster_seconds = max(self._active_seconds, self._total_weight * rate) / max(1, slot_count)
+        remaining_fraction = max(1 - weight / max(1.0, self._total_weight), 1 / constants.WORST_COST_FACTOR)
+        self.priority = compute_priority(cluster_seconds)
+        self.worker_priority = compute_priority(remaining_fraction * cluster_seconds)

@@ -145,7 +145,7 @@ class JobDirective(Struct, omit_defaults=True):
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
     that it has not started. It may merge what `claimed` contains. With `has_credit` it delivers its partial.
-    The parent has the outputs of `accepted`. `priority` is valid only with `estimate`.
+    The parent has the outputs of `accepted`. The priorities are valid only with `estimate`.
     A worker keeps its `contribution` frozen until a job directive omits it.
     """
 
@@ -159,6 +159,7 @@ class JobDirective(Struct, omit_defaults=True):
     has_credit: bool = False
     estimate: Estimate | None = None
     priority: float = 0.0
+    worker_priority: float = 0.0
 
 
 class Directive(Message):

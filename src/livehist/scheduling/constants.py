@@ -20,6 +20,7 @@ ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker'
 MAX_PRIORITY_SECONDS = 8.0
 HALF_PRIORITY_SECONDS = 0.4  # A job that needs the whole cluster for this long has half of the maximum priority.
 UNCROWDED_USER_COUNT = 12  # With more users at a node, the unit is this many users' shares instead.
+MIN_CHARGED_FRACTION = 0.1  # Of a job's slot time at a worker.
 MAX_LAG_SECONDS = 1.0
 PREEMPTION_LEAD_SECONDS = 0.25
 

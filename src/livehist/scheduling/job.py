@@ -28,6 +28,7 @@ class PlannedJob:
         self.estimator = Estimator()
         self.table = ChunkTable()
         self.priority = constants.MAX_PRIORITY_SECONDS
+        self.worker_priority = self.priority  # That of the remaining work. At a sub-master it would distort shares.
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
@@ -58,5 +59,6 @@ class PlannedJob:
     def complete_job_directive(self, child: str, job_directive: JobDirective) -> None:
         if self.compute_unfinished(child):
             job_directive.estimate, job_directive.priority = self.estimator.reference, self.priority
+            job_directive.worker_priority = self.worker_priority
             if child in self.recalled:
                 job_directive.recalled = self.recalled[child] & self.compute_queued(child) or None

@@ -136,10 +136,11 @@ class JobOrder(Generic[J]):
             del self._jobs_by_user[job.spec.user]
             self._users.remove_member(job.spec.user, may_return=True)
 
-    def charge_job(self, job: J, seconds_per_slot: float) -> None:
-        """A negative value refunds an earlier estimate."""
-        self._jobs_by_user[job.spec.user].charge_member(job, seconds_per_slot * self.crowding)
-        self._users.charge_member(job.spec.user, seconds_per_slot * self.crowding)
+    def charge_job(self, job: J, seconds_per_slot: float, charged_fraction: float = 1.0) -> None:
+        """A negative value refunds an earlier estimate. `charged_fraction` does not affect promotions."""
+        virtual_seconds = charged_fraction * seconds_per_slot * self.crowding
+        self._jobs_by_user[job.spec.user].charge_member(job, virtual_seconds)
+        self._users.charge_member(job.spec.user, virtual_seconds)
         self._served_seconds += seconds_per_slot
         if seconds_per_slot > 0:
             self._served_times[job] = self._served_seconds

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Generic, NamedTuple, TypeVar
 
@@ -30,20 +30,18 @@ class PacketScheduler(Generic[J]):
     def __init__(self) -> None:
         self.order: JobOrder[J] = JobOrder()
         self._unfinished: defaultdict[str, dict[J, _Unfinished]] = defaultdict(dict)  # By worker.
-        self._worker_counts: Counter[J] = Counter()  # Of the workers with unfinished chunks.
         # By worker, then user: the jobs that may have chunks for the worker.
         self._offers: defaultdict[str, dict[str, set[J]]] = defaultdict(dict)
 
     def remove_job(self, job: J) -> None:
         self.order.remove_job(job)
-        del self._worker_counts[job]
         for unfinished in self._unfinished.values():
             unfinished.pop(job, None)
         for worker in self._offers:
             self._remove_offer(job, worker)
 
     def remove_worker(self, worker: str) -> None:
-        self._worker_counts.subtract(self._unfinished.pop(worker, {}).keys())
+        self._unfinished.pop(worker, None)
         self._offers.pop(worker, None)
 
     def offer_job(self, job: J, worker: str) -> bool:
@@ -67,7 +65,6 @@ class PacketScheduler(Generic[J]):
                 max(min_seconds, queued + started * 2 / (worker.slot_count + 1)),  # Until the first run ends.
                 max(min_seconds, min(queued + started, self._compute_packet_seconds() * slot_count)),
             )
-        self._worker_counts[job] += bool(current.chunk_count) - bool(previous.chunk_count)
         if seconds := current.charged_seconds - previous.charged_seconds:
             self.order.charge_job(job, seconds / max(1, site_slot_count))
 
@@ -133,11 +130,10 @@ class PacketScheduler(Generic[J]):
             if other is not job
         }
         depth = sum(slots_by_rival.values()) / worker.slot_count
-        min_lead = margin * max(1.0, depth) ** 1.5
-        # A job with under half of its share of the workers shares a slot with a long chunk instead of waiting for it.
-        is_starved = 2 * self._worker_counts[job] * len(self._worker_counts) < len(self._offers)
-        max_wait = constants.MAX_RUN_SECONDS if is_starved and min_lead < constants.MAX_LAG_SECONDS else math.inf
-        priority = self.order.get_priority(job) if self.order.get_lag(job) > margin else 0.0
+        lag, min_lead = self.order.get_lag(job), margin * max(1.0, depth) ** 1.5
+        # A job whose user lags by that distance shares a slot with a long chunk instead of waiting for it.
+        max_wait = constants.MAX_RUN_SECONDS if lag > min_lead else math.inf
+        priority = self.order.get_priority(job) if lag > margin else 0.0
         min_priority = priority - min_lead
         ahead = [
             item

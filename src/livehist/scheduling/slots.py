@@ -130,7 +130,9 @@ class SlotScheduler:
             run.active_seconds += seconds
             seconds_by_queue[run.queue] += seconds
         for queue, slot_seconds in seconds_by_queue.items():
-            self._order.charge_job(queue, slot_seconds / self._slot_count)
+            # A job with little remaining work occupies few workers, so it gets a larger share of each.
+            charged_fraction = max(constants.MIN_CHARGED_FRACTION, 1 - queue.priority / constants.MAX_PRIORITY_SECONDS)
+            self._order.charge_job(queue, slot_seconds / self._slot_count, charged_fraction)
             self._active_seconds[queue.spec.id] += slot_seconds
 
     def take_active_seconds(self) -> dict[str, float]:

@@ -44,6 +44,7 @@ class Packetizer(OutputCollector):
         if job_directive.estimate is not None:
             job.estimator.set_prior(job_directive.estimate)
             self._packets.order.set_priority(job, job_directive.priority)
+            job.worker_priority = job_directive.worker_priority
         if job_directive.recalled:
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
