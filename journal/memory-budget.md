@@ -25,6 +25,11 @@ but ends other users' trials. Each eviction halves a packet's weight and doubles
 Only a range that was seen to exceed the limit is halved. Predicting splits from bytes per event would waste less, but would
 split chunks that fit. Finished parts are kept, and a retry on the same node starts from the known splits.
 
+Splitting into 4, 8 or 16 parts gained nothing beyond the noise. One worker with 4 GiB ran combinatorics on chunks of 100,000 and
+85,000 heavy events in 9.0, 12.1 and 8.6 s with halves, and in 8.9, 10.4 and 8.5 s with eighths. The killed attempts took 0.7 to
+4.3 s each, 43% of the time with halves. Page faults are the likely cause: outside livehist, 20,000 such events took 1 GB,
+0.4 s of user time and 3.4 s of system time on that VM.
+
 Parts need an order. Scaling the ranks would have required a migration of every stored partial. Parts share their chunk's
 rank instead, and take the upper 10 bits of the position within it.
 

@@ -94,7 +94,7 @@ users and charging in advance gave 50 to 61 s, with one user at 83 s.
 | A priority scaled by the leader's user count | Scans took 12 s, and stale priorities put 14 jobs on a worker. Each node now scales by its own count. |
 | Granting whole disks when the grant window is small | Half as many packets, but the sub-master stayed saturated, and more chunks were read non-locally |
 | Reporting late workers, so that the leader moves their replicated chunks | `uneven-speed` 1.27 to 1.23, `mixed-large-reads` 3.08 to 3.42 |
-| Sharing a long chunk's slot with every job that lags | The longest gap went from 18 to 37 s. Only jobs with under half their share of workers do so now. |
+| Sharing a long chunk's slot with every job that lags | The longest gap went from 18 to 37 s. See last-chunks.md for the present rule. |
 
 **Wrong guess:** that a 3 s tail of the medium query was cross-site reads. Execution logs showed reads from the one slow VM, which
 began only once it was three times slower than the median. A child now gets its own rate from 1.5 times.
