@@ -5,7 +5,7 @@ the processor starts. Its public `from_preloaded` reads every column, so the ada
 
 The adapter takes branch forms from the basket index, applies the schema once per distinct set of branches, and builds
 a collection's virtual arrays on first use. Together these give 8 ms per file on Q1, including submission; they were
-not measured separately. docs/coffea.md has the comparison.
+not measured separately. docs/user/coffea.md has the comparison.
 
 - The reader's lazy record applies an event selection to a whole field. For NanoEvents, a field is a collection, and
   `events[mask].HLT.IsoMu24` would read every trigger. The adapter keeps awkward's own lazy selection instead.

@@ -32,7 +32,7 @@ with a landing pad catches C++ exceptions. It is compiled once per process: 23 m
 
 ## The Analysis Grand Challenge
 
-docs/compiled.md has the figures of `benchmarks.agc_loop`. On zstd the loop misses 20 times coffea and 3 times
+docs/user/compiled.md has the figures of `benchmarks.agc_loop`. On zstd the loop misses 20 times coffea and 3 times
 RDataFrame. In the profile of one chunk of 100,000 events, reading takes 134 of 182 ms, of which zstd alone takes 73,
 and the loop takes 41. RDataFrame decompresses the same baskets. Building vectors only for events with two b tags, in
 both engines, changed nothing measurable (1.19 and 1.23 s). Only the column cache avoids the decompression.

@@ -1,7 +1,7 @@
 # Checking recorded histories
 
 The simulator shares the servers' code and replaces the network, disks, executors and etcd. The promises also needed a
-check from outside, on real processes, written without a part in the system. docs/fault-testing.md has the rules.
+check from outside, on real processes, written without a part in the system. docs/internals/fault-testing.md has the rules.
 
 ## Runs
 

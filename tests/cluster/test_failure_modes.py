@@ -1,4 +1,4 @@
-"""The cases of docs/known-failure-modes.md that no other test takes through a cluster."""
+"""The cases of docs/internals/known-failure-modes.md that no other test takes through a cluster."""
 
 import json
 import os
@@ -79,7 +79,7 @@ def list_executed_files(cluster, query):
 
 
 def test_documented_tests_exist():
-    names = set(re.findall(r"`(test_\w+)`", (REPOSITORY / "docs/known-failure-modes.md").read_text()))
+    names = set(re.findall(r"`(test_\w+)`", (REPOSITORY / "docs/internals/known-failure-modes.md").read_text()))
     source = "".join(path.read_text() for path in (REPOSITORY / "tests").rglob("test_*.py"))
     assert names and not names - set(re.findall(r"def (test_\w+)", source))
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import uproot
 
-DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs" / "user"
 
 
 def list_code_blocks(language, page="tutorial.md"):

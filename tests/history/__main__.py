@@ -1,4 +1,4 @@
-"""Record what clients observe under faults, and check it. docs/fault-testing.md describes the method."""
+"""Record what clients observe under faults, and check it. docs/internals/fault-testing.md describes the method."""
 
 import time
 from contextlib import closing

@@ -1,4 +1,4 @@
-"""Run many seeds in parallel, or replay one with a trace. See docs/simulator.md."""
+"""Run many seeds in parallel, or replay one with a trace. See docs/internals/simulator.md."""
 
 import argparse
 import contextlib

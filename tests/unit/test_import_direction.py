@@ -1,4 +1,4 @@
-"""The source layout in docs/architecture.md: a package imports only from rows above its own."""
+"""The source layout in docs/internals/architecture.md: a package imports only from rows above its own."""
 
 import ast
 import re
@@ -11,7 +11,8 @@ SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src/livehist"
 
 
 def read_row_by_package():
-    section = (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text().split("## Source layout")[1].split("\n## ")[0]
+    page = (REPOSITORY_DIRECTORY / "docs/internals/architecture.md").read_text()
+    section = page.split("## Source layout")[1].split("\n## ")[0]
     first_cells = re.findall(r"^\| (`.*?) \|", section, re.MULTILINE)
     return {name: row for row, cell in enumerate(first_cells) for name in re.findall(r"`(\w+)`", cell)}
 

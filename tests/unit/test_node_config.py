@@ -140,7 +140,7 @@ def test_invalid_topology_is_refused(tmp_path, topology, expected_text):
 
 
 def test_documented_topology_is_valid(tmp_path):
-    manual = (Path(__file__).parents[2] / "docs" / "deployment.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs" / "operator" / "deployment.md").read_text()
     (tmp_path / "topology.toml").write_text(re.search(r"```toml\n(.*?)```", manual, re.DOTALL)[1])
     configs = initialize_cluster(read_toml(tmp_path / "topology.toml", Topology), tmp_path)
     assert len({config.site for config in configs}) == 6

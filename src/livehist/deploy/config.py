@@ -1,4 +1,4 @@
-"""The TOML configuration of one node. docs/deployment.md describes every key."""
+"""The TOML configuration of one node. docs/operator/deployment.md describes every key."""
 
 import os
 from collections import Counter

@@ -62,7 +62,7 @@ class SiteSpec(ConfigTable, kw_only=True):
 
 
 class Topology(ConfigTable, kw_only=True):
-    """docs/deployment.md describes every key."""
+    """docs/operator/deployment.md describes every key."""
 
     sites: Annotated[dict[Name, SiteSpec], Meta(min_length=1)]
     masters: list[Host] | None = None

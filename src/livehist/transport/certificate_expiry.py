@@ -22,7 +22,7 @@ def warn_if_expiring(description: str, expiry_time: datetime.datetime) -> None:
 def _log_expiry(description: str, expiry_time: datetime.datetime, _today: datetime.date) -> None:
     """The cache limits the warning to one per day."""
     logger.warning(
-        "%s expires at %s, after which connections fail; the administrator must renew it (docs/deployment.md)",
+        "%s expires at %s, after which connections fail; the administrator must renew it (docs/operator/deployment.md)",
         description,
         f"{expiry_time:%Y-%m-%d %H:%M} UTC",
     )
