@@ -14,8 +14,7 @@ from benchmarks.engines.queries import COFFEA_FAN_INS, get_analysis
 from benchmarks.reference import add_outputs, check_outputs, compute_reference
 from benchmarks.timing import format_times
 
-PEERS = ("coffea", "uproot", "rdataframe")
-HEADLINE_QUERIES = ("q1", "q4", "q5", "q6", "q7")
+PEERS = ("coffea", "uproot", "uproot-open", "rdataframe")
 # The long runs of the bare-loop section read each file this often, so that each lasts about 2 s or more.
 PASS_COUNT_BY_QUERY = {"q1": 20, "q2": 8, "q3": 6, "q4": 6, "q5": 4, "q6": 2, "q7": 2, "q8": 3}
 # These have no floating-point arithmetic, and their bin edges are exact, so every engine gives the same counts.
@@ -25,6 +24,7 @@ MAX_MOVED_FRACTION = 1e-4
 # (engine, the engines whose fastest time is divided by its time)
 RATIOS = (
     ("livehist-awkward", ("coffea",)),
+    ("livehist-awkward", PEERS),
     ("livehist-compiled", PEERS),
     ("livehist-awkward", ("loop-awkward",)),
     ("livehist-compiled", ("loop-compiled",)),
@@ -110,14 +110,13 @@ def _print_ratios(rounds, queries, key="times"):
     medians = {
         (name, query): statistics.median(_list_times(rounds[name][query], key)) for name in rounds for query in queries
     }
-    averaged = [query for query in queries if query in HEADLINE_QUERIES] or queries
     rows = {}
     for engine, candidates in RATIOS:
         if engine in rounds and (others := [name for name in candidates if name in rounds]):
             ratios = {query: min(medians[name, query] for name in others) / medians[engine, query] for query in queries}
-            mean = statistics.geometric_mean(ratios[query] for query in averaged)
+            mean = statistics.geometric_mean(ratios.values())
             rows[f"{engine} against {', '.join(others)}"] = [f"{ratio:.2f}" for ratio in (*ratios.values(), mean)]
-    _print_table("Speed ratio", [*queries, f"geometric mean of {' '.join(averaged)}"], rows)
+    _print_table("Speed ratio", [*queries, "geometric mean"], rows)
 
 
 def compare_adl_queries(dataset, options):
@@ -148,7 +147,7 @@ def compare_cold_start(dataset, options):
 
 def compare_bare_loop(dataset, options):
     engines = [engine for engine in options.engines if engine not in PEERS]
-    queries = [query for query in options.queries if query in HEADLINE_QUERIES] or options.queries
+    queries = options.queries
     pass_count_by_query = {query: PASS_COUNT_BY_QUERY[query] for query in queries}
     rounds = _measure_engines(engines, queries, dataset, options, pass_count_by_query)
     _print_measurements(rounds, queries)

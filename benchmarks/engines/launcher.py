@@ -24,6 +24,7 @@ ENGINES = {
     "loop-compiled": ("livehist_loop", "compiled"),
     "coffea": ("coffea_dask", "awkward"),
     "uproot": ("uproot_pool", "awkward"),
+    "uproot-open": ("uproot_open", "awkward"),
     "rdataframe": ("rdataframe", "compiled"),
 }
 # glibc then reuses the memory of large arrays, instead of unmapping it and faulting it in again.

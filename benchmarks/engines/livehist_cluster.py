@@ -1,18 +1,23 @@
-"""livehist through a master, a sub-master and a worker, with every batch logged and committed."""
+"""livehist through a master, a sub-master and several workers, with every batch logged and committed."""
+
+import math
 
 import livehist
 from benchmarks.engines.queries import get_analysis, list_chunk_sizes
 from benchmarks.timing import run_query, time_call
+
+MAX_WORKER_COUNT = 4
 
 
 class Engine:
     def __init__(self, task, stack):
         self.settings = list_chunk_sizes(task)
         self._analyses = {query: get_analysis(query, task.form) for query in task.queries}
+        worker_count = math.gcd(MAX_WORKER_COUNT, len(task.cores))
         cluster = livehist.LocalCluster(
             {"site": task.root},
-            workers_per_site=1,
-            slots_per_worker=len(task.cores),
+            workers_per_site=worker_count,
+            slots_per_worker=len(task.cores) // worker_count,
             state_directory=task.directory / "state",
             node_settings={"worker": {"column_cache_bytes": 0}},  # Like its peers, every run decompresses.
         )

@@ -11,15 +11,22 @@ from benchmarks.engines.queries import BRANCHES, get_analysis, list_chunk_sizes,
 from benchmarks.reference import add_outputs
 
 
-def _process_file(query, chunk_size, path):
+def open_tree(path):
+    return uproot.open(path, handler=uproot.MemmapSource, array_cache=None)["Events"]
+
+
+def process_tree(query, chunk_size, tree):
     total = {}
-    with uproot.open(path, handler=uproot.MemmapSource, array_cache=None) as file:
-        tree = file["Events"]
-        for start in range(0, tree.num_entries, chunk_size):
-            entries = {"entry_start": start, "entry_stop": start + chunk_size}
-            events = ak.Array({name: tree[name].array(**entries) for name in BRANCHES[query]})
-            total = add_outputs(total, get_analysis(query)(events))
+    for start in range(0, tree.num_entries, chunk_size):
+        entries = {"entry_start": start, "entry_stop": start + chunk_size}
+        events = ak.Array({name: tree[name].array(**entries) for name in BRANCHES[query]})
+        total = add_outputs(total, get_analysis(query)(events))
     return total
+
+
+def _process_file(query, chunk_size, path):
+    with open_tree(path) as tree:
+        return process_tree(query, chunk_size, tree)
 
 
 class Engine:
