@@ -50,3 +50,145 @@ This is the first run in which every engine warms up on every query.
   MB/s and the next four at 437 to 458, which points to the host. It was not repeated.
 - The bare-loop section first ran beside a simulation on the other 16 cores, and gave 85% (awkward) and 81% (compiled) on
   long runs, 73% and 67% on short ones. It was repeated once on the quiet machine: 99% and 88%, 87% and 79%.
+
+## 660d544 against the release 2d79583
+
+The release's comparison flattered livehist in three ways: every peer reopened its files in each query, the cluster had one
+worker, and the means omitted Q2, Q3 and Q8. With its trees kept open, uproot runs Q1 on wide files in 52 ms instead of 2.9 s.
+
+Both commits ran alternately with four workers of four slots, by the method of docs/benchmarks.md, whose figures against peers
+are this run's. A time limit ended it in the third round. Milliseconds by round, on wide files:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean | Mean of first runs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2d79583, awkward | 43 / 37 / 44 | 61 / 58 / 64 | 73 / 68 / 80 | 67 / 58 / 71 | 149 / 136 / 161 | 416 / 371 / 412 | 224 / 208 / 243 | 327 / 274 / 327 | 125 / 112 / 131 | 211 / 184 / 218 |
+| 660d544, awkward | 136 / 141 | 153 / 182 | 147 / 193 | 167 / 205 | 226 / 341 | 456 / 625 | 296 / 385 | 382 / 472 | 222 / 281 | 239 / 306 |
+| 2d79583, compiled | 43 / 42 | 61 / 58 | 105 / 70 | 93 / 61 | 114 / 80 | 251 / 152 | 173 / 120 | 133 / 99 | 107 / 79 | 553 / 421 |
+| 660d544, compiled | 126 / 174 | 149 / 217 | 171 / 234 | 158 / 204 | 180 / 259 | 276 / 387 | 251 / 291 | 227 / 300 | 186 / 251 | 439 / 628 |
+
+On narrow files:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean | Mean of first runs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2d79583, awkward | 56 / 58 / 68 | 156 / 135 / 169 | 223 / 191 / 250 | 203 / 164 / 214 | 441 / 370 / 483 | 2,256 / 2,220 / 2,118 | 842 / 752 / 809 | 1,040 / 791 / 795 | 369 / 323 / 377 | 487 / 425 / 492 |
+| 660d544, awkward | 139 / 232 | 274 / 414 | 317 / 484 | 254 / 373 | 558 / 639 | 2,320 / 2,697 | 936 / 1,244 | 1,069 / 1,358 | 501 / 688 | 558 / 746 |
+| 2d79583, compiled | 79 / 60 | 187 / 145 | 295 / 206 | 179 / 150 | 240 / 211 | 636 / 602 | 429 / 414 | 449 / 309 | 263 / 214 | 745 / 545 |
+| 660d544, compiled | 144 / 174 | 218 / 291 | 325 / 416 | 254 / 336 | 377 / 452 | 768 / 1,124 | 535 / 767 | 466 / 645 | 342 / 453 | 635 / 822 |
+
+- **A warm query is about 80 ms slower** in round 1, whatever its length. The likely cause, not profiled here, is that every
+  query now gets new executors. First runs, for which the release also started executors, differ far less.
+- The typical query took 1.29 s against 1.22 and 0.89 s, and its peak memory rose from 3.17 to 3.75 GB. That is 53% of coffea's
+  7.10 GB below, so with four workers both commits miss the target of 33%.
+- The vCPUs waited for the host for 37 s (release and peers) and 0.3 s (660d544) in round 1, and 79 and 48 s in the shorter round 2.
+
+## The figures published with 2d79583
+
+They are from 2a86fde; those of memory, reading and the main job are from 3b90b6d or earlier. livehist had one worker of 16
+slots, and other work ran on the machine. Times are medians and ranges of three rounds. The bare loop has not been measured since.
+
+### Summary
+
+Ratios are geometric means over ADL queries 1, 4, 5, 6 and 7. The page cache is warm, the files are local, and the column cache is off.
+
+| Case | Target | Measured | Met |
+| --- | --- | --- | --- |
+| Awkward code against tuned coffea, wide files | 10x | 30x | yes |
+| The same, narrow files | 2x | 3.1x | yes |
+| Compiled analyses against the fastest peer, wide files | 3x, none slower | 5.2x; at least 3.8x | yes |
+| The same, narrow files | 2x, none slower | 2.19x (2.13 to 2.29 by round); at least 1.23x | yes |
+| Typical query against tuned coffea | 2x | 3.9x | yes |
+| Its peak memory | 33% of coffea's | 1.99 GB: 28% of coffea's fastest setting, 31% of its leanest | yes |
+| Cluster throughput against a bare loop, runs of 2 to 8 s: awkward | 90% | 91% (75 to 110 by round) | yes, in the median |
+| The same, compiled | 90% | 97% (88 to 115 by round) | yes, in the median |
+| The same, runs of 0.1 to 4 s | | 83% awkward, 88% compiled | |
+| One-file query: one site; six sites; edited code | 100 ms; 500 ms; 1 s | 43 ms; 87 ms; 175 ms | yes |
+| Every column from a cold disk, wide files | 220 MB/s per core | 320 MB/s (178 to 403 by series) | yes, in the median |
+| The same, narrow files | 220 MB/s per core | 433 MB/s (258 to 462 by series) | yes |
+
+### ADL queries
+
+Milliseconds from submission to result. Wide files:
+
+| Query | livehist, awkward | livehist, compiled | coffea | uproot pool | RDataFrame | coffea / awkward | Fastest peer / compiled |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Q1 | 55 (42 to 85) | 56 (42 to 78) | 4,925 (3,975 to 4,963) | 2,916 (2,736 to 2,956) | 368 (348 to 410) | 90.3 | 6.58 |
+| Q2 | 77 (66 to 103) | 74 (57 to 95) | 4,244 (2,932 to 4,641) | 3,282 (3,068 to 3,453) | 380 (363 to 412) | 55.0 | 5.12 |
+| Q3 | 91 (82 to 120) | 85 (72 to 135) | 4,979 (3,254 to 5,190) | 3,767 (3,092 to 4,031) | 497 (456 to 535) | 54.7 | 5.89 |
+| Q4 | 96 (71 to 111) | 79 (57 to 94) | 4,098 (3,916 to 4,951) | 3,102 (3,037 to 3,213) | 399 (337 to 421) | 42.6 | 5.05 |
+| Q5 | 171 (137 to 190) | 89 (68 to 115) | 4,021 (3,563 to 4,503) | 3,408 (3,249 to 3,607) | 529 (517 to 596) | 23.6 | 5.92 |
+| Q6 | 453 (361 to 504) | 184 (149 to 198) | 5,128 (3,853 to 6,521) | 4,281 (3,584 to 4,538) | 692 (674 to 704) | 11.3 | 3.77 |
+| Q7 | 254 (208 to 291) | 148 (116 to 162) | 5,863 (5,233 to 7,134) | 3,658 (3,580 to 3,669) | 771 (689 to 790) | 23.1 | 5.20 |
+| Q8 | 342 (288 to 383) | 127 (100 to 142) | 6,429 (4,855 to 6,851) | 3,985 (3,584 to 4,117) | 629 (586 to 634) | 18.8 | 4.95 |
+
+Narrow files:
+
+| Query | livehist, awkward | livehist, compiled | coffea | uproot pool | RDataFrame | coffea / awkward | Fastest peer / compiled |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Q1 | 65 (57 to 83) | 69 (60 to 87) | 212 (195 to 233) | 85 (74 to 101) | 198 (193 to 205) | 3.3 | 1.23 |
+| Q2 | 160 (146 to 183) | 163 (146 to 179) | 536 (514 to 549) | 200 (184 to 220) | 546 (476 to 618) | 3.4 | 1.23 |
+| Q3 | 247 (239 to 259) | 243 (218 to 257) | 622 (617 to 743) | 314 (298 to 365) | 839 (763 to 960) | 2.5 | 1.29 |
+| Q4 | 186 (176 to 226) | 166 (156 to 195) | 588 (465 to 747) | 230 (218 to 245) | 458 (438 to 497) | 3.2 | 1.38 |
+| Q5 | 477 (457 to 493) | 256 (240 to 293) | 1,152 (1,095 to 3,357) | 780 (736 to 827) | 1,032 (869 to 1,051) | 2.4 | 3.05 |
+| Q6 | 1,994 (1,938 to 1,996) | 692 (657 to 695) | 4,744 (4,170 to 5,914) | 3,297 (3,109 to 3,386) | 1,966 (1,925 to 2,192) | 2.4 | 2.84 |
+| Q7 | 850 (790 to 889) | 476 (436 to 521) | 3,921 (3,250 to 4,273) | 1,608 (1,590 to 1,621) | 2,285 (2,207 to 2,372) | 4.6 | 3.37 |
+| Q8 | 988 (905 to 1,004) | 402 (360 to 418) | 2,705 (2,665 to 3,168) | 1,504 (1,353 to 1,523) | 1,650 (1,557 to 1,775) | 2.7 | 3.74 |
+
+On wide files, the peers spend most of their time parsing each file's metadata, which livehist does once, at
+registration. On narrow files, decompression dominates Q1 to Q4 for every engine.
+
+### Typical query
+
+A dimuon selection and 20 MB of histograms, over the wide files. coffea was fastest with a reduction fan-in of 4, in one
+run of each setting. Memory is the peak sum of the proportional set sizes of all processes, sampled in separate runs.
+
+| Engine | Seconds | First run | GB, 13 files (one run) | GB, 128 files |
+| --- | --- | --- | --- | --- |
+| livehist | 1.53 (1.50 to 1.64) | 2.6 s | 1.61 | 1.99 (1.97 to 2.02) |
+| coffea, fan-in 2 | | | 3.26 | 6.40 (6.10 to 6.47) |
+| coffea, fan-in 4 | 6.00 (5.88 to 6.04) | 10.7 s | 3.60 | 7.10 (7.09 to 7.21) |
+| coffea, fan-in 20 (its default) | | | 3.49 | 11.68 (11.35 to 12.25) |
+| Bare loop | 1.47 (1.30 to 1.49) | 2.0 s | 2.33 | 2.23 (2.18 to 2.24) |
+
+Of livehist's memory, the executors hold about 1.27 GB, the worker 0.2 GB, the master and sub-master 0.25 GB, the client
+0.1 GB and the idle scanner process 0.05 GB.
+
+### Cluster against a bare loop
+
+The bare loop runs the same reader, fast paths and analysis in a process pool, without scheduling, isolation, exact sums
+or durability. A pass reads 1,600 distinct files of 40,000 events and 24 branches. Further passes read **the same files
+under other names**, as hard links, and both sides get the same list of names. Seconds:
+
+| Query | Passes | Awkward: cluster | Loop | Throughput | Compiled: cluster | Loop | Throughput |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Q1 | 20 | 1.96 (1.60 to 2.27) | 1.69 (1.37 to 2.20) | 86% | 1.83 (1.43 to 2.17) | 1.66 (1.39 to 1.98) | 91% |
+| Q4 | 6 | 2.63 (1.81 to 2.78) | 2.02 (1.80 to 2.63) | 77% | 1.78 (1.46 to 2.06) | 1.74 (1.37 to 2.11) | 97% |
+| Q5 | 4 | 4.91 (3.91 to 5.73) | 4.83 (3.85 to 5.61) | 98% | 2.01 (1.53 to 2.16) | 1.98 (1.56 to 2.34) | 98% |
+| Q6 | 2 | 7.67 (7.21 to 8.63) | 7.84 (5.67 to 8.32) | 102% | 2.84 (1.83 to 2.91) | 2.71 (2.03 to 3.07) | 95% |
+| Q7 | 2 | 4.47 (3.57 to 4.89) | 4.19 (3.11 to 4.56) | 94% | 1.90 (1.51 to 2.10) | 1.97 (1.51 to 2.34) | 104% |
+| Q1 | 1 | 0.16 (0.12 to 0.18) | 0.09 (0.07 to 0.12) | 57% | 0.13 (0.11 to 0.16) | 0.09 (0.07 to 0.11) | 70% |
+| Q4 | 1 | 0.47 (0.32 to 0.51) | 0.36 (0.30 to 0.45) | 77% | 0.35 (0.29 to 0.43) | 0.30 (0.23 to 0.37) | 84% |
+| Q5 | 1 | 1.24 (1.01 to 1.51) | 1.17 (0.98 to 1.34) | 94% | 0.48 (0.41 to 0.57) | 0.47 (0.39 to 0.55) | 98% |
+| Q6 | 1 | 3.98 (3.15 to 4.41) | 3.93 (2.82 to 4.27) | 99% | 1.44 (0.94 to 1.45) | 1.32 (1.02 to 1.55) | 91% |
+| Q7 | 1 | 2.17 (2.00 to 2.47) | 2.08 (1.50 to 2.30) | 96% | 1.02 (0.81 to 1.08) | 1.01 (0.76 to 1.11) | 99% |
+
+The cluster loses most on short chunks; one of Q1 takes 1 ms. The two sides are timed minutes apart, so the host's variation
+exceeds the margin over 90%, and figures above 100% are noise.
+
+### One-file query
+
+The light analysis (Q5) over one wide file, with two workers per site. The six sites are emulated 40 ms
+apart. Milliseconds from submission to result, over 15 runs:
+
+| Case | One site | Six sites |
+| --- | --- | --- |
+| Unchanged code | 43 (35 to 65) | 87 (81 to 117) |
+| Newly edited code | 100 (77 to 114) | 175 (160 to 197) |
+| A cluster's first query (one run) | 558 | 354 |
+
+### Compilation
+
+The first run of a compiled query takes longer, to compile it and start 16 executors. On wide files:
+
+| Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| +0.35 s | +0.22 s | +0.24 s | +0.27 s | +0.76 s | +0.72 s | +0.83 s | +1.32 s |

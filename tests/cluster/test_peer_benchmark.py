@@ -8,7 +8,7 @@ from benchmarks.reference import check_outputs, compute_reference
 from examples import adl_awkward
 
 
-@pytest.mark.parametrize("engine", ["livehist-awkward", "loop-awkward", "uproot"])
+@pytest.mark.parametrize("engine", ["livehist-awkward", "loop-awkward", "uproot", "uproot-open"])
 def test_engine_returns_the_reference_histogram(tmp_path, engine):
     dataset = prepare_dataset(tmp_path, "small", ("site",), file_count=3, event_count=200, seed=1)
     results = run_engine(engine, dataset, ["q4"], cores=sorted(os.sched_getaffinity(0))[:2])
