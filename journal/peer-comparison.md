@@ -81,9 +81,20 @@ On narrow files:
   7.10 GB below, so with four workers both commits miss the target of 33%.
 - The vCPUs waited for the host for 37 s (release and peers) and 0.3 s (660d544) in round 1, and 79 and 48 s in the shorter round 2.
 
+The one-file query ran alternately on another machine, with 648d2db for the figures in docs/benchmarks.md. The release took, in ms:
+
+| Case | One site | Six sites |
+| --- | --- | --- |
+| Unchanged code | 43 / 41 / 30 | 91 / 83 / 97 |
+| Newly edited code | 94 / 97 / 79 | 178 / 186 / 199 |
+| A cluster's first query (one run) | 606 / 510 / 379 | 356 / 338 / 367 |
+
+Reading every column from a cold disk is unchanged within the noise, so docs/benchmarks.md keeps the three series of 3b90b6d or
+earlier. Wide and narrow files gave 272 and 298, then 242 and 293 MB/s on the release; 224 and 255, then 286 and 450 on 648d2db.
+
 ## The figures published with 2d79583
 
-They are from 2a86fde; those of memory, reading and the main job are from 3b90b6d or earlier. livehist had one worker of 16
+They are from 2a86fde; those of memory, the one-file query and the main job are from 3b90b6d or earlier. livehist had one worker of 16
 slots, and other work ran on the machine. Times are medians and ranges of three rounds. The bare loop has not been measured since.
 
 ### Summary
@@ -192,3 +203,12 @@ The first run of a compiled query takes longer, to compile it and start 16 execu
 | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | +0.35 s | +0.22 s | +0.24 s | +0.27 s | +0.76 s | +0.72 s | +0.83 s | +1.32 s |
+
+### Main job
+
+`python -m benchmarks.main_job` runs three analyses over 180 files of 100 branches, on six sites of two workers. The
+links are emulated at 40 ms and 1 Gbit/s. Seconds on an idle 32-core AMD EPYC VM, over three invocations with `--seed 23`.
+
+| Light | Typical | Heavy | Sum |
+| --- | --- | --- | --- |
+| 0.33 (0.32 to 0.35) | 1.69 (1.62 to 1.75) | 1.27 (1.15 to 1.42) | 3.29 (3.09 to 3.52) |
