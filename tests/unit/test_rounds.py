@@ -163,6 +163,16 @@ def test_worker_keeps_its_contribution_apart_until_the_round_ends(accepted, expe
     assert merge_partials(delivery.merge.partials).outputs.to_user() == expected_total
 
 
+def test_worker_discards_an_unclaimed_partial_that_is_only_partly_accepted():
+    """Chunk 0 was accepted from the worker's previous incarnation, so chunk 1 must be assigned again."""
+    machine = OutputMachine(Uplink("a", "a", "a", Capacity("site", {}, {})))
+    machine.add_partial("job", merge_partials([create_partial(1, 0), create_partial(10, 1)]))
+    machine.add_partial("job", create_partial(100, 2))
+    machine.apply_job_directive("job", JobDirective(accepted=BitMap([0]), claimed=BitMap([1]), has_credit=True), False)
+    assert machine.is_report_due
+    assert machine.build_job_reports({})["job"].finished == BitMap([2])
+
+
 def test_worker_offers_no_shards_of_a_list_that_one_peer_could_not_receive():
     partial = create_partial(list(range(10_000)), 0)
     shard_counts = [len(_encode_shards(partial, Contribution("", partial.coverage, 4, size))) for size in (1e4, 1e6)]

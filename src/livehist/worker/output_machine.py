@@ -73,6 +73,12 @@ class _JobOutputs:
             self.buffer.add_partial(partial)
         return bool(claimed)
 
+    def discard_overlapping(self, chunks: BitMap) -> BitMap:
+        """Drop every partial in `unclaimed` and `buffer` that overlaps `chunks`, and return their coverage."""
+        discarded = [partial.coverage for partial in self.unclaimed if partial.coverage.intersect(chunks)]
+        self.unclaimed = [partial for partial in self.unclaimed if not partial.coverage.intersect(chunks)]
+        return self.buffer.discard_overlapping(chunks).union(*discarded)
+
     def set_contribution(self, contribution: Contribution | None) -> None:
         """Return the partial of an aborted round to the buffer, and freeze that of a new round.
 
@@ -148,8 +154,8 @@ class OutputMachine:
         if job_directive.revoked:
             self._discard_chunks(job, job_directive.revoked)
         if accepted := job_directive.accepted:
-            job.unclaimed = [partial for partial in job.unclaimed if not partial.coverage.issubset(accepted)]
-            self.is_report_due |= not job.buffer.discard_overlapping(accepted).issubset(accepted)
+            # After a late delivery from the worker's previous incarnation, `accepted` can cover part of a partial.
+            self.is_report_due |= not job.discard_overlapping(accepted).issubset(accepted)
             if job.frozen is not None and job.frozen.contribution.chunks.intersect(accepted):
                 job.frozen, self.is_report_due = None, True
         job.set_contribution(job_directive.contribution)
@@ -214,7 +220,5 @@ class OutputMachine:
         """Drop every partial that overlaps `chunks`, apart from one that is being delivered."""
         if job.frozen is not None and job.frozen.contribution.chunks.intersect(chunks):
             job.set_contribution(None)
-        unclaimed = [partial for partial in job.unclaimed if not partial.coverage.intersect(chunks)]
-        if job.buffer.discard_overlapping(chunks) or len(unclaimed) < len(job.unclaimed):
+        if job.discard_overlapping(chunks):
             self.is_report_due = True
-        job.unclaimed = unclaimed
