@@ -53,9 +53,11 @@ class SimulatedExecutors(TimedExecutors):
         self._memory = SimulatedMemory(world, host)
 
     def truncate_run(self, run_id):
+        """Sometimes the executor has already begun the first released chunk, which requires a valid lease."""
         chunks = list(self._runs[run_id].chunks) if run_id in self._runs else []
-        if (released := super().truncate_run(run_id)) and released.min() % 3 == 0:
-            self._runs[run_id].chunks.append(chunks[-len(released)])  # The executor has already begun that chunk.
+        released = super().truncate_run(run_id)
+        if released and released.min() % 3 == 0 and get_time() <= self._lease_deadline:
+            self._runs[run_id].chunks.append(chunks[-len(released)])
             self._record_start(self._runs[run_id], chunks[-len(released)])
         return released
 
@@ -64,7 +66,7 @@ class SimulatedExecutors(TimedExecutors):
             await self._read_chunk(job, chunk, chunk.file.replicas[0], servers)
 
     def _record_start(self, run, chunk):
-        if chunk.index not in run.begun_chunks and get_time() <= self._lease_deadline:
+        if chunk.index not in run.begun_chunks:
             run.begun_chunks.add(chunk.index)
             self._checker.check_chunk_start(self._host, run.job, chunk)
 

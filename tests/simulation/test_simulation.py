@@ -160,6 +160,11 @@ def test_regression_seed(seed):
     assert run_seed(seed).error is None
 
 
+@pytest.mark.parametrize("seed", [55060, 2002233], ids=["active run", "suspended run"])
+def test_run_truncated_after_lease_expiry_starts_no_released_chunk(seed):
+    assert run_seed(seed).error is None
+
+
 def test_seeds_pass_while_large_commits_wait_for_each_other(monkeypatch):
     monkeypatch.setattr("livehist.master.queries.commit_queue.MAX_RUNNING_COMMITS", 1)
     try_acquire, results = CommitQueue.try_acquire, []
