@@ -1,7 +1,7 @@
 # 300 analysts and 60 queries
 
 The targets were 90% busy slots, small queries within 3 s at p95, shares within 10% and a view every 5 s.
-docs/benchmarks-scale.md has the current figures.
+even-data-at-scale.md has the figures.
 
 ## First attempt
 

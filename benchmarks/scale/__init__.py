@@ -1,1 +1,1 @@
-"""Benchmarks of a deployed multi-machine cluster. docs/benchmarks-scale.md describes the procedure."""
+"""Benchmarks of a deployed cluster on even files. journal/even-data-at-scale.md describes the procedure."""

@@ -20,6 +20,7 @@ from tests.simulation.scenario import MAX_FAULT_RATES, ROUND_SEEDS, ROUND_STEPS,
 from tests.simulation.world import World
 
 QUICK_SEED_COUNT = 150
+MIN_SWEEP_SEED_COUNT = 315
 DIRECTED_SEED_COUNT = 30
 MAX_SEED_COUNT = 1500
 DETERMINISM_SEED_COUNT = 15
@@ -46,7 +47,7 @@ def test_seeds_pass_and_reach_rare_paths():
         outcome = run_seed(seed)
         assert outcome.error is None, f"python -m tests.simulation --replay {seed}\n{outcome.error}"
         counts += outcome.counts
-        if seed >= QUICK_SEED_COUNT and expected_labels.issubset(counts):
+        if seed >= MIN_SWEEP_SEED_COUNT and expected_labels.issubset(counts):
             break
     assert not expected_labels.difference(counts)
 
