@@ -36,13 +36,23 @@ async def _run_in_executor(executor: ThreadPoolExecutor, function: Callable[[], 
 
 
 async def run_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
-    """Run `coroutines` concurrently. The first exception cancels the others and is raised as it is."""
+    """Run `coroutines` concurrently. The first exception cancels the others and is raised as it is.
+
+    The caller's cancellation takes precedence over an exception. `asyncio.TaskGroup` would discard the cancellation,
+    so a caller that retries after the exception would never end.
+    """
+    tasks: list[asyncio.Task[T]] = []
     try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(coroutine) for coroutine in coroutines]
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
-    return [task.result() for task in tasks]
+        tasks.extend(map(asyncio.create_task, coroutines))
+        if tasks:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in tasks:
+            if task.done() and not task.cancelled() and (error := task.exception()):
+                raise error
+        return [task.result() for task in tasks]
+    finally:
+        if cancelled_tasks := [task for task in tasks if task.cancel()]:
+            await asyncio.shield(asyncio.gather(*cancelled_tasks, return_exceptions=True))
 
 
 class TaskSet:
