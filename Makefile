@@ -15,7 +15,7 @@ demo: $(INSTALLED)
 	$(VENV)/bin/livehist demo
 
 test: $(INSTALLED)
-	$(VENV)/bin/pytest -n auto --dist loadscope $(PYTEST_ARGS)
+	$(VENV)/bin/pytest -n auto --dist loadscope --no-loadscope-reorder $(PYTEST_ARGS)
 
 lint: $(INSTALLED)
 	$(VENV)/bin/ruff check .
@@ -42,7 +42,7 @@ demo-lowest: $(INSTALLED)
 test-lowest: demo-lowest
 	$(UV) pip install --quiet --python build/lowest --resolution lowest-direct --editable '.[coffea,parquet,xrootd]'
 	$(UV) pip install --quiet --python build/lowest --editable '.[dev]'
-	build/lowest/bin/pytest -n auto --dist loadscope $(PYTEST_ARGS)
+	build/lowest/bin/pytest -n auto --dist loadscope --no-loadscope-reorder $(PYTEST_ARGS)
 
 test-releases: $(RELEASES:%=test-release-%)
 
@@ -50,7 +50,7 @@ test-release-%: $(INSTALLED)
 	$(UV) venv --quiet --clear --python $(VENV)/bin/python build/$*
 	$(UV) pip install --quiet --compile-bytecode --python build/$* --editable '.[dev]' \
 		'awkward==$(word 1,$(subst -, ,$*)).*' 'coffea==$(word 2,$(subst -, ,$*)).*'
-	build/$*/bin/pytest -n auto --dist loadscope $(RELEASE_TESTS) $(PYTEST_ARGS)
+	build/$*/bin/pytest -n auto --dist loadscope --no-loadscope-reorder $(RELEASE_TESTS) $(PYTEST_ARGS)
 
 # Installs the package, without extras, into the environment $(1) with the options $(2), and runs the demo.
 define run_demo
