@@ -83,3 +83,17 @@ test for each, which fails with its bug.
 | 32510 | The sub-master exits | It duplicated a packet of a job that had ended and been granted again |
 | 78376 | A hang | Each retry grant reset a root's waiting time, so its oldest chunks were never read by another worker |
 | 92236 | A hang | The master never confirmed a contested chunk whose site had yielded its claims |
+
+## 105,000 seeds with the new scheduler and rounds
+
+The sweep had 100,000 ordinary seeds, 2,500 with reduce-scatter rounds and 2,500 with skims. Four failed; all pass at 5069181.
+
+| Seed | Cause | Correction |
+| --- | --- | --- |
+| 54917 | A stall. After a late delivery from its previous incarnation, a worker kept an unclaimed partial of which only a part was accepted. | e678721: acceptance and revocation share `discard_overlapping`. |
+| 2001917 | A leak. `asyncio.TaskGroup` discards a cancellation that coincides with an error, so a retrying caller never ended. | 5069181: in `run_all`, cancellation takes precedence. Direct uses of `TaskGroup` are unchanged. |
+| 55060, 2002233 | The simulator's model began a chunk without a lease, which a real executor never does. | 7adbfef, with the checker unchanged. |
+
+A model that wrote none of these changes confirmed the third correction against the executor's code, and that all seven
+planted bugs are still caught. By reading, it found one gap that remains: a truncation that arrives while `complete_result`
+awaits derived files can release an oversized chunk that `_run_parts` still bisects. That risks recomputation, not double counting.
