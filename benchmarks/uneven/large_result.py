@@ -4,23 +4,15 @@ python -m benchmarks.uneven.large_result variations_2gb DIRECTORY --checksums FI
 """
 
 import argparse
-import contextlib
 import re
-import threading
-import time
 from pathlib import Path
-
-import numpy as np
 
 import livehist
 from benchmarks.uneven.checksums import Checksums
 from benchmarks.uneven.edits import PROGRESS_KEY, build_edited_analysis
 from benchmarks.uneven.layout import Layout, add_layout_arguments, format_file_name
 from benchmarks.uneven.queries import describe_usage, register_files, start_local_cluster, watch_query
-
-TRIAL_FILE_COUNT = 5
-TRIAL_INTERVAL_SECONDS = 0.5
-IDLE_SECONDS = 10
+from benchmarks.uneven.trials import Trials
 
 
 def parse_arguments():
@@ -38,27 +30,6 @@ def read_megabytes(node, field):
     return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) * 1024 / 1e6
 
 
-@contextlib.contextmanager
-def report_trial_latency(client, checksums, label):
-    """Submit a small scan at a fixed interval while the block runs."""
-    is_done, outcomes = threading.Event(), []
-
-    def run_trials():
-        while not is_done.wait(TRIAL_INTERVAL_SECONDS):
-            outcomes.append(watch_query(client, "scan", "trial", 300))
-
-    (thread := threading.Thread(target=run_trials)).start()
-    try:
-        yield
-    finally:
-        is_done.set()
-        thread.join()
-    for _, view in outcomes:
-        checksums.check_view("scan", view)
-    median, p95 = np.percentile([run.seconds for run, _ in outcomes], [50, 95])
-    print(f"{len(outcomes)} trials {label}: median {median:.2f} s, p95 {p95:.2f} s")
-
-
 def main():
     arguments = parse_arguments()
     layout = Layout.from_arguments(arguments)
@@ -66,11 +37,10 @@ def main():
     with start_local_cluster(arguments.directory, layout) as cluster:
         client, other_client = cluster.connect(), cluster.connect("other")
         register_files(client, "large", range(arguments.query_files))
-        register_files(other_client, "trial", range(TRIAL_FILE_COUNT))
-        with report_trial_latency(other_client, checksums, "on the idle cluster"):
-            time.sleep(IDLE_SECONDS)
+        trials = Trials(other_client, checksums, layout)
+        trials.report_idle_latency()
         idle_sizes = [read_megabytes(node, "VmRSS") for node in cluster.nodes]
-        with report_trial_latency(other_client, checksums, "beside the large query"):
+        with trials.report_latency("beside the large query"):
             outputs = [PROGRESS_KEY] if arguments.progress_only else None
             run, view = watch_query(client, arguments.analysis, "large", 600, outputs)
         growths = [

@@ -64,12 +64,12 @@ def register_files(client, name, file_indexes):
         return client.register_dataset(name, list(map(format_file_name, file_indexes)))
 
 
-def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None, measures_lag=False, **options):
+def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None, timed_chunks=None, **options):
     """Return the run and the final view, or None for a query without a result.
 
     `outputs` limits the live views to some keys. The query is cancelled after `cancel_after` seconds.
     """
-    analysis, shown_end_times = build_edited_analysis(name, measures_lag), set()
+    analysis, shown_end_times = build_edited_analysis(name, timed_chunks), set()
     run, view, sequence, event_count = QueryRun(time.time()), None, -1, 0
     try:
         query = client.submit(analysis, dataset, **options)
@@ -88,7 +88,8 @@ def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None,
         run.seconds, sequence, event_count = time.time() - run.submitted_at, view.sequence, view.event_count
         if has_progress:
             run.progress.append((run.seconds, view.event_count / view.total_event_count))
-            end_times = set(view.outputs.get(END_TIMES_KEY, ()))
+            end_times = view.outputs.get(END_TIMES_KEY, ())
+            end_times = {end_times.value} if timed_chunks == "last" else set(end_times)
             run.lags += [run.submitted_at + run.seconds - end_time for end_time in sorted(end_times - shown_end_times)]
             shown_end_times = end_times
             if on_view is not None:

@@ -13,11 +13,11 @@ import loky
 import numpy as np
 
 import livehist
-from benchmarks.scale.monitoring import report_node_load
 from benchmarks.uneven.arrivals import ANALYSIS_WEIGHTS, Arrival, plan_arrivals, plan_datasets
 from benchmarks.uneven.checksums import Checksums
 from benchmarks.uneven.edits import PROGRESS_KEY
 from benchmarks.uneven.layout import Layout
+from benchmarks.uneven.monitoring import report_node_load
 from benchmarks.uneven.queries import add_cluster_arguments, describe_usage, open_cluster, register_files, watch_query
 
 SMALL_TRIAL_FILE_COUNT = 30

@@ -16,8 +16,8 @@ def scrape_metrics(address):
         return {sample.name: sample.value for family in families for sample in family.samples if not sample.labels}
 
 
-def _compute_mean_ms(rates, name):
-    return round(1000 * rates[f"livehist_{name}_seconds_sum"] / (rates[f"livehist_{name}_seconds_count"] or 1))
+def _compute_mean_ms(increase, name):
+    return round(1000 * increase[f"livehist_{name}_seconds_sum"] / (increase[f"livehist_{name}_seconds_count"] or 1))
 
 
 @contextlib.contextmanager
@@ -46,12 +46,13 @@ def report_node_load(addresses):
             thread.join()
     for address, rows in samples.items():
         if len(rows) > 1:
-            rate = {name: (rows[-1][name] - rows[0][name]) / (rows[-1]["time"] - rows[0]["time"]) for name in rows[0]}
+            increase = {name: rows[-1][name] - rows[0][name] for name in rows[0]}
             print(
                 f"  {address}{' (leader)' * int(rows[-1]['livehist_is_leader'])}: "
                 f"peak {max(row['process_resident_memory_bytes'] for row in rows) / 1e6:.0f} MB, "
-                f"{rate['process_cpu_seconds_total']:.2f} cores, "
-                f"tick delay {_compute_mean_ms(rate, 'tick_delay')} ms, commit {_compute_mean_ms(rate, 'commit')} ms, "
-                f"intake {rate['livehist_received_bytes_total'] / 1e6:.1f} MB/s, "
+                f"{increase['process_cpu_seconds_total'] / increase['time']:.2f} cores, "
+                f"tick delay {_compute_mean_ms(increase, 'tick_delay')} ms, "
+                f"commit {_compute_mean_ms(increase, 'commit')} ms, "
+                f"intake {increase['livehist_received_bytes_total'] / 1e6:.0f} MB, "
                 f"{rows[-1]['livehist_rejected_partials_total']:.0f} partials rejected since start"
             )
