@@ -379,19 +379,17 @@ async def test_server_survives_mutated_sessions(caplog):
 
 
 @run_on_event_loop
-async def test_one_connection_to_the_pinned_address_outlasts_the_idle_timeout():
+async def test_one_connection_per_address_outlasts_the_idle_timeout():
     async with EchoServer() as server:
         with contextlib.closing(ConnectionPool(server.credentials, idle_timeout=0.01)) as pool:
-            pool.pinned_address = server.address
             connections = [await pool.acquire(server.address, TIMEOUT) for _ in range(2)]
             for connection in connections:
                 pool.release(server.address, connection)
             await asyncio.sleep(0.05)
-            [pinned] = [connection for connection in connections if connection.stream.is_open]
-            assert await pool.acquire(server.address, TIMEOUT) is pinned
-            pool.release(server.address, pinned)
-            pool.pinned_address = None
-            await wait_until(lambda: not pinned.stream.is_open)
+            [remaining] = [connection for connection in connections if connection.stream.is_open]
+            assert await pool.acquire(server.address, TIMEOUT) is remaining
+            pool.release(server.address, remaining)
+        assert not remaining.stream.is_open
 
 
 @with_and_without_tls

@@ -65,7 +65,6 @@ class Caller:
         return outcome
 
     async def pin_connection(self, address: str) -> None:
-        self._pool.pinned_address = address
         with contextlib.suppress(LivehistError):
             self._pool.release(address, await self._pool.acquire(address, DEAD_PEER_TIMEOUT_SECONDS))
 
@@ -98,6 +97,7 @@ async def _exchange(
 ) -> Response | Failure | None:
     """Send a request and return its outcome, or None if the outcome arrives on the connection of another stripe."""
     await connection.send_envelope(message, payload, timeout, stripe)
+    connection.stream.set_keepalive(is_busy=True)
     match await connection.receive_frame(timeout):
         case Envelope() as envelope:
             response_payload = await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)

@@ -71,4 +71,4 @@ class Network(Protocol):
         """
 
     async def pin_connection(self, address: str) -> None:
-        """Connect to `address` if it is reachable, and keep one connection for calls until another is pinned."""
+        """Connect to `address` if it is reachable, so that the first call needs no handshake."""

@@ -20,13 +20,9 @@ _CONNECT_ATTEMPT_SECONDS = 2.0
 
 
 class ConnectionPool:
-    """An idle connection is closed after `idle_timeout` seconds, since its keepalive probes cost CPU time.
-
-    The last connection to `pinned_address` stays open.
-    """
+    """An idle connection is closed after `idle_timeout` seconds, unless it is the last one to its address."""
 
     def __init__(self, credentials: Credentials, idle_timeout: float = 60.0) -> None:
-        self.pinned_address: str | None = None
         self._idle_timeout = idle_timeout
         self._credentials = credentials
         self._threads = create_transfer_threads()
@@ -44,6 +40,7 @@ class ConnectionPool:
 
     def release(self, address: str, connection: Connection) -> None:
         idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, {})
+        connection.stream.set_keepalive(is_busy=False)
         loop = asyncio.get_running_loop()
         idle_connections[connection] = loop.call_later(self._idle_timeout, self._expire_connection, address, connection)
         if self._is_closed or len(idle_connections) > MAX_IDLE_CONNECTIONS_PER_ADDRESS:
@@ -85,7 +82,7 @@ class ConnectionPool:
 
     def _expire_connection(self, address: str, connection: Connection) -> None:
         del self._idle_by_address[address][connection]
-        if address == self.pinned_address and not self._idle_by_address[address]:
+        if connection.stream.is_open and not self._idle_by_address[address]:
             self.release(address, connection)
         else:
             connection.stream.close()

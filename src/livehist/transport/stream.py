@@ -12,7 +12,7 @@ from typing import cast
 from livehist.errors import AuthenticationError
 from livehist.model.codec import Buffer
 from livehist.transport.bulk import BulkSocket
-from livehist.transport.socket_options import configure_socket, count_unacknowledged_bytes
+from livehist.transport.socket_options import configure_socket, count_unacknowledged_bytes, set_keepalive
 
 _READ_AHEAD_BYTES = 192 << 10
 _TLS_HEADER_BYTES = 5
@@ -75,6 +75,10 @@ class Stream(asyncio.Protocol):
     def get_socket(self) -> socket.socket:
         self._check_open()
         return cast(socket.socket, self.transport.get_extra_info("socket"))
+
+    def set_keepalive(self, is_busy: bool) -> None:
+        if self.is_open:
+            set_keepalive(self.get_socket(), is_busy)
 
     def close(self) -> None:
         self.transport.abort()
