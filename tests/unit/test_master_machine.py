@@ -100,6 +100,18 @@ def test_contested_chunk_is_confirmed_after_its_site_has_yielded_its_claims():
     assert site.send_report(job_report, now=0.2).claimed == BitMap([0])
 
 
+def test_outputs_behind_a_full_disk_are_recomputed_although_a_chunk_was_once_duplicated():
+    machine, job, sites = start_job(["ab"])
+    stalled, idle = sorted(sites, key=lambda site: not site.assigned)
+    idle.send_report(JobReport(BitMap([0])), now=0.1)
+    for now in (0.2, 10.0):
+        stalled.send_report(JobReport(finished=BitMap([0]), is_sending=True), now)
+        idle.send_report(None, now)
+    machine.review_job(job, now=10.0)
+    deliver_directives(machine, sites, now=10.0)
+    assert idle.assigned == BitMap([0])
+
+
 def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
     machine = MasterMachine("master", 1, {}, ["a"])
     site = FakeChild(machine, "a", slot_count=10)

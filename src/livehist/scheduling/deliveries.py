@@ -61,7 +61,8 @@ class DeliveryTimes:
             for site in sites:
                 if site.name == name or site.planned or site.started or not site.is_responsive:
                     continue
-                is_local = holder.claimed.issubset(site.local - job.ledger.duplicated)
+                other = job.ledger.holders.get(site.name)
+                is_local = holder.claimed.issubset(site.local - other.held if other else site.local)
                 if is_local and 0 < weight * job.estimator.estimate_rate(site.name) / site.slot_share < excess_seconds:
                     return name, site.name
         return None
