@@ -2,8 +2,10 @@ import hist
 import numpy as np
 import pytest
 
+from livehist.cli.live_display import choose_projection
 from livehist.cli.plot import Scale, draw_histogram
 from livehist.cli.terminal import escape_text, format_quantity
+from livehist.outputs.tree import Outputs
 
 
 def draw_lines(histogram, scale=None, width=54, title="title"):
@@ -49,3 +51,9 @@ def test_users_text_is_neither_markup_nor_a_control_sequence():
 
 def test_quantities_round_into_the_next_prefix():
     assert [format_quantity(value) for value in (0, 0.25, 999.7, 1_234_567)] == ["0", "0.25", "1k", "1.23M"]
+
+
+def test_projection_selects_the_nominal_category_instead_of_a_sum():
+    histogram = hist.Hist.new.StrCat(["up", "nominal"], name="variation").Reg(2, 0, 1).Reg(2, 0, 1, name="y").Double()
+    selection, title = choose_projection(Outputs.from_user({"met": histogram}, 0).describe(), None)
+    assert (selection.axes, title) == ((1, "keep", "sum"), "met, variation = nominal, summed over y")

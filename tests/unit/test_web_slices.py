@@ -3,6 +3,7 @@ import json
 import hist
 import numpy as np
 import pytest
+from matplotlib.figure import Figure
 
 from livehist.errors import InvalidRequestError
 from livehist.model.files import DatasetInfo
@@ -11,6 +12,7 @@ from livehist.outputs.tree import Outputs
 from livehist.web.plots import PlotCatalog
 from livehist.web.protocol import Category, SliceRequest, decode_command, encode_message
 from livehist.web.slices import Slice, flatten_outputs
+from livehist.web.static_image import _draw_series
 from livehist.web.summaries import RateEstimator
 
 DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {"is_data": name == "muons"}) for name in ("dy", "muons")]
@@ -151,3 +153,38 @@ def test_rate_of_a_running_query_excludes_its_time_in_the_queue():
         info = QueryInfo("", "", "", [], QueryOptions(), 0, committed_at, 1000, Status.RUNNING, sequence, event_count)
         rate = estimator.update_rate(info)
     assert rate == 25
+
+
+@pytest.mark.parametrize(
+    ("axis_name", "categories", "expected_data"),
+    [
+        ("", ["nominal", "jes"], 5),
+        ("systematic", ["central", "jes"], 5),
+        ("", ["", "jesUp", "jesDown"], 5),
+        ("region", ["control", "signal"], 0),
+    ],
+)
+@pytest.mark.parametrize("has_sample_axis", [False, True])
+def test_variation_keeps_data_and_never_replaces_simulation(axis_name, categories, expected_data, has_sample_axis):
+    if has_sample_axis:
+        value = hist.Hist.new.Reg(1, 0, 1).StrCat(categories, name=axis_name).StrCat(["top", "data"], name="process")
+        value = value.Weight().fill(0.5, categories[0], ["top", "data"], weight=[5, 5])
+    else:
+        value = {
+            name: hist.Hist.new.Reg(1, 0, 1).StrCat(labels, name=axis_name).Double().fill([0.5] * 5, categories[0])
+            for name, labels in [("dy", categories), ("muons", categories[:1])]
+        }
+    series = fetch_slice(value, ("x", Category(categories[1]), *["series"] * has_sample_axis))[1]["series"]
+    assert [(item["values"], item["is_nominal"]) for item in series] == [
+        ([0], False),
+        ([expected_data], expected_data > 0),
+    ]
+
+
+def test_stored_image_stacks_negative_contents_below_zero():
+    histogram = hist.Hist.new.StrCat(["top", "interference", "data"], name="process").Reg(1, 0, 1).Weight()
+    _, message = fetch_slice(histogram.fill(list(histogram.axes[0]), 0.5, weight=[10, -6, 4]))
+    _draw_series(
+        panel := Figure().add_subplot(), np.arange(2), message["series"], {"is_additive": True, "is_stacked": True}
+    )
+    assert [patch.get_data().values[0] for patch in panel.patches] == [10, -6, 4]

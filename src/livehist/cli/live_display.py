@@ -1,8 +1,9 @@
 """The progress bar and live histogram of a running query."""
 
+import math
 import time
 from collections import deque
-from typing import Any
+from typing import Any, NamedTuple
 
 from rich.console import Group, RenderableType
 from rich.live import Live
@@ -14,6 +15,7 @@ from livehist.cli.terminal import console, format_duration, format_percentage, f
 from livehist.client.query import Query
 from livehist.model.client_messages import OutputSelection
 from livehist.model.queries import QueryInfo, Status
+from livehist.model.variations import choose_default_bin
 from livehist.model.view import View
 
 MAX_WIDTH = 114
@@ -28,15 +30,34 @@ def format_key(path: Any) -> str:
     return "/".join(map(str, path))
 
 
-def choose_histogram(description: list[dict[str, Any]], key: str | None) -> OutputSelection | None:
-    """Select the histogram `key`, or else the first, projected on its first numeric axis. Prefer numeric axes."""
-    candidates = []
-    for output in description:
-        if (axes := output.get("axes")) and key in (None, format_key(output["path"])):
-            is_categorical, kept_index = min(("categories" in axis, index) for index, axis in enumerate(axes))
-            choices: Any = tuple("keep" if index == kept_index else "sum" for index in range(len(axes)))
-            candidates.append(((is_categorical, len(axes) > 1), OutputSelection(tuple(output["path"]), choices)))
-    return min(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
+class Projection(NamedTuple):
+    selection: OutputSelection
+    title: str
+
+
+def _project_histogram(output: dict[str, Any]) -> Projection:
+    """Keep the first numeric axis, sum the other numeric ones, and select one bin of each category axis."""
+    kept_index = min(("categories" in axis, index) for index, axis in enumerate(output["axes"]))[1]
+    choices: list[Any] = []
+    title_parts = [format_key(output["path"])]
+    for index, axis in enumerate(output["axes"]):
+        name = axis["name"] or axis["label"] or f"axis {index}"
+        if index == kept_index:
+            choices.append("keep")
+        elif labels := list(map(str, axis.get("categories", ()))):
+            choices.append(choose_default_bin(name, labels))
+            title_parts.append(f"{name} = {labels[choices[-1]]}")
+        else:
+            choices.append("sum")
+            title_parts.append(f"summed over {name}")
+    return Projection(OutputSelection(tuple(output["path"]), tuple(choices)), ", ".join(filter(None, title_parts)))
+
+
+def choose_projection(description: list[dict[str, Any]], key: str | None) -> Projection | None:
+    """Project the histogram `key`, or else the first. Prefer one with a numeric axis, and then one with no other."""
+    outputs = [output for output in description if output.get("axes") and key in (None, format_key(output["path"]))]
+    outputs.sort(key=lambda output: (all("categories" in axis for axis in output["axes"]), len(output["axes"]) > 1))
+    return _project_histogram(outputs[0]) if outputs else None
 
 
 class LiveDisplay:
@@ -46,7 +67,7 @@ class LiveDisplay:
         self._query = query
         self._plot_key = plot_key
         self._log_scale = log_scale
-        self._selection: OutputSelection | None = None
+        self._projection: Projection | None = None
         self._histogram: Any = None
         self._history: deque[QueryInfo] = deque(maxlen=RATE_WINDOW_VIEWS)
         self._updated_at = time.monotonic()
@@ -63,17 +84,20 @@ class LiveDisplay:
                 view = self._fetch_view(view.sequence)
         if view.status not in (Status.FAILED, Status.CANCELLED):
             console.print(Group(*self._render_plot()))
-            if self._plot_key is not None and self._selection is None and view.event_count:
+            if self._plot_key is not None and self._projection is None and view.event_count:
                 print_line(f"--plot {self._plot_key} names no histogram of this query", "yellow")
         return view
 
     def _fetch_view(self, after_sequence: int) -> View:
-        view = self._query.wait_for_view(after_sequence, [self._selection] if self._selection else [])
-        if self._selection is None and view.event_count and view.status not in (Status.FAILED, Status.CANCELLED):
-            self._selection = choose_histogram(self._query.describe_outputs(), self._plot_key)
-            if self._selection is not None:
+        selections = [self._projection.selection] if self._projection else []
+        described = self._query.get_described_view(after_sequence, math.inf, selections)
+        assert described is not None
+        view, description = described
+        if view.event_count and view.status not in (Status.FAILED, Status.CANCELLED):
+            previous, self._projection = self._projection, choose_projection(description, self._plot_key)
+            if self._projection != previous:  # A growing axis can also change the index of a category.
                 return self._fetch_view(after_sequence)
-        if self._selection is not None:
+        if self._projection is not None:
             histogram = view.outputs
             while isinstance(histogram, dict | list | tuple):  # The selected item is the last of each.
                 histogram = next(reversed(histogram.values() if isinstance(histogram, dict) else histogram), None)
@@ -97,12 +121,10 @@ class LiveDisplay:
         return ", ".join(parts)
 
     def _render_plot(self) -> list[RenderableType]:
-        if self._selection is None or self._histogram is None or console.options.ascii_only:
+        if self._projection is None or self._histogram is None or console.options.ascii_only:
             return []
         width, height = min(console.width, MAX_WIDTH), max(4, min(console.height - RESERVED_ROW_COUNT, MAX_PLOT_HEIGHT))
-        title = format_key(self._selection.path)
-        if "sum" in (self._selection.axes or ()):
-            title += ", summed over its other axes"
+        title = self._projection.title
         info = self._history[-1]
         covered_fraction = 1.0 if info.status.is_final else info.event_count / max(info.total_event_count, 1)
         return [draw_histogram(title, self._histogram, width, height, Scale(self._log_scale, covered_fraction))]

@@ -12,7 +12,13 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 from livehist.client.connection import LeaderConnection, run_in_thread
 from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
-from livehist.errors import IncompleteResultError, InvalidRequestError, QueryCancelledError, QueryFailedError
+from livehist.errors import (
+    IncompleteResultError,
+    InvalidRequestError,
+    LivehistError,
+    QueryCancelledError,
+    QueryFailedError,
+)
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import (
     ControlQuery,
@@ -31,6 +37,7 @@ from livehist.model.client_messages import (
 from livehist.model.codec import decode
 from livehist.model.derived_messages import ListQueryFiles
 from livehist.model.files import FileRecord
+from livehist.model.html import format_properties
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.model.view import MissingRange, View, list_missing_ranges
 from livehist.transport.interface import Response
@@ -204,13 +211,16 @@ class Query:
         return f"<Query {self.id} {self.last_info.name!r}>"
 
     def _repr_html_(self) -> str:
-        return self.last_info._repr_html_()
+        try:
+            return self._fetch_info(ListQueries(self.id), time.monotonic() + POLL_SECONDS)._repr_html_()
+        except (LivehistError, TimeoutError) as error:
+            return format_properties("Query", self.id, {"Name": self.last_info.name, "Status": f"unknown: {error}"})
 
     def _control(self, action: Literal["stop", "cancel", "resume"]) -> QueryInfo:
         return self._fetch_info(ControlQuery(self.id, action))
 
-    def _fetch_info(self, request: ListQueries | ControlQuery | ShareQuery) -> QueryInfo:
-        return self._update_info(self._connection.call(request).get_message(Queries).queries[0])
+    def _fetch_info(self, request: ListQueries | ControlQuery | ShareQuery, deadline: float = math.inf) -> QueryInfo:
+        return self._update_info(self._connection.call(request, deadline=deadline).get_message(Queries).queries[0])
 
     def _update_info(self, info: QueryInfo) -> QueryInfo:
         with self._lock:

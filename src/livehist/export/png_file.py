@@ -16,6 +16,7 @@ from livehist.export.contents import (
     iter_named_outputs,
     list_bin_labels,
 )
+from livehist.model.variations import choose_default_bin
 from livehist.model.view import View
 
 MAX_PANEL_COUNT = 36
@@ -59,13 +60,17 @@ def _draw_steps(panel: Any, histogram: Any) -> Any:
 
 
 def _draw_histogram(panel: Any, histogram: Any) -> None:
-    """Draw up to two axes, numeric ones first. Other numeric axes are summed; other categories show their first bin."""
+    """Draw up to two axes, numeric ones first. Other numeric axes are summed; other category axes show one bin."""
     axes = histogram.axes
     hidden = sorted(range(len(axes)), key=lambda index: bool(list_bin_labels(axes[index])))[2:]
     if hidden:
-        shown_labels = [label for index in hidden for label in list_bin_labels(axes[index])[:1]]
-        panel.set_title(escape_text(", ".join(shown_labels)), loc="right", fontsize="small")
-        histogram = histogram[{index: 0 if list_bin_labels(axes[index]) else sum for index in hidden}]
+        labels_by_axis = {index: labels for index in hidden if (labels := list_bin_labels(axes[index]))}
+        bins = {
+            index: choose_default_bin(get_axis_label(axes[index]), labels) for index, labels in labels_by_axis.items()
+        }
+        title = ", ".join(labels[bins[index]] for index, labels in labels_by_axis.items())
+        panel.set_title(escape_text(title), loc="right", fontsize="small")
+        histogram = histogram[{index: bins.get(index, sum) for index in hidden}]
     if histogram.ndim == 1:
         _draw_steps(panel, histogram)
         return

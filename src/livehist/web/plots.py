@@ -10,12 +10,12 @@ from msgspec import Struct
 
 from livehist.model.files import DatasetInfo
 from livehist.model.scaling import find_dataset_axis
+from livehist.model.variations import choose_default_bin, find_nominal_category
 from livehist.web.protocol import MAX_PLOT_COUNT, AxisRole, Category
 
 MAX_NOTE_NAME_COUNT = 20
 MAX_DEFAULT_SERIES_COUNT = 12
 SAMPLE_AXIS_NAMES = ("dataset", "process", "sample")
-NOMINAL_CATEGORY = "nominal"
 
 
 class Member(NamedTuple):
@@ -36,6 +36,10 @@ class PlotAxis(Struct, omit_defaults=True):
     edges: list[float] | None = None
     categories: list[str] | None = None
     is_log: bool = False
+
+    @property
+    def nominal_category(self) -> str | None:
+        return find_nominal_category(self.name, self.categories or ())
 
 
 class Plot(Struct):
@@ -63,10 +67,6 @@ def list_categories(axis: Mapping[str, Any]) -> list[str] | None:
     if "categories" in axis:
         return [str(category) for category in axis["categories"]]
     return [str(edge) for edge in axis["edges"][:-1]] if axis["growth"] and "edges" in axis else None
-
-
-def find_nominal_category(categories: Sequence[str]) -> str | None:
-    return next((label for label in categories if label.lower() == NOMINAL_CATEGORY), None)
 
 
 def _is_geometric(edges: Sequence[float] | None) -> bool:
@@ -111,7 +111,7 @@ def _format_title(keys: Sequence[str | int]) -> str:
 def _choose_default_roles(axes: Sequence[PlotAxis], sample_axis: int | None, is_grouped: bool) -> list[AxisRole]:
     """Plot a numeric axis and split it by sample. Never sum categories: variations and regions can share events."""
     roles: list[AxisRole] = [
-        Category(find_nominal_category(axis.categories) or axis.categories[0]) if axis.categories else "sum"
+        Category(axis.categories[choose_default_bin(axis.name, axis.categories)]) if axis.categories else "sum"
         for axis in axes
     ]
     numeric_indexes = [index for index, axis in enumerate(axes) if axis.categories is None]
@@ -119,7 +119,7 @@ def _choose_default_roles(axes: Sequence[PlotAxis], sample_axis: int | None, is_
     short_indexes = [
         index
         for index, axis in enumerate(axes)
-        if axis.categories and axis.size <= MAX_DEFAULT_SERIES_COUNT and not find_nominal_category(axis.categories)
+        if axis.categories and axis.size <= MAX_DEFAULT_SERIES_COUNT and axis.nominal_category is None
     ]
     series_indexes = [index for index in (sample_axis, *short_indexes) if index is not None and roles[index] != "x"]
     if len(numeric_indexes) == 2:

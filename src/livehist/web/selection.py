@@ -1,13 +1,13 @@
 """The part of one histogram that a plot shows: what the master slices, and what is left to do on the client."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from livehist.model.client_messages import OutputSelection
-from livehist.web.plots import Member, Plot, find_nominal_category, list_categories
+from livehist.web.plots import Member, Plot, list_categories
 from livehist.web.protocol import AxisRole, Category
 
 KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents`.
@@ -25,21 +25,29 @@ class Contents(NamedTuple):
 class MemberSelection:
     """`selection` is None if the member lacks a selected category, so that it contributes nothing.
 
-    The master also keeps the data set axis, whose bins are scaled differently, and the axis of a selected variation,
-    because a sample without that variation shows its nominal contents.
+    The master also keeps the data set axis, whose bins are scaled differently. For measured data, which have no
+    variations, it keeps the axis of a selected variation too. Simulation always shows the selected category.
     """
 
-    def __init__(self, plot: Plot, member: Member, roles: Sequence[AxisRole]) -> None:
+    def __init__(
+        self, plot: Plot, member: Member, roles: Sequence[AxisRole], is_measured_data: Callable[[str], bool]
+    ) -> None:
         self.member = member
         self._plot = plot
+        self._roles = roles
         self._shown_indexes = [roles.index(role) for role in KEPT_ROLES if role in roles]
         self._series_index = roles.index("series") if "series" in roles else None
-        self._nominal_bins: dict[int, int] = {}  # By axis index.
+        samples = [""] if plot.sample_axis is None else self._list_categories(plot.sample_axis)
+        self._data_bins = [
+            index for index, label in enumerate(samples) if any(map(is_measured_data, (member.dataset or "", label)))
+        ]
+        self._variation_indexes: list[int] = []
         self._reductions: list[Any] = [self._resolve_role(index, role) for index, role in enumerate(roles)]
         self._fetched_indexes = [
             index
             for index in range(len(roles))
-            if index in (*self._shown_indexes, *self._nominal_bins, plot.dataset_axis)
+            if index in (*self._shown_indexes, *self._variation_indexes, plot.dataset_axis)
+            or (index == plot.sample_axis and self._variation_indexes)
         ]
         axes: Any = tuple(
             "keep" if index in self._fetched_indexes else item for index, item in enumerate(self._reductions)
@@ -89,26 +97,35 @@ class MemberSelection:
         if not isinstance(role, Category):
             return "keep" if role in KEPT_ROLES else role
         categories = self._list_categories(axis_index)
-        if (nominal := find_nominal_category(categories)) and nominal != role.category:
-            self._nominal_bins[axis_index] = categories.index(nominal)
-        return categories.index(role.category) if role.category in categories else self._nominal_bins.get(axis_index)
+        selected_bin = categories.index(role.category) if role.category in categories else None
+        nominal = self._plot.axes[axis_index].nominal_category
+        if not self._data_bins or nominal is None or axis_index == self._plot.sample_axis:
+            return selected_bin
+        if categories and (selected_bin is None or role.category != nominal):
+            self._variation_indexes.append(axis_index)
+            return selected_bin or 0  # `_substitute_nominal` overwrites bin 0 if the category is absent.
+        return selected_bin
 
     def _substitute_nominal(self, histogram: Any) -> tuple[Any, Any]:
-        """Return `histogram` with nominal contents for each sample whose variation is empty, and a flag per series."""
-        is_nominal = np.False_
-        for axis_index, nominal_bin in self._nominal_bins.items():
-            histogram, variation_bin = histogram.copy(), self._reductions[axis_index]
-            cells = np.moveaxis(np.asarray(histogram.view(flow=True)), self._fetched_indexes.index(axis_index), 0)
-            indexes = [index for index in self._fetched_indexes if index != axis_index]
-            bin_positions = tuple(position for position, index in enumerate(indexes) if index != self._plot.sample_axis)
-            is_empty = (cells[variation_bin] == np.zeros((), cells.dtype)).all(bin_positions, keepdims=True)
-            cells[variation_bin] = np.where(is_empty, cells[nominal_bin], cells[variation_bin])
-            if self._series_index is not None and self._series_index == self._plot.sample_axis:
-                is_empty = is_empty.ravel()[: len(self.map_bins(self._series_index))]
-            else:
-                is_empty = is_empty.all()
-            is_nominal = is_nominal | is_empty | (variation_bin == nominal_bin)
-        return histogram, is_nominal
+        """Copy the only category that measured data fill to the selected variation. Also return a flag per series."""
+        sample_axis = self._plot.sample_axis
+        is_nominal = np.zeros(1 if sample_axis is None else len(self._list_categories(sample_axis)), bool)
+        for axis_index in self._variation_indexes:
+            histogram, selected_bin = histogram.copy(), self._reductions[axis_index]
+            has_category = Category(self._list_categories(axis_index)[selected_bin]) == self._roles[axis_index]
+            positions = [
+                -1 if index is None else self._fetched_indexes.index(index) for index in (sample_axis, axis_index)
+            ]
+            cells_by_sample = np.moveaxis(np.asarray(histogram.view(flow=True))[..., None], positions, (0, 1))
+            for sample_bin in self._data_bins:
+                cells = cells_by_sample[sample_bin]
+                filled_bins = np.flatnonzero((cells != np.zeros((), cells.dtype)).reshape(len(cells), -1).any(axis=1))
+                if len(filled_bins) == 1:
+                    cells[selected_bin] = cells[filled_bins[0]]
+                    is_nominal[sample_bin] |= filled_bins[0] != selected_bin or not has_category
+                elif not has_category:
+                    cells[selected_bin] = 0
+        return histogram, is_nominal if self._series_index == sample_axis else is_nominal.all()
 
     def _order_dimensions(self, array: NDArray[Any]) -> NDArray[Any]:
         array = array.transpose([sorted(self._shown_indexes).index(index) for index in self._shown_indexes])

@@ -50,7 +50,9 @@ class Slice:
         self._parts: list[MemberSelection] = []
         self.selections = [] if self._error else [OutputSelection(member.path) for member in self._members]
         if self.selections and self._plot.kind == "histogram":
-            self._parts = [MemberSelection(self._plot, member, request.roles) for member in self._members]
+            self._parts = [
+                MemberSelection(self._plot, member, request.roles, catalog.is_measured_data) for member in self._members
+            ]
             self.selections = [part.selection for part in self._parts if part.selection is not None]
 
     def count_bins(self) -> int:

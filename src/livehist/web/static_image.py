@@ -13,6 +13,7 @@ MAX_PANEL_COUNT = 24
 COLUMN_COUNT = 2
 MAX_LEGEND_LENGTH = 12
 MAX_TABLE_ROW_COUNT = 16
+UNFINISHED_WARNING = '\nNot the final result. To update this image, run livehist.show(client.get_query("{id}"))'
 
 Message = dict[str, Any]
 
@@ -26,7 +27,7 @@ def _format_axis(plot_axis: Any, axis: Message) -> Any:
 
 
 def _draw_series(panel: Any, edges: Any, all_series: list[Message], plot: Message) -> None:
-    baseline = np.zeros(len(edges) - 1)
+    top, bottom = np.zeros((2, len(edges) - 1))  # Negative contents are stacked below zero.
     for series in all_series:
         values, label = np.array(series["values"], float), escape_text(series["label"])
         errors = series["errors"] and np.array(series["errors"], float)
@@ -35,11 +36,14 @@ def _draw_series(panel: Any, edges: Any, all_series: list[Message], plot: Messag
                 (edges[:-1] + edges[1:]) / 2, values, errors, fmt=".k" if series["is_data"] else ".", label=label
             )
         elif plot["is_stacked"]:
+            baseline = np.where(values < 0, bottom, top)
             panel.stairs(baseline + values, edges, baseline=baseline, fill=True, label=label)
-            baseline = baseline + values
+            top, bottom = top + np.fmax(values, 0), bottom + np.fmin(values, 0)
         else:
             color = panel.stairs(values, edges, label=label).get_edgecolor()
             panel.errorbar((edges[:-1] + edges[1:]) / 2, values, errors, fmt="none", color=color, linewidth=0.7)
+    if bottom.any():
+        panel.stairs(top + bottom, edges, baseline=None, color="black", label="total")
     if all_series[0]["label"] and len(all_series) <= MAX_LEGEND_LENGTH:
         panel.legend(fontsize="small")
 
@@ -79,7 +83,8 @@ def encode_image(catalog: Message, view: Message) -> bytes:
     row_count = math.ceil(len(plots) / COLUMN_COUNT)
     figure = Figure(figsize=(5.5 * COLUMN_COUNT, 0.5 + 3.5 * row_count), layout="constrained")
     omission = f"; {len(plots)} of {len(catalog['plots'])} plots" * (len(plots) < len(catalog["plots"]))
-    figure.suptitle(escape_text(describe_view(view) + omission))
+    warning = "" if view["summary"]["is_final"] else UNFINISHED_WARNING.format(**view["summary"])
+    figure.suptitle(escape_text(describe_view(view) + omission) + warning, color="red" if warning else "black")
     is_partial = any(count < size for _, count, size in view["summary"]["datasets"])
     for number, plot in enumerate(plots, start=1):
         _draw_slice(figure.add_subplot(row_count, COLUMN_COUNT, number), plot, slices[plot["id"]], is_partial)

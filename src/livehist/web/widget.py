@@ -38,6 +38,7 @@ class QueryWidget(anywidget.AnyWidget):
     overlay = traitlets.Unicode().tag(sync=True)
     queries = traitlets.Unicode().tag(sync=True)
     diagnostics = traitlets.Unicode().tag(sync=True)
+    final_image = traitlets.Dict().tag(sync=True)
     error = traitlets.Unicode().tag(sync=True)
 
     def __init__(self, query: Query, compare: Query | None) -> None:
@@ -46,12 +47,13 @@ class QueryWidget(anywidget.AnyWidget):
         self._image_output = DisplayHandle()
         self._image_lock = threading.Lock()
         self._image_key: object = None
-        self._image_bundle = {"text/plain": f"Query {query.id} has no view yet."}
+        widget_id, text = f"livehist-{self._image_output.display_id}", f"Query {query.id} has no view yet."
+        self._image_bundle = {"text/html": f'<p class="{widget_id}">{html.escape(text)}</p>', "text/plain": text}
         self._image_requested = threading.Event()
         self._is_live = True
         self._shell = get_ipython()
         settings = urllib.parse.quote(json.dumps({"compare": compare.id} if compare else {}))
-        super().__init__(widget_id=f"livehist-{self._image_output.display_id}", query_id=query.id, settings=settings)
+        super().__init__(widget_id=widget_id, query_id=query.id, settings=settings)
         self.on_msg(lambda widget, text, buffers: self._feed.handle_command(text))
         comm.get_comm_manager().register_target(self.widget_id, self._accept_command_comm)
         self._feed.start()
@@ -119,6 +121,7 @@ class QueryWidget(anywidget.AnyWidget):
             markup = f'<img class="{self.widget_id}" alt="{html.escape(text)}" src="{source}">'
             self._image_key, self._image_bundle = key, {"text/html": markup, "image/png": png, "text/plain": text}
             self._image_output.update(self._image_bundle, raw=True)
+            self.final_image = self._image_bundle if view["summary"]["is_final"] else {}
 
 
 def show(query: Query, compare: Query | None = None) -> QueryWidget:

@@ -47,3 +47,17 @@ def fill_unusual_histograms(events):
         "names": hist.Hist.new.StrCat(names).Double().fill(names[np.minimum(events.nJet.to_numpy(), 3)]),
         "near one": hist.Hist.new.Reg(4, 0, 4).Reg(4, 0, 4).Double().fill(xs, xs, weight=0.25 + xs / 1e5),
     }
+
+
+def fill_disagreeing_histograms(events):
+    dataset = events.metadata["dataset"]
+    is_data, centers = dataset == "data", np.arange(40) + 0.5
+    weights = np.full(40, 100.0)
+    weights[[10, 30]] = (300, 100) if is_data else (100, 0)
+    by_process = hist.Hist.new.StrCat([], name="process", growth=True).Reg(40, 0, 40).Weight()
+    for process, weight in ({"data": 4} if is_data else {"background": 10, "interference": -6}).items():
+        by_process.fill(process, centers, weight=weight)
+    return {
+        dataset: {"excess": hist.Hist.new.Reg(40, 0, 40).Double().fill(centers, weight=weights)},
+        "by process": by_process,
+    }

@@ -95,3 +95,23 @@ def test_widget_offers_to_stop_earlier_runs_and_reports_a_kernel_restart(client,
     expect(page.get_by_text("No kernel updates this view")).to_contain_text(query.id)
     expect(page.get_by_role("button", name="Stop", exact=True)).to_be_hidden()
     query.cancel()
+
+
+def test_query_display_has_the_current_status(client, slow_query):
+    client.get_query(slow_query.id).stop()
+    assert "stopped" in slow_query._repr_html_()
+
+
+def test_notebook_stores_the_final_image_after_a_reload(slow_query, open_notebook, page, tmp_path):
+    def save_notebook(expected_text):
+        is_stored = "(text) => JSON.stringify(jupyterapp.shell.currentWidget.model.toJSON()).includes(text)"
+        page.wait_for_function(is_stored, arg=expected_text, timeout=60_000)
+        page.evaluate("() => jupyterapp.shell.currentWidget.context.save()")
+        return nbformat.read(tmp_path / "analysis.ipynb", 4).cells[1].outputs[-1].data
+
+    open_notebook(f"livehist.show(client.get_query({slow_query.id!r}))")
+    save_notebook("running: ")
+    page.reload()
+    expect(page.locator(".lh-badge")).to_have_text("running")
+    slow_query.stop()
+    assert f"stopped: {slow_query.result().event_count:,} of" in save_notebook("stopped: ")["text/plain"]

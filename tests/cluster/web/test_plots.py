@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from tests.cluster.web.analyses import fill_histograms, fill_unusual_histograms
+from tests.cluster.web.analyses import fill_disagreeing_histograms, fill_histograms, fill_unusual_histograms
 from tests.cluster.web.pages import FIRST_SERIES_COLOR, check_central_bin, get_card
 
 
@@ -108,3 +108,27 @@ def test_exported_files_have_the_plot_on_the_screen(server, page, query):
     pixels = np.round(255 * matplotlib.image.imread(paths["PNG"], "png")[..., :3])
     assert (pixels == list(bytes.fromhex(FIRST_SERIES_COLOR[1:]))).all(axis=2).mean() > 0.05
     assert paths["PDF"].read_bytes().startswith(b"%PDF") and b"/Font" in paths["PDF"].read_bytes()
+
+
+def test_ratio_has_every_bin_and_a_negative_sample_hides_no_other(client, server, page):
+    (query := client.submit(fill_disagreeing_histograms, ["data", "dy"])).result()
+    page.goto(server.get_url(query.id))
+    card = show_card(page, "excess")
+    assert list_ticks(card, "end")[-1] == 3
+    *_, points, arrowhead = (path.get_attribute("d") for path in card.locator("svg svg path").all())
+    assert (points.count("M"), arrowhead.count("M")) == (39, 1)
+    expect(card := show_card(page, "by process")).to_contain_text("total")
+    positive, negative = (
+        card.locator(f'svg svg path[fill="{color}"]').bounding_box() for color in (FIRST_SERIES_COLOR, "#ffa90e")
+    )
+    assert negative["y"] == pytest.approx(positive["y"] + positive["height"], abs=1)
+    assert negative["height"] == pytest.approx(0.6 * positive["height"], abs=1)
+
+
+def test_unscaled_plot_has_a_ratio_only_at_equal_coverage(client, server, page):
+    client.register_dataset("half", "dy/0.root")
+    for options, has_ratio in [({"max_events": 2000}, False), ({"fraction": 0.5}, True)]:
+        (query := client.submit(fill_disagreeing_histograms, ["data", "half"], **options)).result()
+        page.goto(server.get_url(query.id))
+        expect(card := show_card(page, "by process")).to_contain_text("Data / sim." if has_ratio else "No ratio")
+        assert ("Data / sim." in card.text_content()) == has_ratio

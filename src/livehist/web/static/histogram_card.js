@@ -5,7 +5,7 @@ import { areEqual, createCard, createElement, createNotice, downloadFile } from 
 import { formatBin } from "./format.js";
 import { buildMapScene } from "./map_chart.js";
 import { buildSelectors, buildToggles } from "./plot_controls.js";
-import { describeCoverage } from "./query_summary.js";
+import { describeCoverage, hasUniformCoverage } from "./query_summary.js";
 import { encodePng, encodeSvg, resolveColors } from "./scene.js";
 import { buildStepScene } from "./step_chart.js";
 
@@ -46,8 +46,17 @@ export class HistogramCard {
     if (slice.error) return this.#chart.showNotice(createNotice("info", slice.error));
     const canOverlay = earlier?.slice && !slice.y && areEqual(earlier.slice.x, slice.x);
     const captions = [`${this.#describeSelection()}.`, describeCoverage(summary, slice.series, isExact)];
-    const nominalLabels = slice.series.filter((series) => series.is_nominal).map((series) => series.label);
-    if (nominalLabels.length) captions.push(`Nominal, for lack of this variation: ${nominalLabels.join(", ")}.`);
+    for (const [text, predicate] of [
+      ["Not varied", (series) => series.is_nominal],
+      ["No entries", (series) => series.label && ![...series.values, ...series.flow].some(Boolean)],
+    ]) {
+      const labels = slice.series.filter(predicate).map((series) => series.label);
+      if (labels.length) captions.push(`${text}: ${labels.join(", ")}.`);
+    }
+    if (style.hasRatio && !slice.y && !hasUniformCoverage([{ slice, summary }, ...(canOverlay ? [earlier] : [])])) {
+      style.hasRatio = style.isProfile; // Means do not grow with the coverage.
+      if (!style.hasRatio) captions.push("No ratio: the data sets are covered unequally.");
+    }
     if (earlier) {
       const text = canOverlay ? describeCoverage(earlier.summary, earlier.slice.series, isExact) : "not comparable.";
       captions.push(`Earlier query ${earlier.summary.id}: ${text}`);

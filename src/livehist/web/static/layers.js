@@ -1,5 +1,5 @@
 // What a 1D chart draws for the series of a slice: stacks, points, an earlier query and their ratios.
-// A layer has `values`, `errors`, `color` and a `mark`: "area", "band", "steps", "dashes" or "points".
+// A layer has `values`, `errors`, `color` and a `mark`: "area", "band", "steps", "outline", "dashes" or "points".
 
 import { TEXT_COLOR } from "./scene.js";
 
@@ -21,8 +21,9 @@ function addLayers(left, right) {
   return { ...right, values: right.values.map((value, index) => value + left.values[index]), errors };
 }
 
+/** A non-zero value over zero gives an infinite ratio. */
 function divideLayers(layer, { values }) {
-  const divide = (value, index) => value / (values[index] || NaN);
+  const divide = (value, index) => value / values[index];
   return { ...layer, values: layer.values.map(divide), errors: layer.errors?.map(divide).map(Math.abs) };
 }
 
@@ -36,15 +37,26 @@ export function assignMarks(allSeries, { isStacked, isProfile }) {
   }));
 }
 
-/** Return the layers in drawing order: the stack from its top, the total's error band, and the sum of measured data. */
+/** Return the areas on one side of zero, outermost first. `clamp` is `Math.max` or `Math.min`. */
+function stackAreas(samples, clamp) {
+  const areas = [];
+  for (const series of samples) {
+    const area = { ...series, label: null, values: series.values.map((value) => clamp(value, 0)) };
+    if (area.values.some(Boolean)) areas.unshift(areas[0] ? addLayers(areas[0], area) : area);
+  }
+  return areas;
+}
+
+/** Return the layers in drawing order: the positive and negative stacks, the total's band, and the sum of the data. */
 function stackLayers(allSeries) {
-  const sums = [];
-  for (const series of allSeries.filter((item) => !item.is_data))
-    sums.unshift(sums[0] ? addLayers(sums[0], series) : series);
+  const samples = allSeries.filter((series) => !series.is_data);
   const data = allSeries.filter((series) => series.is_data);
+  const negativeAreas = stackAreas(samples, Math.min);
+  const totalStyle = { label: "total", mark: "band", color: TEXT_COLOR, hasOutline: negativeAreas.length > 0 };
   return [
-    ...sums.map((layer) => ({ ...layer, label: null })),
-    ...sums.slice(0, 1).map((total) => ({ ...total, label: "total", mark: "band", color: TEXT_COLOR })),
+    ...stackAreas(samples, Math.max),
+    ...negativeAreas,
+    ...(samples.length ? [{ ...samples.reduce(addLayers), ...totalStyle }] : []),
     ...(data.length ? [{ ...data.reduce(addLayers), label: "data" }] : []),
   ];
 }
@@ -76,5 +88,6 @@ export function buildLayers(allSeries, earlierSeries, { isStacked, hiddenLabels 
   const earlierLayers = combine(earlierSeries)
     .filter((layer) => layer.mark !== "area")
     .map((layer) => ({ ...layer, mark: "dashes", color: layer.is_data && isStacked ? "#98a2b3" : layer.color }));
-  return { layers: [...layers, ...earlierLayers], ratio: buildRatio(layers, earlierLayers) };
+  const outlines = layers.filter((layer) => layer.hasOutline).map((total) => ({ ...total, mark: "outline" }));
+  return { layers: [...layers, ...outlines, ...earlierLayers], ratio: buildRatio(layers, earlierLayers) };
 }

@@ -3,6 +3,8 @@
 import { createBar, createElement, createNotice, createTable } from "./dom.js";
 import { formatCompact, formatCount, formatDuration, formatPercent } from "./format.js";
 
+const COVERAGE_TOLERANCE = 0.002; // `sample` and `fraction` round to whole events.
+
 /** Return the caption of a plot or table whose series or columns are `parts`. */
 export function describeCoverage(summary, parts, isExact) {
   const totalCount = summary.datasets.reduce((sum, [, , size]) => sum + size, 0);
@@ -12,6 +14,16 @@ export function describeCoverage(summary, parts, isExact) {
   const absence = absentNames.length ? ` No events of ${absentNames.join(", ")}.` : "";
   const isScaled = !isExact && parts.some((part) => part.scaled);
   return (isScaled ? `Estimate: scaled to the whole data sets from ${coverage}.` : `Unscaled: ${coverage}.`) + absence;
+}
+
+/** Return whether the series of all `views`, each with a `slice` and a `summary`, stand for one fraction of the events. */
+export function hasUniformCoverage(views) {
+  const fractions = views.flatMap(({ slice, summary }) =>
+    summary.datasets
+      .filter(([, , size]) => size)
+      .map(([, count, size]) => (count && slice.series.some((series) => series.scaled) ? 1 : count / size)),
+  );
+  return Math.max(...fractions) <= (1 + COVERAGE_TOLERANCE) * Math.min(...fractions);
 }
 
 /** The time left is unknown while the query is stalled, or `isBlocked` by unreadable events. */

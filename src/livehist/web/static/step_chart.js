@@ -6,12 +6,12 @@ import { assignMarks, buildLayers, selectContents } from "./layers.js";
 import { computeExtent, findBin, getEdges, getFullDomain } from "./scales.js";
 import { TEXT_COLOR, createPath, listCorners } from "./scene.js";
 
-const RATIO_OUTLIER_FRACTION = 0.05;
 const STYLE_BY_MARK = {
   area: (color) => ({ fill: color }),
   band: (color) => ({ fill: color, opacity: 0.22 }),
   points: (color) => ({ fill: color }),
   steps: (color) => ({ stroke: color, width: 1.5 }),
+  outline: (color) => ({ stroke: color }),
   dashes: (color) => ({ stroke: color, width: 1.5, dash: 4 }),
 };
 
@@ -76,6 +76,18 @@ function drawLayer({ values, errors, mark, color }, edges, indexes, { box, x, y 
   return [createPath(mark === "area" ? lines.map(closeLine) : lines, style), ...(mark === "steps" ? [errorBars] : [])];
 }
 
+/** Draw each infinite value as an arrowhead at the edge of the panel. */
+function drawArrowheads({ values, color }, edges, indexes, { box, x }) {
+  return indexes
+    .filter((index) => Math.abs(values[index]) === Infinity)
+    .map((index) => {
+      const center = (x.toPixel(edges[index]) + x.toPixel(edges[index + 1])) / 2;
+      const [tip, base] = values[index] > 0 ? [box.top, box.top + 9] : [box.bottom, box.bottom - 9];
+      const corners = [0, -4, 4, 0].map((offset) => [center + offset, offset ? base : tip]);
+      return createPath([corners], { fill: color, clip: box });
+    });
+}
+
 function listValues(layers, indexes, errorFactor) {
   return layers.flatMap(({ values, errors }) =>
     indexes.map((index) => values[index] + errorFactor * (errors?.[index] || 0)),
@@ -90,11 +102,8 @@ function computeValueDomain(layers, indexes, { isLog, isProfile }) {
   return [lower && lower - margin, upper && upper + margin];
 }
 
-/** The most extreme ratios, which usually come from nearly empty bins, may lie outside the domain. */
 function computeRatioDomain(layers, indexes) {
-  const ratios = Float64Array.from(listValues(layers.slice(1), indexes, 0).filter(Number.isFinite)).sort();
-  const outlierCount = Math.floor(RATIO_OUTLIER_FRACTION * ratios.length);
-  const [lower, upper] = computeExtent([0.95, 1.05, ratios[outlierCount], ratios.at(-1 - outlierCount)]);
+  const [lower, upper] = computeExtent([0.95, 1.05, ...listValues(layers, indexes, 0)]);
   return [lower - 0.2 * (upper - lower), upper + 0.2 * (upper - lower)];
 }
 
@@ -126,6 +135,7 @@ export function buildStepScene(size, slice, earlierSlice, style, captions) {
     .filter((series) => series.label)
     .map((series) => createLegendEntry(series, isHidden(series)));
   for (const [mark, label] of [
+    ["outline", "total"],
     ["band", "uncertainty"],
     ["dashes", "earlier query"],
   ]) {
@@ -146,7 +156,9 @@ export function buildStepScene(size, slice, earlierSlice, style, captions) {
   const frame = drawPanels({ ...annotations, right: size.width - 16 }, { ...slice.x, domain, isLog }, yAxes);
   const unity = { values: binWidths.map(() => 1), mark: "dashes", color: "#98a2b3" };
   const contents = frame.panels.flatMap((panel, index) =>
-    (index ? [unity, ...ratio.layers] : layers).flatMap((layer) => drawLayer(layer, edges, indexes, panel)),
+    (index ? [unity, ...ratio.layers] : layers).flatMap((layer) =>
+      [drawLayer, drawArrowheads].flatMap((draw) => draw(layer, edges, indexes, panel)),
+    ),
   );
   return {
     ...size,

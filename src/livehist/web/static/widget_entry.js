@@ -19,6 +19,24 @@ async function openCommandChannel(model) {
   return comm;
 }
 
+/** After a reload, JupyterLab ignores the kernel's updates of a display, so this replaces the image in the document. */
+function storeFinalImage(model) {
+  const data = model.get("final_image");
+  if (!data["text/html"]) return;
+  for (const { outputs } of model.widget_manager?.context?.model.cells ?? []) {
+    for (let index = 0; index < (outputs?.length ?? 0); index++) {
+      const markup = String(outputs.get(index).data["text/html"]);
+      if (markup.includes(model.get("widget_id")) && markup !== data["text/html"])
+        outputs.set(index, { output_type: "display_data", data, metadata: {} });
+    }
+  }
+}
+
+function initialize({ model }) {
+  model.on("change:final_image", () => storeFinalImage(model));
+  storeFinalImage(model);
+}
+
 function render({ model, el: root }) {
   const pendingChannel = openCommandChannel(model);
   const useChannel = (action) => pendingChannel.then(action).catch(console.warn);
@@ -53,4 +71,4 @@ function render({ model, el: root }) {
   };
 }
 
-export default { render };
+export default { initialize, render };
