@@ -26,6 +26,7 @@ from livehist.events.reader import MAX_READAHEAD_COUNT
 from livehist.model.chunks import Chunk
 from livehist.model.queries import Code, FailureKind
 from livehist.tasks import run_all
+from livehist.worker.derived.packet_files import PacketFiles
 from livehist.worker.executors.output_capture import MAX_PRINTED_BYTES
 from tests.unit.pool_fixtures import MAX_IDLE_COUNT, MEMORY_LIMIT_BYTES, start_node, wait_until_exited
 
@@ -270,8 +271,8 @@ def test_long_packet_keeps_few_files_open_and_attributes_each_read_failure(node)
 
 def test_partial_with_a_foreign_chunk_is_rejected(node):
     def analysis(events):
-        frame = next(frame for frame, _ in traceback.walk_stack(sys._getframe()) if "partial" in frame.f_locals)
-        frame.f_locals["partial"].coverage.add(99)
+        frame = next(frame for frame, _ in traceback.walk_stack(sys._getframe()) if "total" in frame.f_locals)
+        frame.f_locals["total"].coverage.add(99)
         return 1
 
     result = node.run_analysis(analysis)
@@ -326,6 +327,24 @@ def test_truncated_run_returns_its_current_chunk(node):
     truncated, following = node.runner.run(run_packets())
     assert (list(truncated.partial.coverage), truncated.failures) == ([0], [])
     assert len(following.partial.coverage) == len(node.build_chunks()) > 1
+
+
+@pytest.mark.parametrize(("oversized_entry", "expected_coverage"), [(None, [0, 1, 2, 3]), (20, [2])])
+def test_late_truncation_keeps_the_started_chunks(node, monkeypatch, oversized_entry, expected_coverage):
+    released, complete_result = BitMap(), PacketFiles.complete_result
+
+    async def truncate_and_complete(files, result):
+        if len(released) == 0:
+            released.update(node.pool.truncate_run(0))
+        return await complete_result(files, result)
+
+    def analysis(events):
+        return len(bytearray(1 << 42 if events.x[0] == oversized_entry and len(events) == 10 else 1))
+
+    monkeypatch.setattr(PacketFiles, "complete_result", truncate_and_complete)
+    coverage = node.run_analysis(analysis, job_id=f"truncated at {oversized_entry}").partial.coverage
+    assert list(coverage) == expected_coverage
+    assert not released & coverage
 
 
 def test_cancellation_kills_the_executor_and_its_log_record_survives(node):

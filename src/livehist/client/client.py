@@ -33,7 +33,7 @@ from livehist.environment.requirements import RequirementsArgument, load_require
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
-from livehist.model.chunks import PLAN_VERSION
+from livehist.model.chunks import PLAN_VERSION, SPLIT_VERSION
 from livehist.model.codec import Buffer, encode
 from livehist.model.derived_values import SelectedEntries
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Origin
@@ -66,14 +66,15 @@ def _encode_patterns(patterns: Iterable[FilePattern]) -> bytes:
 
 
 def _build_options(options: Mapping[str, Any]) -> QueryOptions:
-    names = [name for name in QueryOptions.__struct_fields__ if name != "plan_version"]
+    versions = {"plan_version": PLAN_VERSION, "split_version": 0 if "chunk_size" in options else SPLIT_VERSION}
+    names = [name for name in QueryOptions.__struct_fields__ if name not in versions]
     for name in options:
         if name not in names:
             suggestions = difflib.get_close_matches(name, names) or names
             raise InvalidRequestError(f"unknown query option {name!r}; expected one of: {', '.join(suggestions)}")
     values = {name: value.item() if isinstance(value, np.generic) else value for name, value in options.items()}
     try:
-        return msgspec.convert(values | {"plan_version": PLAN_VERSION}, QueryOptions, strict=False)
+        return msgspec.convert(values | versions, QueryOptions, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid query option: {error}") from None
 

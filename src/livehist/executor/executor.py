@@ -1,21 +1,21 @@
 """The executor process: runs the packets of one job."""
 
-import contextlib
 import copy
+import functools
 import gc
 import math
 import os
 import sys
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from numba.core.event import install_timer
-from pyroaring import BitMap
 
-from livehist.errors import LivehistError, OutputError, ReadError
+from livehist.errors import LivehistError, ReadError
 from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReader
 from livehist.events.sources import is_local
 from livehist.executor import failures
@@ -30,22 +30,22 @@ from livehist.executor.protocol import (
     FILES_DIRECTORY,
     MEMORY_ERROR_EXIT_CODE,
     AssignCode,
+    FileRequest,
     PacketReport,
     RunPacket,
     SharedStatus,
     TemplateSettings,
     TrimHeap,
 )
-from livehist.executor.sources import PacketSources, ReadChannel
+from livehist.executor.run_sum import RunSum, append_part
+from livehist.executor.sources import DeferredChannel, PacketSources, ReadChannel
+from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
-from livehist.model.codec import Buffer, decode
+from livehist.model.codec import decode
 from livehist.model.derived import Encoding, Target
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
-from livehist.outputs.accumulator import OutputAccumulator
-from livehist.outputs.chunk_moments import MomentBuilder
 from livehist.outputs.partial import Partial
-from livehist.outputs.parts import assign_part_index
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc
 
@@ -54,26 +54,8 @@ REQUEST_TYPES: Any = RunPacket | TrimHeap
 _BATCH_SECONDS = 0.02
 
 
-class _PacketSum:
-    def __init__(self) -> None:
-        self.coverage, self._accumulator, self._moments = BitMap(), OutputAccumulator(), OutputAccumulator()
-
-    def add_chunk(self, chunk: Chunk, value: Any, event_count: int) -> None:
-        self._accumulator.add_user(value, chunk.rank)
-        self.coverage.add(chunk.index)
-        if chunk.has_moments and (moments := MomentBuilder(event_count or 1).build_moments(value)) is not None:
-            with contextlib.suppress(OutputError):  # As in `Partial.merge_contents`.
-                self._moments.add_user(moments, chunk.rank)
-
-    def encode(self, part_index: int) -> list[Buffer]:
-        outputs = self._accumulator.finish_outputs()
-        if part_index:
-            assign_part_index(outputs.root, part_index)
-        return (
-            Partial(self.coverage, outputs, moments=self._moments.finish_outputs()).encode(dense=True)
-            if self.coverage
-            else []
-        )
+class _UnreadableChunkError(BaseException):
+    """Wraps a `ReadError` of the chunk's own files, whatever the analysis has made of that error."""
 
 
 def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
@@ -84,6 +66,13 @@ def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
         "entrystart": chunk.start,
         "entrystop": chunk.stop,
     }
+
+
+@contextmanager
+def _measure_merge(usage: Usage) -> Iterator[None]:
+    started_at = time.monotonic()
+    yield
+    usage.merge_seconds += time.monotonic() - started_at
 
 
 class Executor:
@@ -112,6 +101,7 @@ class Executor:
         self._prefetched_position = 0
         self._collected_at = 0.0
         self._reader = EventReader()
+        self._splitter = ChunkSplitter(Path(assignment.scratch_directory))
 
     def serve_packets(self, channel: BlockingChannel) -> None:
         """Run until the daemon closes `channel`, which raises `ConnectionError`."""
@@ -124,7 +114,7 @@ class Executor:
 
     def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()
-        partial, report = _PacketSum(), PacketReport([], Usage())
+        total, report = RunSum(), PacketReport([], Usage())
         self._sources = PacketSources(packet, self._read_channel, self._status)
         self._prefetched_position = 0
         for position, chunk in enumerate(packet.chunks):
@@ -134,18 +124,22 @@ class Executor:
                 break
             self._log_chunk_start(packet.job, chunk)
             report.usage.chunk_count += 1
-            if failure := self._run_chunk(packet, position, partial, report.usage):
+            if position >= self._prefetched_position:
+                self._sources.close_other_files(position)
+                if self._chunk_seconds < math.inf:  # The reader can predict the columns.
+                    self._prefetch_batch(packet, position)
+            if failure := self._run_chunk(packet, position, total, report.usage):
                 report.failures.append(failure)
                 if failure.kind is not FailureKind.READ:
                     break
             else:
                 self._chunk_seconds = time.monotonic() - started_at
-            self._collect_garbage()
+        self._collect_garbage()
         self._sources.close()
         report = msgspec.structs.replace(report, column_names=self._reader.predict_names())
-        encode_start = time.monotonic()
-        payload = partial.encode(packet.part_index)
-        report.usage.merge_seconds += time.monotonic() - encode_start
+        with _measure_merge(report.usage):
+            partial = total.finish_partial(packet.part_index)
+            payload = partial.encode(dense=True) if partial.coverage else []
         report.usage.cpu_seconds = time.process_time() - cpu_start
         with suppress(OSError, ValueError):  # The analysis may have closed the streams.
             sys.stdout.flush()
@@ -159,46 +153,80 @@ class Executor:
             gc.collect(1)
             self._collected_at = time.monotonic()
 
-    def _run_chunk(self, packet: RunPacket, position: int, partial: _PacketSum, usage: Usage) -> ChunkFailure | None:
+    def _run_chunk(self, packet: RunPacket, position: int, total: RunSum, usage: Usage) -> ChunkFailure | None:
         chunk = packet.chunks[position]
         if packet.job.combination is not None:
-            return self._combine_parts(chunk, packet.job.combination, partial)
+            return self._combine_parts(chunk, packet.job.combination, total)
         try:
-            columns = self._open_chunk(packet, position)
-        except ReadError as error:
-            return failures.build_read_failure(chunk, error)
-        failure = None
-        try:
-            self._analyze_chunk(packet, position, columns, partial, usage)
+            is_splittable = packet.job.options.split_version and packet.part_index is None
+            if not (is_splittable and self._run_parts(packet, position, total, usage)):
+                value = self._analyze_part(packet, position, usage, self._read_channel, chunk, call_unmonitored)
+                with _measure_merge(usage):
+                    total.add_chunk(chunk, value)
         except MemoryError:
             os._exit(MEMORY_ERROR_EXIT_CODE)  # A merge may have been interrupted.
+        except _UnreadableChunkError as error:
+            return failures.build_read_failure(chunk, error)
         except BaseException as error:
-            failure = failures.build_user_failure(chunk, error, str(self._files_directory))
-        usage.node_bytes += columns.bytes_read
-        usage.read_seconds += columns.read_seconds
-        return failure if columns.read_error is None else failures.build_read_failure(chunk, columns.read_error)
+            return failures.build_user_failure(chunk, error, str(self._files_directory))
+        return None
 
-    def _combine_parts(
-        self, chunk: Chunk, combination: tuple[Target, Encoding], partial: _PacketSum
-    ) -> ChunkFailure | None:
+    def _run_parts(self, packet: RunPacket, position: int, total: RunSum, usage: Usage) -> bool:
+        """Add the chunk to `total`, in parts if it has large arrays. Return False if it has to run whole instead."""
+        chunk = last_part = packet.chunks[position]
+        part_sum: Partial | None = None
+        deferred_requests: list[FileRequest] = []
+
+        def run_part(part: Chunk, monitor: Monitor) -> Any:
+            nonlocal last_part
+            last_part = part
+            channel = self._read_channel if part == chunk else DeferredChannel(deferred_requests, part.start)
+            return self._analyze_part(packet, position, usage, channel, part, monitor)
+
+        run_probe = functools.partial(self._analyze_part, packet, position, usage, None)
+        try:
+            for part, value in self._splitter.iter_outputs(chunk, run_part, run_probe):
+                with _measure_merge(usage):
+                    if part == chunk:
+                        total.add_chunk(chunk, value)
+                    else:
+                        part_sum = append_part(part_sum, part, value)
+                del value
+        except Exception as error:
+            if last_part == chunk or isinstance(error, MemoryError):
+                raise
+            return False  # The analysis may require more events, for example for the maximum of a selection.
+        for request in deferred_requests:
+            self._read_channel.call_daemon(request)
+        if part_sum is not None:
+            total.add_split_chunk(part_sum)
+        return True
+
+    def _combine_parts(self, chunk: Chunk, combination: tuple[Target, Encoding], total: RunSum) -> ChunkFailure | None:
         try:
             open_part = self._sources.select_chunk(0).open_friend
             DerivedOutputs(self._read_channel, 0, chunk).combine_parts(*combination, open_part)
         except LivehistError as error:
             return failures.build_read_failure(chunk, error)
-        partial.coverage.add(chunk.index)
+        total.coverage.add(chunk.index)
         return None
 
-    def _open_chunk(self, packet: RunPacket, position: int) -> ChunkColumns:
-        if position >= self._prefetched_position:
-            self._sources.close_other_files(position)
-            if self._chunk_seconds < math.inf:  # The reader can predict the columns.
-                self._prefetch_batch(packet, position)
-        chunk = packet.chunks[position]
-        source, open_friend = self._sources.select_source(position), self._sources.select_chunk(position).open_friend
-        columns = self._reader.open_chunk(source, chunk.file, chunk.start, chunk.stop, open_friend)
-        columns.omits_empty_files = chunk.omits_empty_files
-        return columns
+    @contextmanager
+    def _open_part(self, packet: RunPacket, position: int, part: Chunk, usage: Usage) -> Iterator[ChunkColumns]:
+        try:
+            source = self._sources.select_source(position)
+            open_friend = self._sources.select_chunk(position).open_friend
+            columns = self._reader.open_chunk(source, part.file, part.start, part.stop, open_friend)
+        except ReadError as error:
+            raise _UnreadableChunkError(error) from None
+        columns.omits_empty_files = part.omits_empty_files
+        try:
+            yield columns
+        finally:
+            usage.node_bytes += columns.bytes_read
+            usage.read_seconds += columns.read_seconds
+            if columns.read_error is not None:
+                raise _UnreadableChunkError(columns.read_error)
 
     def _prefetch_batch(self, packet: RunPacket, position: int) -> None:
         """Prefetch the chunk after `position`, and further local ones if chunks are short."""
@@ -213,40 +241,44 @@ class Executor:
             if time.monotonic() + count * self._chunk_seconds > deadline:
                 return
 
-    def _analyze_chunk(
-        self, packet: RunPacket, position: int, columns: ChunkColumns, partial: _PacketSum, usage: Usage
-    ) -> None:
-        job, chunk = packet.job, packet.chunks[position]
+    def _analyze_part(
+        self, packet: RunPacket, position: int, usage: Usage, channel: ReadChannel | None, part: Chunk, monitor: Monitor
+    ) -> Any:
+        """Return the outputs of `part` of the chunk at `position`. Its files go to `channel`, which a probe lacks."""
+        job, monitors = packet.job, iter([monitor])  # Not for the repeated calls, which only some executors make.
         output_directory = job.options.output_directory
 
         def reset_state() -> None:
             if output_directory is not None:
                 self._working_directory.clear_subdirectory(output_directory)
             with self._environment_guard.check_reads():
-                self._loader.reset_state(compute_seed(chunk))
+                self._loader.reset_state(compute_seed(part))
 
         def run_chunk() -> Any:
+            events = columns.build_events(_build_metadata(job, part))
             with self._environment_guard.check_reads():
-                return self._loader.analysis(columns.build_events(_build_metadata(job, chunk)))
+                return next(monitors, call_unmonitored)(self._loader.analysis, events)
 
         def record_startup(seconds: float) -> None:
             usage.startup_seconds += seconds
 
-        load_start = time.monotonic()
-        reset_state()
-        record_startup(time.monotonic() - load_start)
-        with install_timer("numba:compiler_lock", record_startup):  # Otherwise the scheduler takes the file for costly.
-            value = self._state_guard.run_analysis(run_chunk, reset_state)
-        if columns.read_error is not None:
-            return
-        derived_outputs = DerivedOutputs(self._read_channel, position, chunk, job.options.sample not in (None, 1))
-        value = derived_outputs.store_outputs(value, columns)
-        if output_directory is not None:
-            derived_outputs.store_directory(self._working_directory.path / output_directory, output_directory)
-        self._working_directory.check_files()
-        merge_start = time.monotonic()
-        partial.add_chunk(chunk, value, columns.stop - columns.start)
-        usage.merge_seconds += time.monotonic() - merge_start
+        self._collect_garbage()
+        with self._open_part(packet, position, part, usage) as columns:
+            load_start = time.monotonic()
+            reset_state()
+            record_startup(time.monotonic() - load_start)
+            with install_timer("numba:compiler_lock", record_startup):  # Otherwise the file would count as costly.
+                if channel is None:
+                    return run_chunk()
+                value = self._state_guard.run_analysis(run_chunk, reset_state)
+            if columns.read_error is not None:
+                raise columns.read_error
+            derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))
+            value = derived_outputs.store_outputs(value, columns)
+            if output_directory is not None:
+                derived_outputs.store_directory(self._working_directory.path / output_directory, output_directory)
+            self._working_directory.check_files()
+            return value
 
     def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:
         if self._log_descriptor is None or job.combination is not None:

@@ -117,7 +117,7 @@ class RunPacket(Struct, frozen=True, array_like=True, tag=True):
     job: Job
     chunks: list[Chunk]
     locations: list[FileLocation | None]
-    part_index: int = 0  # If the only chunk has the entry range of one part of a split chunk.
+    part_index: int | None = None  # If the only chunk is a part that the daemon has split off. It is run whole.
 
     def get_chunk(self, position: int) -> Chunk:
         """`position` may come from an executor."""
@@ -160,11 +160,15 @@ class DeclareTarget(Struct, frozen=True, array_like=True, tag=True):
 
 
 class SealFile(DeclareTarget, frozen=True):
-    """The appended blocks are one file of `target`. A file of rows has `encoding` and `index`."""
+    """The appended blocks are one file of `target`. A file of rows has `encoding` and `index`.
+
+    If the executor has split the chunk, `part_start` is the first entry of the part that wrote the file.
+    """
 
     label: str
     encoding: Encoding | None = None
     index: FileIndex | None = None
+    part_start: int = 0
 
 
 WriteRequest = AppendBlock | DeclareTarget | SealFile

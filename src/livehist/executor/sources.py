@@ -16,6 +16,7 @@ from livehist.executor.protocol import (
     ReadRemote,
     ReadReply,
     RunPacket,
+    SealFile,
     SharedStatus,
 )
 from livehist.model.chunks import Chunk
@@ -76,6 +77,20 @@ class ReadChannel:
         if reply.error is not None:
             raise ReadError(reply.error)
         return split_content(payload, reply.sizes)
+
+
+class DeferredChannel(ReadChannel):
+    """Appends the writes of one part to `requests`, since they must not reach the daemon unless all parts succeed."""
+
+    def __init__(self, requests: list[FileRequest], part_start: int) -> None:
+        self._requests = requests
+        self._part_start = part_start
+
+    def call_daemon(self, request: FileRequest) -> list[Buffer]:
+        if isinstance(request, SealFile):
+            request = replace(request, part_start=self._part_start)
+        self._requests.append(request)
+        return []
 
 
 class DaemonSource:

@@ -39,7 +39,7 @@ from livehist.local.derived import (
 )
 from livehist.local.files import Patterns, describe_datasets, index_file, locate_file, parse_paths
 from livehist.local.splits import assign_splits
-from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, Chunk, ChunkPlan
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, SPLIT_VERSION, Chunk, ChunkPlan
 from livehist.model.derived import DerivedPart, PartsByTarget, Target
 from livehist.model.derived_messages import CombineParts
 from livehist.model.files import FileRecord, is_url
@@ -204,7 +204,7 @@ def run_local(
     tree: str = "Events",
     *,
     root: PathArgument | None = None,
-    chunk_size: int = DEFAULT_CHUNK_SIZE,
+    chunk_size: int | None = None,
     metadata: Mapping[str, Any] | None = None,
     max_events: int | None = None,
     fraction: float | None = None,
@@ -234,7 +234,7 @@ def run_local(
     submitted_at = time.time()
     event_limit = None if max_events is None else int(max_events)
     options = QueryOptions(
-        int(chunk_size),
+        DEFAULT_CHUNK_SIZE if chunk_size is None else int(chunk_size),
         event_limit,
         fraction and float(fraction),
         chunk_timeout=chunk_timeout,
@@ -242,6 +242,7 @@ def run_local(
         output_directory=output_directory,
         empty_files=bool(empty_files),
         plan_version=PLAN_VERSION,
+        split_version=SPLIT_VERSION if chunk_size is None else 0,
     )
     code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
     location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))

@@ -24,6 +24,7 @@ from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, compute_positions, s
 DEFAULT_CHUNK_SIZE = 100_000
 MAX_CHUNK_COUNT = 5_000_000
 PLAN_VERSION = 2  # Version 1 shuffles whole files, without regard to their data sets.
+SPLIT_VERSION = 1  # The rule of `livehist.executor.splitting`. Version 0 splits a chunk only to fit in memory.
 MOMENT_CHUNKS_PER_DATASET = 64
 
 
@@ -44,6 +45,11 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     stop: int
     has_moments: bool = False
     omits_empty_files: bool = False
+
+    def list_entries(self) -> range | BitMap:
+        """Return the entries of the chunk's events."""
+        selection = self.file.entries
+        return slice_entries(selection, self.start, self.stop) if selection else range(self.start, self.stop)
 
     def restrict_replicas(self, replicas: tuple[str, ...]) -> Self:
         return replace(self, file=replace(self.file, replicas=replicas))

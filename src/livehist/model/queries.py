@@ -63,6 +63,7 @@ class QueryOptions(Struct, frozen=True):
     output_directory: str | None = None
     empty_files: bool = False
     plan_version: int = 1  # Clients send `PLAN_VERSION`. The default applies to stored queries that lack the field.
+    split_version: int = 0  # Clients send `SPLIT_VERSION`, unless the user has chosen `chunk_size`.
 
     def __post_init__(self) -> None:
         for name in (

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import xxhash
+from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.events.index import FileIndex, IndexBuilder
@@ -59,6 +60,7 @@ class PacketFiles:
                 target = Target(request.target.kind, check_target_name("name", request.target.name), chunk.dataset)
                 parts = self._parts.setdefault((chunk.index, target), [])
                 if isinstance(request, SealFile):
+                    chunk = replace(chunk, start=min(max(chunk.start, request.part_start), chunk.stop))
                     self._start_sealing(self._storage, packet.job.query_id, chunk, request, parts)
         except OSError as error:
             self._error = error

@@ -7,13 +7,12 @@ from msgspec.structs import replace
 from livehist.errors import OutputError
 from livehist.executor import failures
 from livehist.model.chunks import Chunk
-from livehist.model.entries import slice_entries
 from livehist.outputs.encoding import Splits
 from livehist.outputs.parts import MAX_PART_COUNT
 from livehist.tasks import run_in_thread_if_large
 from livehist.worker.executors.interface import PacketResult
 
-RunRanges = Callable[[list[Chunk], int], Awaitable[PacketResult]]  # Takes whole chunks, or one part and its index.
+RunRanges = Callable[[list[Chunk], int | None], Awaitable[PacketResult]]  # Takes chunks, or one part and its index.
 
 # If even a quarter does not fit, one entry is tried: an analysis with a huge table then fails without 15 more halvings.
 _PROBE_DEPTH = 2
@@ -23,7 +22,7 @@ async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: Ru
     """Run whole chunks, or else only the first one that needs splits. New splits are added to `splits`."""
     if chunk := next((chunk for chunk in chunks if chunk.index in splits), None):
         return await _run_parts(chunk, splits, run_ranges, PacketResult())
-    result = await run_ranges(chunks, 0)
+    result = await run_ranges(chunks, None)
     if result.is_oversized:
         chunk = next(chunk for chunk in chunks if chunk.index == result.failures[-1].chunk_index)
         if entries := _halve_range(chunk, ()):
@@ -35,8 +34,7 @@ async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: Ru
 
 def _halve_range(part: Chunk, entries: tuple[int, ...]) -> tuple[int, ...] | None:
     """Split at the middle event, so that no part of a chunk with selected entries is empty."""
-    selection = part.file.entries
-    event_entries = slice_entries(selection, part.start, part.stop) if selection else range(part.start, part.stop)
+    event_entries = part.list_entries()
     if len(event_entries) < 2 or len(entries) + 1 >= MAX_PART_COUNT:
         return None
     return tuple(sorted([*entries, event_entries[len(event_entries) // 2]]))

@@ -223,11 +223,13 @@ class ExecutorPool:
         return result
 
     async def _run_ranges(
-        self, run: Run, servers: Mapping[str, str], ranges: list[Chunk], part_index: int
+        self, run: Run, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
     ) -> PacketResult:
         """Run `ranges` in one executor, and again in another after each eviction."""
-        run.ranges = ranges.copy()
         while True:
+            run.set_ranges(ranges)
+            if not run.ranges:  # A truncation has released the chunk that was to be split.
+                return PacketResult()
             try:
                 await self._wait_for_memory(run)
             except UnavailableError as error:

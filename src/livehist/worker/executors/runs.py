@@ -26,6 +26,7 @@ class Run:
         self.executor: ExecutorProcess | None = None
         self._location_by_index = dict(zip((chunk.index for chunk in packet.chunks), packet.locations, strict=True))
         self.held_chunks = BitMap(self._location_by_index)
+        self._started_count = 0  # Of `ranges`, by the last executor.
         self._resumed = asyncio.Event()
         self._resumed.set()
         self._resumed_at = time.monotonic()
@@ -42,7 +43,11 @@ class Run:
     async def wait_until_resumed(self) -> None:
         await self._resumed.wait()
 
-    def build_packet(self, part_index: int) -> RunPacket:
+    def set_ranges(self, ranges: list[Chunk]) -> None:
+        """Give the next executor those of `ranges` that no truncation has released."""
+        self.ranges, self._started_count = [chunk for chunk in ranges if chunk.index in self.held_chunks], 0
+
+    def build_packet(self, part_index: int | None) -> RunPacket:
         locations = [self._location_by_index[chunk.index] for chunk in self.ranges]
         return RunPacket(self.job, self.ranges.copy(), locations, part_index)
 
@@ -54,16 +59,16 @@ class Run:
         try:
             yield
         finally:
+            self._started_count = executor.status.chunk_position + 1
             self._cpu_seconds, self.executor = self.measure_cpu_seconds(), None
 
     def truncate_chunks(self) -> BitMap:
         """End after the current chunk, and return the chunks that will not run."""
-        count = 1
         if self.executor is not None:
             # The executor writes its position before it reads the limit, so it starts no chunk beyond this position.
             self.executor.status.chunk_limit = 1
-            count = max(self.executor.status.chunk_position, 0) + 1
-        del self.ranges[count:]
+            self._started_count = self.executor.status.chunk_position + 1
+        del self.ranges[max(self._started_count, 1) :]
         released = self.held_chunks - BitMap(chunk.index for chunk in self.ranges)
         self.held_chunks -= released
         return released

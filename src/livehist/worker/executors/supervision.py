@@ -13,6 +13,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.model.urls import strip_credentials
 from livehist.outputs.partial import Partial
+from livehist.outputs.parts import MAX_PART_COUNT
 from livehist.tasks import run_in_thread_if_large
 from livehist.worker.executors.interface import PacketResult
 from livehist.worker.executors.memory_budget import Termination
@@ -137,6 +138,11 @@ class PacketSupervisor:
         coverage = BitMap() if partial is None else partial.coverage
         if not coverage.issubset(BitMap(replicas)) or (partial is not None and not coverage):
             raise ProtocolError("the partial's coverage is empty or has chunks outside the packet")
+        splits = {} if partial is None else partial.splits
+        for chunk in self._packet.chunks:
+            boundaries = [chunk.start, *splits.get(chunk.index, ()), chunk.stop]
+            if boundaries != sorted(boundaries) or len(boundaries) > MAX_PART_COUNT:
+                raise ProtocolError(f"the splits of chunk {chunk.index} are malformed")
         for index, failure in enumerate(report.failures):
             replica = replicas.pop(failure.chunk_index, None)
             if replica is None or failure.chunk_index in coverage:

@@ -1,0 +1,50 @@
+"""The sum of the outputs of one run's chunks."""
+
+from contextlib import suppress
+from typing import Any
+
+from pyroaring import BitMap
+
+from livehist.errors import OutputError
+from livehist.model.chunks import Chunk
+from livehist.outputs.accumulator import OutputAccumulator
+from livehist.outputs.chunk_moments import MomentBuilder
+from livehist.outputs.partial import Partial, merge_partials
+from livehist.outputs.parts import assign_part_index
+
+
+class RunSum:
+    def __init__(self) -> None:
+        self.coverage = BitMap()  # Without the split chunks.
+        self._outputs, self._moments = OutputAccumulator(), OutputAccumulator()
+        self._split_chunks: Partial | None = None
+
+    def add_chunk(self, chunk: Chunk, value: Any) -> None:
+        self._outputs.add_user(value, chunk.rank)
+        self.coverage.add(chunk.index)
+        if not chunk.has_moments:
+            return
+        if (moments := MomentBuilder(len(chunk.list_entries()) or 1).build_moments(value)) is not None:
+            with suppress(OutputError):  # As in `Partial.merge_contents`.
+                self._moments.add_user(moments, chunk.rank)
+
+    def add_split_chunk(self, partial: Partial) -> None:
+        self._split_chunks = merge_partials(filter(None, [self._split_chunks, partial]))
+
+    def finish_partial(self, part_index: int | None) -> Partial:
+        """`part_index` says that the only added chunk was that part of a split chunk."""
+        outputs = self._outputs.finish_outputs()
+        if part_index:
+            assign_part_index(outputs.root, part_index)
+        partial = Partial(self.coverage, outputs, moments=self._moments.finish_outputs())
+        return merge_partials(filter(None, [self._split_chunks, partial]))
+
+
+def append_part(total: Partial | None, part: Chunk, value: Any) -> Partial:
+    """Return the sum of `value` and `total`, which has the chunk's parts before `part`, if any."""
+    (part_sum := RunSum()).add_chunk(part, value)
+    if total is None:
+        return part_sum.finish_partial(0)
+    entries = total.splits[part.index] = (*total.splits.get(part.index, ()), part.start)
+    total.merge_contents(part_sum.finish_partial(len(entries)))
+    return total
