@@ -2,6 +2,8 @@
 
 import asyncio
 import functools
+import os
+import sys
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
@@ -10,8 +12,17 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 MAX_INLINE_BYTES = 64 * 1024
+NICE_INCREMENT = 10  # Of executors, reader processes and bulk threads, relative to their daemon's event loop.
+
+
+def create_bulk_threads(max_count: int, name: str) -> ThreadPoolExecutor:
+    """Return a pool whose threads yield to the event loop, and share a core equally with executors."""
+    increment = NICE_INCREMENT if sys.platform == "linux" else 0  # Elsewhere it would apply to the whole process.
+    return ThreadPoolExecutor(max_count, name, os.nice, (increment,))
+
+
 # Outputs with many small histograms hold the GIL most of the time, so more threads would stall the event loop.
-_OUTPUT_EXECUTOR = ThreadPoolExecutor(8, "outputs")
+_OUTPUT_EXECUTOR = create_bulk_threads(8, "outputs")
 _GIL_BOUND_EXECUTOR = ThreadPoolExecutor(2, "gil-bound")  # With one, a long call would delay the short ones.
 
 

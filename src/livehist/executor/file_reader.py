@@ -26,7 +26,7 @@ from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.system.channel import BlockingChannel
 from livehist.system.fork_server import ForkServer
-from livehist.system.isolation import NICE_INCREMENT
+from livehist.tasks import NICE_INCREMENT
 
 MAX_OPEN_FILE_COUNT = 16
 MAX_OPEN_SECONDS = 30.0

@@ -13,10 +13,10 @@ from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
 from livehist.system.landlock import apply_landlock_rules
 from livehist.system.linux import call_libc, set_process_option
 from livehist.system.mounts import DEVICES, apply_mount_rules
+from livehist.tasks import NICE_INCREMENT
 
 MOUNT_NAMESPACE, LANDLOCK = "mount namespace", "Landlock"
 MECHANISMS = [MOUNT_NAMESPACE, LANDLOCK]
-NICE_INCREMENT = 10  # Of executors and reader processes, relative to their daemon.
 
 _PR_SET_DUMPABLE, _PR_SET_NO_NEW_PRIVS = 4, 38
 _CAPABILITY_VERSION_3, _CAP_DAC_OVERRIDE = 0x20080522, 1 << 1

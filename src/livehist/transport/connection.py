@@ -8,6 +8,7 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 from livehist.errors import InvalidRequestError, ProtocolError
 from livehist.model.codec import Buffer, count_bytes, encode
 from livehist.system.spool import allocate_buffer, has_memory
+from livehist.tasks import create_bulk_threads
 from livehist.transport import frames
 from livehist.transport.bulk import split_segments
 from livehist.transport.frames import Bulk, Envelope, Frame, Stripe, Trailer
@@ -20,7 +21,7 @@ TRAILER_INTERVAL_SECONDS = 1.0
 
 
 def create_transfer_threads() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(_MAX_TRANSFER_THREADS, thread_name_prefix="livehist-transfer")
+    return create_bulk_threads(_MAX_TRANSFER_THREADS, "livehist-transfer")
 
 
 def check_payload_size(size: int, max_bytes: int) -> None:
