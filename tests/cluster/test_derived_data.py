@@ -40,7 +40,7 @@ def sites(tmp_path_factory):
     for index, ids in enumerate(np.arange(EVENT_COUNT).reshape(-1, FILE_EVENT_COUNT)):
         site, other_site = ("cern", "fnal") if index % 2 else ("fnal", "cern")
         write_tree(directories[site] / f"main/{index}.root", {"id": ids, "Jet_pt": build_lists(ids)})
-        write_tree(directories[other_site] / f"extra/weights_{index + 8}.root", {"id": -ids, "weight": ids / 2})
+        write_tree(directories[other_site] / f"extra/weights_{index}.root", {"id": -ids, "weight": ids / 2})
     write_tree(directories["cern"] / "short.root", {"weight": np.ones(5)})
     return directories
 
@@ -262,7 +262,7 @@ def test_existing_friend_files_are_attached_at_registration(client):
     with pytest.raises(livehist.RegistrationError, match=r"short\.root has 5 entries, but main/0\.root has 2000"):
         client.register_dataset("misaligned", "main/0.root", friends={"extra": "short.root"})
     with pytest.raises(livehist.RegistrationError, match="has 1 files, but the data set has 4"):
-        client.register_dataset("misaligned", "main/*.root", friends={"extra": "extra/weights_8.root"})
+        client.register_dataset("misaligned", "main/*.root", friends={"extra": "extra/weights_0.root"})
 
 
 def test_entry_list_reads_only_the_baskets_of_its_events(client):
@@ -318,7 +318,7 @@ def test_run_local_writes_and_reads_derived_data(sites, tmp_path):
         "id": [1001, 1501],
         "Jet_score": [[1002], [1502]],
     }
-    friends = {"extra": sites["cern"] / "extra/weights_8.root"}
+    friends = {"extra": sites["cern"] / "extra/weights_0.root"}
     assert run(lambda events: events.weight.tolist(), friends=friends, entries=narrowed).outputs == [500.5, 750.5]
 
 

@@ -65,7 +65,8 @@ def test_root_file_holds_every_output(tmp_path):
         assert file["nested/cutflow"].values().tolist() == [40, 1]
         assert file["muons"].arrays()["values"].tolist() == [[{"pt": 1.5}], []]
         assert file["array"].arrays()["values"].tolist() == outputs["array"].tolist()
-        assert [json.loads(file[name]) for name in ("livehist_", "1", "1_", "seeds")] == [2**70 + 1, 1, 2, [1]]
+        assert [json.loads(file[name]) for name in ("livehist_", "seeds")] == [2**70 + 1, [1]]
+        assert [file[name].values().item() for name in ("1", "1_")] == [1, 2]
         assert [table.arrays()["values"].tolist() for table in file["types"].values()] == [[[], []], [1.5]]
         assert "%2E.%2Fa%3B1" in file
 
@@ -209,7 +210,7 @@ def test_extrema_accumulators_and_containers_are_exported(tmp_path):
     export_view(create_view(lambda: outputs), tmp_path / "result.root")
     with uproot.open(tmp_path / "result.root") as file:
         assert [json.loads(file[name]) for name in ("range/low", "range/high", "summary/label")] == [1, None, "text"]
-        assert json.loads(file["yield"]) == {"value": 3, "variance": 9}
+        assert (file["yield"].values().item(), file["yield"].variances().item()) == (3, 9)
         assert file["top"].arrays().pt.tolist() == [3, 2]
         assert [file[name].values().item() for name in ("list/0", "list/1", "summary/histogram")] == [3, 6, 3]
     export_view(create_view(lambda: outputs), path := tmp_path / "result.json")

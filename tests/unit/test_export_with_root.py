@@ -54,11 +54,14 @@ def test_hadd_merges_histograms_and_columns(tmp_path):
     outputs["nested"] = {name: Column(values) for name, values in nested_columns.items()}
     outputs["nested"]["records"] = Column(ak.Array({"run": [1, 2]}))
     columns |= {f"nested/{name}": values for name, values in nested_columns.items()}
-    export_view(create_view(lambda: outputs), tmp_path / "a.root")
+    outputs["nested"]["count"] = 3
+    outputs |= {"sumw": -2.5, "yield": hist.accumulators.WeightedSum(2, 1)}
+    export_view(view := create_view(lambda: outputs), tmp_path / "a.root")
     subprocess.run([HADD_PATH, "sum.root", "a.root", "a.root"], cwd=tmp_path, check=True, timeout=100)
     with uproot.open(tmp_path / "sum.root") as file:
         for name, values in columns.items():
             assert file[name].arrays()["values"].tolist() == 2 * values.tolist()
         assert file["cancelling"].variances().tolist() == [4]
-        assert file["livehist/coverage"].num_entries == 2
+        assert file["livehist/coverage"].num_entries == 2 * len(view.coverage)
+        assert [file[name].values().item() for name in ("sumw", "nested/count", "yield")] == [-5, 6, 4]
         assert file["nested/records"].arrays()["run"].tolist() == [1, 2, 1, 2]

@@ -16,6 +16,7 @@ CASES = {
     "map": (pa.map_(pa.string(), pa.int64()), [("a", 1)], [{"key": "a", "value": 1}]),
     "decimal": (pa.decimal128(10, 2), decimal.Decimal("1.15"), 1.15),
     "wide_decimal": (pa.decimal256(50, 3), decimal.Decimal("-0.007"), -0.007),
+    "wide_integer_decimal": (pa.decimal128(38), decimal.Decimal(1 - 2**63), 1 - 2**63),
     "integer_decimal": (pa.decimal128(18), decimal.Decimal(10**17 + 1), 10**17 + 1),
     "string_view": (pa.string_view(), "a" * 20, "a" * 20),
     "binary_view": (pa.binary_view(), b"ab", b"ab"),

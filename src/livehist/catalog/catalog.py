@@ -457,7 +457,9 @@ class Catalog:
         _check_registration(RegisterDataset(name))
         patterns = await run_gil_bound(_decode_patterns, payload)
         with self.url_indexes.open_cache() as url_cache:
-            files = await scan.find_files(patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache)
+            files = await scan.find_files(
+                patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache, needs_all_replicas=False
+            )
             self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
         async with self._store_manifest(name, user, files) as info:
             self._unregistered_by_blob[info.manifest_blob] = info

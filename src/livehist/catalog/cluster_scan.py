@@ -29,6 +29,7 @@ from livehist.model.client_messages import CheckedFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.files import FilePattern, FileRecord, is_url
+from livehist.model.urls import strip_credentials
 from livehist.tasks import run_all, run_gil_bound
 from livehist.transport.interface import Network
 
@@ -108,10 +109,13 @@ class ClusterScan:
         allow_duplicates: bool,
         url_cache: UrlCache | None = None,
         depth: ScanDepth = ScanDepth.HEADER,
+        needs_all_replicas: bool = True,
     ) -> list[FileRecord]:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
-        raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
-        listings = await self._match_patterns(patterns)
+        listings = None if needs_all_replicas else await self._match_named_files(patterns)
+        if listings is None:
+            raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
+            listings = await self._match_patterns(patterns)
         raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, depth, url_cache)
@@ -176,6 +180,15 @@ class ClusterScan:
             if not problems or loop.time() >= deadline:
                 return problems
             await asyncio.sleep(RETRY_INTERVAL)
+
+    async def _match_named_files(self, patterns: Sequence[FilePattern]) -> dict[str, Listing] | None:
+        """Return the listings of the reachable storage roots, unless the others may hold more than further replicas."""
+        if any(glob.has_magic(strip_credentials(item.pattern)) for item in patterns):
+            return None
+        if await self._locate_roots((), require_all_sites=False):
+            return None
+        listings = await self._match_patterns(patterns)
+        return None if await run_gil_bound(list_unmatched_patterns, patterns, listings) else listings
 
     async def _match_patterns(self, items: Sequence[FilePattern]) -> dict[str, Listing]:
         patterns = [item.pattern for item in items]

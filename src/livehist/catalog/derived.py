@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from livehist.catalog.part_types import TypeTemplates, omit_empty_parts
 from livehist.model.derived import DerivedPart, PartsByTarget, Target
 from livehist.model.files import FileRecord
 from livehist.tasks import run_all, run_gil_bound
@@ -38,7 +39,7 @@ def group_products(parts_by_target: PartsByTarget, owner: str) -> dict[str, Prod
         product.targets.append(target)
         product.parts.extend(parts_by_target[target])
     for product in products.values():
-        product.parts.sort(key=lambda part: part.file.name)
+        product.parts[:] = omit_empty_parts(sorted(product.parts, key=lambda part: part.file.name))
     return products
 
 
@@ -68,10 +69,11 @@ def _group_small_parts(parts: list[DerivedPart], is_friend: bool) -> list[list[D
 
 async def build_product_files(product: Product, combine: Combine) -> list[FileRecord]:
     target = product.targets[0]
-    is_friend = target.kind == "friend"
+    is_friend, templates = target.kind == "friend", TypeTemplates(product.parts)
 
     async def combine_group(group: list[DerivedPart]) -> list[DerivedPart]:
-        file = await combine(target, group) if len(group) > 1 else None
+        inputs = [*group, *templates.list_templates(group[0])]
+        file = await combine(target, inputs) if len(inputs) > 1 else None
         return group if file is None else [replace(group[0], file=file)]
 
     groups = await run_gil_bound(_group_small_parts, product.parts, is_friend)

@@ -4,6 +4,7 @@ import glob
 import json
 import os
 import re
+import urllib.parse
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -20,6 +21,7 @@ TEXT_LIST_SUFFIXES = (".txt", ".list", ".lst", ".dat")
 MAX_LIST_BYTES = 512 << 20
 
 _COMMENT = re.compile(r"(^|\s)#.*")
+_FILE_URL = re.compile(r"file:(?://(?:localhost(?=/))?)?(.+)")
 _PATH_WITH_TREE = re.compile(r"(.+\.root(?:\.\d+)?):([^:]+)")
 
 
@@ -104,6 +106,8 @@ def _load_source(source: Any) -> Any:
 
 
 def _parse_path(path: str, tree: str) -> FilePattern:
+    if file_url := _FILE_URL.fullmatch(path):
+        path = urllib.parse.unquote(file_url[1])
     match = _PATH_WITH_TREE.fullmatch(path)
     return FilePattern(os.path.expanduser(match[1] if match else path), match[2] if match else tree)
 

@@ -1,8 +1,6 @@
 """Aligns the files of friends with those of a data set, and refuses a friend that does not fit."""
 
 import itertools
-import posixpath
-import re
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any
@@ -10,19 +8,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from livehist.catalog.file_lists import parse_dataset
-from livehist.catalog.manifests import raise_problems
-from livehist.errors import InvalidRequestError, RegistrationError
+from livehist.catalog.friend_pairing import ListedFiles, pair_files
+from livehist.errors import InvalidRequestError
 from livehist.model.derived import check_target_name
 from livehist.model.files import FilePattern, FileRecord, FriendPart
 from livehist.tasks import run_gil_bound
-
-
-def _split_numbers(file: FileRecord) -> list[int | str]:
-    return [int(text) if index % 2 else text for index, text in enumerate(re.split(r"(\d+)", file.name))]
-
-
-def _get_base_name(file: FileRecord) -> str:
-    return posixpath.basename(file.name)
 
 
 def parse_friend_patterns(friends: Mapping[str, Any], tree: str) -> list[FilePattern]:
@@ -39,23 +29,9 @@ def list_with_friends(files: Sequence[FileRecord]) -> list[FileRecord]:
     return [*files, *(part.file for file in files for part in file.friends)]
 
 
-def attach_files(files: Sequence[FileRecord], name: str, friend_files: Sequence[FileRecord]) -> list[FileRecord]:
-    """Pair existing files one to one: by base name if those are equal, and else in the natural order of the names."""
-    if len(friend_files) != len(files):
-        raise RegistrationError(f"friend {name!r} has {len(friend_files)} files, but the data set has {len(files)}")
-    base_names = set(map(_get_base_name, files))
-    has_equal_names = len(base_names) == len(files) and base_names == set(map(_get_base_name, friend_files))
-    sides = [sorted(side, key=_get_base_name if has_equal_names else _split_numbers) for side in (files, friend_files)]
-    friend_by_name = {file.name: friend for file, friend in zip(*sides, strict=True)}
-    raise_problems(
-        [
-            f"friend {name!r} is misaligned: {friend.name} has {friend.entry_count} entries, "
-            f"but {file.name} has {file.entry_count}"
-            for file in files
-            if (friend := friend_by_name[file.name]).entry_count != file.entry_count
-        ]
-    )
-    return [replace(file, friends=(*file.friends, FriendPart(name, friend_by_name[file.name], 0))) for file in files]
+def attach_files(main: ListedFiles, name: str, friend: ListedFiles) -> list[FileRecord]:
+    pairs = zip(main.files, pair_files(main, name, friend), strict=True)
+    return [replace(file, friends=(*file.friends, FriendPart(name, friend_file, 0))) for file, friend_file in pairs]
 
 
 async def find_files_with_friends(
@@ -66,9 +42,10 @@ async def find_files_with_friends(
         patterns_by_friend[pattern.friend].append(pattern)
     if "" not in patterns_by_friend:
         raise InvalidRequestError("a data set needs patterns other than those of its friends")
-    files = await find_files(patterns_by_friend.pop(""))
+    files = await find_files(main_patterns := patterns_by_friend.pop(""))
     for name, friend_patterns in patterns_by_friend.items():
-        files = await run_gil_bound(attach_files, files, name, await find_files(friend_patterns))
+        friend = ListedFiles(friend_patterns, await find_files(friend_patterns))
+        files = await run_gil_bound(attach_files, ListedFiles(main_patterns, files), name, friend)
     return files
 
 
@@ -78,6 +55,7 @@ class ComputedFriend:
     def __init__(self, name: str, versions: Sequence[Sequence[FileRecord]]) -> None:
         self._name = name
         self._versions: list[dict[bytes, dict[int, FileRecord]]] = []  # By content key and first entry.
+        self._schema_files = [files[0] for files in versions if files][:1]
         for files in versions:
             self._versions.append(defaultdict(dict))
             for file in files:
@@ -88,6 +66,9 @@ class ComputedFriend:
         """Return `file` with the parts for its first `entry_count` entries, all from one version."""
         if any(part.name == self._name for part in file.friends):
             raise InvalidRequestError(f"{file.name} was registered with another friend called {self._name!r}")
+        if not file.entry_count:  # It reads no row of the part, only its branches.
+            parts = [FriendPart(self._name, item, 0) for item in self._schema_files]
+            return replace(file, friends=(*file.friends, *parts))
         for version, content_key in itertools.product(self._versions, file.list_content_keys()):
             parts, stop, file_by_start = [], 0, version.get(content_key, {})
             while stop < entry_count and stop in file_by_start and file_by_start[stop].entry_count:

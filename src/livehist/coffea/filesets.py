@@ -1,5 +1,6 @@
 """The input of a `Runner`, a fileset or coffea's work items, as the data sets of a query."""
 
+import contextlib
 import os
 import warnings
 from collections import defaultdict
@@ -10,11 +11,12 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 from coffea.processor.executor import FileMeta, WorkItem
 from pyroaring import BitMap
 
-from livehist.catalog.file_lists import DatasetSpec, parse_fileset
+from livehist.catalog.file_lists import DatasetSpec, check_metadata, parse_fileset
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
 from livehist.coffea.adapter import FilesetEntry, compute_file_uuid
 from livehist.coffea.errors import ExceptionClasses, classify_problem
 from livehist.errors import InvalidRequestError, RegistrationError
+from livehist.model.codec import encode
 from livehist.model.files import FilePattern, FileRecord
 from livehist.model.view import EventRange
 
@@ -25,12 +27,23 @@ T = TypeVar("T")
 FilesByDataset = Mapping[str, Sequence[FileRecord]]
 
 MAX_CONCURRENT_CHECKS = 8
+MAX_METADATA_ITEM_BYTES = 16 << 10
 
 
 def _resolve_pattern(item: FilePattern) -> FilePattern:
     """A relative path means what it does in coffea if that file exists here, and is a logical name otherwise."""
     is_local_file = not os.path.isabs(item.pattern) and os.path.isfile(item.pattern)
     return FilePattern(os.path.abspath(item.pattern), item.tree) if is_local_file else item
+
+
+def _select_plain_metadata(dataset: str, metadata: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the items that plots and skims get. The processor gets all of them, which travel with its code."""
+    selected: dict[str, Any] = {}
+    for key, value in metadata.items():
+        with contextlib.suppress(InvalidRequestError):
+            if len(encode(item := check_metadata(dataset, {key: value}))) <= MAX_METADATA_ITEM_BYTES:
+                selected |= item
+    return selected
 
 
 def _join_problems(problems: list[str]) -> str:
@@ -97,12 +110,8 @@ class Fileset:
         return function(self._build_datasets())
 
     def _build_datasets(self) -> dict[str, Any]:
-        """Plots need `is_data`. The other metadata may hold any objects, so it travels with the code."""
         return {
-            name: {
-                "files": patterns,
-                "metadata": {"is_data": bool(metadata["is_data"])} if "is_data" in metadata else {},
-            }
+            name: {"files": patterns, "metadata": _select_plain_metadata(name, metadata)}
             for name, (patterns, metadata) in self._datasets.items()
         }
 

@@ -10,16 +10,17 @@ import json
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn, Self
 
 import awkward as ak
 import cachetools
-from coffea.nanoevents import NanoEventsFactory
+from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 from coffea.nanoevents.factory import _key_formatter
 from coffea.nanoevents.mapping.base import BaseSourceMapping
 from coffea.nanoevents.mapping.uproot import CannotBeNanoEvents, _lazify_form
 from coffea.nanoevents.util import tuple_to_key
 
+from livehist.events.forms import describe_computed_field
 from livehist.events.lazy_record import LazyFields, LazyRecord
 from livehist.events.reader import ChunkColumns
 from livehist.events.run_sums import COLUMNS_ATTRIBUTE
@@ -52,11 +53,27 @@ def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
     }
 
 
+def _set_description(form: dict[str, Any], text: str) -> dict[str, Any]:
+    """Return a copy, since an alias shares its form with its branch."""
+    return form | {"parameters": (form.get("parameters") or {}) | {"__doc__": text}}
+
+
+def _mark_computed_fields(schema: NanoAODSchema, columns: ChunkColumns) -> None:
+    for collection, form in zip(schema.form["fields"], schema.form["contents"], strict=True):
+        record = form.get("content", form)
+        for index, field in enumerate(() if collection in columns.schema else record.get("fields", ())):
+            if (name := f"{collection}_{field}") not in columns.schema and name not in schema.rename_items:
+                text = describe_computed_field(collection, field)
+                record["contents"][index] = _set_description(record["contents"][index], text)
+
+
 @cachetools.cached(
     cachetools.LRUCache(_MAX_CACHED_SCHEMA_COUNT), key=lambda columns, schema_class: (columns.schema_key, schema_class)
 )
 def _apply_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSchema:
     schema = schema_class(_build_base_form(columns))
+    if isinstance(schema, NanoAODSchema):
+        _mark_computed_fields(schema, columns)
     forms = map(ak.forms.from_dict, schema.form["contents"])
     return _AppliedSchema(schema, dict(zip(schema.form["fields"], forms, strict=True)))
 
@@ -140,6 +157,10 @@ class _Factory(NanoEventsFactory):
         self._columns = columns
         parameters = schema.form["parameters"]
         self._parameters = parameters | {"metadata": {**metadata, **copy.deepcopy(parameters.get("metadata", {}))}}
+
+    def __deepcopy__(self, memo: object) -> Self:
+        """A copy of an array resolves its cross-references in the same events."""
+        return self
 
     @functools.cached_property
     def file_handle(self) -> Any:

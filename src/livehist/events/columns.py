@@ -3,7 +3,7 @@
 import contextlib
 import threading
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Self
 
 import awkward as ak
 import numpy as np
@@ -43,6 +43,7 @@ class ChunkColumns:
         used_names: set[str],
     ) -> None:
         self.file = file
+        self.index = index
         self.start = prediction.start
         self.stop = prediction.stop
         self.schema = self.file_schema = index.get_schema()
@@ -59,6 +60,10 @@ class ChunkColumns:
         self._layouts: dict[str, ak.contents.Content] = {}
         self._index_by_offsets_id: dict[int, ak.index.Index64] = {}
         self._lock = threading.RLock()
+
+    def __deepcopy__(self, memo: object) -> Self:
+        """Arrays refer to their chunk in their `attrs`. A copy of one belongs to the same chunk."""
+        return self
 
     @property
     def bytes_read(self) -> int:

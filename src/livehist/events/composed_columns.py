@@ -1,6 +1,7 @@
-"""The columns of a chunk whose file has friends in other files, or a selection of entries."""
+"""The columns of a chunk whose file has friends in other files, partition columns, or a selection of entries."""
 
 import functools
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
@@ -14,7 +15,8 @@ from livehist.errors import InvalidRequestError
 from livehist.events.columns import ChunkColumns
 from livehist.events.fetcher import RunFetcher
 from livehist.events.file_cache import FileCache
-from livehist.events.index import FileIndex
+from livehist.events.index import EntryOrder, FileIndex
+from livehist.events.partitions import parse_partition_values
 from livehist.events.planning import plan_prediction
 from livehist.events.schema import MAX_SCHEMA_COUNT, Branch, Schema
 from livehist.events.sources import Source
@@ -22,6 +24,8 @@ from livehist.model.entries import join_entries, list_entries
 from livehist.model.files import ColumnPrediction, FileRecord
 
 EVENT_NUMBER_BRANCHES = ("event", "eventNumber")
+
+_IDENTIFIER = re.compile(r"[A-Za-z_][\w.]*")
 
 OpenFriend = Callable[[int], Source]  # Takes an index of `FileRecord.friends`.
 
@@ -75,7 +79,9 @@ class _ComposedSchema(NamedTuple):
 
 
 @functools.lru_cache(MAX_SCHEMA_COUNT)
-def _compose_schemas(main_schema: Schema, friend_schemas: tuple[tuple[str, Schema], ...]) -> _ComposedSchema:
+def _compose_schemas(
+    main_schema: Schema, friend_schemas: tuple[tuple[str, Schema], ...], partitions: tuple[Branch, ...]
+) -> _ComposedSchema:
     """A friend's branch keeps its name if that is unique, and is otherwise called `friend.branch`."""
     name_counts = Counter(name for _, schema in friend_schemas for name in schema.names)
     branches, origin_by_name = {}, {}
@@ -86,7 +92,7 @@ def _compose_schemas(main_schema: Schema, friend_schemas: tuple[tuple[str, Schem
             if alias != name and name not in main_schema:
                 refusal = f"is in several friends; select one, as in events[{alias!r}]"
                 branches[name] = replace(schema[name], path=name, refusal=refusal, is_listed=False)
-    return _ComposedSchema(Schema([*main_schema.branches, *branches.values()]), origin_by_name)
+    return _ComposedSchema(Schema([*main_schema.branches, *partitions, *branches.values()]), origin_by_name)
 
 
 class ComposedColumns(ChunkColumns):
@@ -108,19 +114,24 @@ class ComposedColumns(ChunkColumns):
         entries = entries if len(entries) else np.array([self.start])  # A halved chunk may have none, but has a schema.
         self._own_readers = [_EntryReader(file, index, fetcher, cache, entries)] if file.entries else []
         self._readers_by_friend: dict[str, list[_EntryReader]] = defaultdict(list)
+        self._unchecked_friends: set[str] = set()
         for position, part in enumerate(file.friends):
             first, end = entries.searchsorted([part.start, part.stop])
-            if first < end:
+            if first < end or not file.entry_count:
                 part_index = cache.load_index(source := open_friend(position), part.file)
+                if part.file.alignment is None:
+                    self._unchecked_friends.add(part.name)
+                    part_index = cache.upgrade_index(source, part.file, part_index)
                 part_fetcher = RunFetcher(source, part_index, frozenset(), ())
                 reader = _EntryReader(part.file, part_index, part_fetcher, cache, entries[first:end] - part.start)
                 self._readers_by_friend[part.name].append(reader)
         indexes = {name: readers[0].index for name, readers in self._readers_by_friend.items()}
         schemas = tuple((name, item.get_schema()) for name, item in indexes.items())
-        self.schema, self._origin_by_name = _compose_schemas(self.file_schema, schemas)
-        self.schema_key = (index.schema_key, *((name, item.schema_key) for name, item in indexes.items()))
+        self._partition_values = parse_partition_values(file, index)
+        partitions = tuple(Branch(name, name, value.form.to_json()) for name, value in self._partition_values.items())
+        self.schema, self._origin_by_name = _compose_schemas(self.file_schema, schemas, partitions)
+        self.schema_key = (index.schema_key, partitions, *((name, item.schema_key) for name, item in indexes.items()))
         self.branch_names = self.schema.names
-        self._aligned_friends: set[str] = set()
 
     @property
     def bytes_read(self) -> int:
@@ -148,6 +159,8 @@ class ComposedColumns(ChunkColumns):
         super()._decode_branches([branch for branch in branches if branch.name not in self._buffers])
 
     def _read_structured(self, branch: Branch) -> ak.contents.Content:
+        if (value := self._partition_values.get(branch.name)) is not None:
+            return value[np.zeros(self.stop - self.start, np.int64)].to_packed()
         readers, name = self._find_readers(branch)
         if not readers or self.start == self.stop:
             return super()._read_structured(branch)
@@ -157,15 +170,31 @@ class ComposedColumns(ChunkColumns):
                 self._check_alignment(self._origin_by_name[branch.name][0])
             return _concatenate_layouts([reader.read_layout(name) for reader in readers])
 
+    def _list_key_names(self, friend: str) -> list[str]:
+        """Return the branches that identify an event in both files. Raise if ROOT would not join by entry number."""
+        index = self._readers_by_friend[friend][0].index
+        order, schema = index.entry_order or EntryOrder(), index.get_schema()
+        index_names = [name for name in _IDENTIFIER.findall(" ".join(order.index_expressions)) if name in schema]
+        event_names = [name for name in EVENT_NUMBER_BRANCHES if name in schema and name in self.file_schema]
+        if index_names and all(name in self.file_schema for name in index_names):
+            return [*index_names, *event_names]
+        if order.index_expressions:
+            reason = f"which lacks a branch of its TTreeIndex {order.index_expressions}"
+        elif not event_names and (order.is_reshuffled or (self.index.entry_order or order).is_reshuffled):
+            reason = "because one of the trees has the bit kEntriesReshuffled; write it with a single thread"
+        else:
+            return event_names
+        raise InvalidRequestError(f"friend {friend!r} may be misaligned with {self.file.name}, {reason}")
+
     def _check_alignment(self, friend: str) -> None:
-        """Equal entry counts do not prove that files were paired correctly, so compare any event numbers."""
-        if friend in self._aligned_friends:
+        """Equal entry counts do not prove that the rows of an attached friend are those of the same events."""
+        if friend not in self._unchecked_friends:
             return
-        for name in EVENT_NUMBER_BRANCHES:
-            if name in self.file_schema and f"{friend}.{name}" in self._origin_by_name:
-                numbers = _concatenate_layouts([reader.read_layout(name) for reader in self._readers_by_friend[friend]])
-                if not ak.all(self.read_column(name) == ak.Array(numbers)):
-                    raise InvalidRequestError(
-                        f"friend {friend!r} is misaligned: its branch {name!r} differs from that of {self.file.name}"
-                    )
-        self._aligned_friends.add(friend)
+        (reader,) = self._readers_by_friend[friend]
+        for name in self._list_key_names(friend):
+            if not ak.all(self.read_column(name) == ak.Array(reader.read_layout(name))):
+                raise InvalidRequestError(
+                    f"friend {friend!r} is misaligned: its branch {name!r} differs from that of {self.file.name}; "
+                    "rows are matched by entry number, not by a TTreeIndex"
+                )
+        self._unchecked_friends.remove(friend)

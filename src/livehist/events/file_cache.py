@@ -5,6 +5,8 @@ import threading
 from collections.abc import Hashable, Iterator, Sequence
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.cache import LruCache
@@ -25,6 +27,10 @@ def get_file_key(file: FileRecord) -> Hashable:
 
 def _refuse_read(ranges: Sequence[ByteRange]) -> NoReturn:
     raise ReadError("a cached tree was read outside open_tree()")
+
+
+def _parse_index(source: Source, file: FileRecord) -> FileIndex:
+    return build_index(SourceFile(source.read_ranges, file.size, file.name), file.tree, file.fingerprint)
 
 
 class FileCache:
@@ -59,9 +65,17 @@ class FileCache:
 
     def load_index(self, source: Source, file: FileRecord) -> FileIndex:
         if (index := self.find_index(source, file)) is None:
-            index = build_index(SourceFile(source.read_ranges, file.size, file.name), file.tree, file.fingerprint)
+            index = _parse_index(source, file)
             if isinstance(source, FileSource):
                 index = source.write_index(index)
+            self._indexes.put(get_file_key(file), index, len(encode_record(index)))
+        return self.upgrade_index(source, file, index) if index.is_parquet else index
+
+    def upgrade_index(self, source: Source, file: FileRecord, index: FileIndex) -> FileIndex:
+        """Give an older `index` its `entry_order` and the current types of Parquet decimals. It keeps its checksums."""
+        if index.entry_order is None:
+            checksums, segment_checksums = index.checksums, index.segment_checksums
+            index = replace(_parse_index(source, file), checksums=checksums, segment_checksums=segment_checksums)
             self._indexes.put(get_file_key(file), index, len(encode_record(index)))
         return index
 

@@ -29,6 +29,11 @@ class BranchNotFoundError(NotFoundError, AttributeError, ak.errors.FieldNotFound
         return f"{type(self).__name__}({str(self)!r})"
 
 
+def describe_computed_field(collection: str, field: str) -> str:
+    """Return the `__doc__` parameter that marks a field of NanoEvents without a branch. A skim omits such a field."""
+    return f"{collection}.{field} is computed by the schema"
+
+
 @functools.lru_cache(maxsize=4096)
 def parse_form(form_json: str) -> ak.forms.Form:
     return ak.forms.from_json(form_json)

@@ -40,6 +40,16 @@ def extract_pages(stream: Stream, blocks: Iterable[Buffer]) -> list[memoryview]:
     return [verify_page(memoryview(block)) if stream.has_checksums else memoryview(block) for block in blocks]
 
 
+class EntryOrder(msgspec.Struct, frozen=True, array_like=True):
+    """What ROOT consults when it joins a tree and its friend.
+
+    `index_expressions` are the major and minor name of a `TTreeIndex`. `is_reshuffled` is the bit `kEntriesReshuffled`.
+    """
+
+    index_expressions: tuple[str, ...] = ()
+    is_reshuffled: bool = False
+
+
 class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION_VERSION):
     """The index of one tree. Decoding it neither parses the schema nor copies the tables.
 
@@ -63,6 +73,12 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     segment_checksums: memoryview = memoryview(b"")  # See `events.segments`. Empty if every branch is indexed.
     metadata_stream: Stream | None = None  # The blocks that a library reads to open the file, as entries 0, 1, ...
     is_lzma: bool = False
+    entry_order: EntryOrder | None = None  # None in an older stored index; see `FileCache.upgrade_index`.
+    untyped_names: tuple[str, ...] = ()  # The columns of a derived file whose values did not determine a type.
+
+    @property
+    def is_parquet(self) -> bool:
+        return self.metadata_stream is not None
 
     def get_schema(self) -> Schema:
         if (schema := _schemas.get(self.schema_key)) is None:
@@ -149,6 +165,7 @@ class IndexBuilder:
         self.cluster_boundaries = [0]
         self.cluster_offsets: dict[int, list[int]] = {}
         self.metadata_stream: Stream | None = None
+        self.entry_order = EntryOrder()
         self._tables: list[memoryview] = []
         self._first_rows = [0]
         self._embedded_baskets = bytearray()
@@ -189,4 +206,5 @@ class IndexBuilder:
             cluster_offsets=self.cluster_offsets,
             external_files=tuple(self._external_files),
             metadata_stream=self.metadata_stream,
+            entry_order=self.entry_order,
         )

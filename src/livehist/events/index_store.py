@@ -36,6 +36,7 @@ class StoredIndex(msgspec.Struct, frozen=True, array_like=True):
     index: memoryview
     first_stamp: bytes = b""
     cluster_boundaries: tuple[int, ...] = ()
+    attributes: tuple[int, ...] = ()  # See `LocalFile`.
 
 
 # Indexes that have no index directory, or an unwritable one.

@@ -38,7 +38,7 @@ class LazyFields(Sequence[Content]):
 
     Indexing reads the field. Iteration, which awkward's generic operations use, yields virtual arrays for the fields
     that are unread, so those operations take time per field but read only what they need. `reject_name` receives a
-    name that is not a field, and the names of the fields.
+    name that is not a field, and the names of the fields. `assigned_names` are the fields that the user has set.
     """
 
     def __init__(
@@ -47,12 +47,14 @@ class LazyFields(Sequence[Content]):
         length: int,
         forms: Mapping[str, ak.forms.Form],
         load_field: Callable[[str], Content],
+        assigned_names: frozenset[str] = frozenset(),
         loaded: dict[str, Content] | None = None,
     ) -> None:
         self._reject_name = reject_name
         self.length = length
         self.forms = forms
         self.names = list(forms)
+        self.assigned_names = assigned_names
         self._load_field = load_field
         self._loaded = loaded or {}
 
@@ -86,23 +88,30 @@ class LazyFields(Sequence[Content]):
         return self._loaded[name]
 
     def select_entries(self, length: int, select: Callable[[Content], Content]) -> LazyFields:
-        return type(self)(self._reject_name, length, self.forms, lambda name: select(self.get_field(name)))
+        return type(self)(
+            self._reject_name, length, self.forms, lambda name: select(self.get_field(name)), self.assigned_names
+        )
 
     def select_fields(self, names: Sequence[str]) -> LazyFields:
         for name in names:
             self.check_name(name)
         return _SelectedFields(
-            self._reject_name, self.length, {name: self.forms[name] for name in names}, self.get_field
+            self._reject_name,
+            self.length,
+            {name: self.forms[name] for name in names},
+            self.get_field,
+            self.assigned_names,
         )
 
     def add_fields(self, contents: dict[str, Content]) -> LazyFields:
         forms = {**self.forms, **{name: content.form for name, content in contents.items()}}
-        return type(self)(self._reject_name, self.length, forms, self._load_field, self._loaded | contents)
+        assigned_names, loaded = self.assigned_names.union(contents), self._loaded | contents
+        return type(self)(self._reject_name, self.length, forms, self._load_field, assigned_names, loaded)
 
     def remove_field(self, name: str) -> LazyFields:
         forms = {key: form for key, form in self.forms.items() if key != name}
         loaded = {key: content for key, content in self._loaded.items() if key != name}
-        return type(self)(self._reject_name, self.length, forms, self._load_field, loaded)
+        return type(self)(self._reject_name, self.length, forms, self._load_field, self.assigned_names, loaded)
 
 
 class _SelectedFields(LazyFields):

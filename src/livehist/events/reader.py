@@ -15,6 +15,7 @@ from livehist.events.fetcher import MAX_PREDICTED_BYTES, RunFetcher, get_direct_
 from livehist.events.file_cache import FileCache, get_file_key
 from livehist.events.index import FileIndex
 from livehist.events.lazy_events import get_chunk_columns
+from livehist.events.partitions import parse_partition_values
 from livehist.events.planning import limit_runs, plan_prediction
 from livehist.events.runs import BlockRun
 from livehist.events.sources import Source, is_local
@@ -49,19 +50,21 @@ class EventReader:
     ) -> ChunkColumns:
         """Return the columns of entries [start, stop). `source` must stay open while they are read.
 
-        The friends and the selected entries of `file` apply only with `open_friend`.
+        The friends, partition columns and selected entries of `file` apply only with `open_friend`.
         """
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
         readahead = self._readaheads.pop((get_file_key(file), start, stop), None) if is_local(source) else None
         start_time = time.perf_counter()
         index, requested_runs = readahead or (self._cache.load_index(source, file), [])
+        if any(part.file.alignment is None for part in file.friends):
+            index = self._cache.upgrade_index(source, file, index)
         prediction = ColumnPrediction(self.predict_names(), start, stop)
         fetcher = RunFetcher(source, index, prediction.names, requested_runs)
         fetcher.read_seconds += time.perf_counter() - start_time
         used_names: set[str] = set()
         self._usage_history.append(used_names)
-        if open_friend is not None and (file.friends or file.entries):
+        if open_friend is not None and (file.friends or file.entries or parse_partition_values(file, index)):
             return ComposedColumns(file, prediction, index, fetcher, self._cache, used_names, open_friend)
         return ChunkColumns(file, prediction, index, fetcher, self._cache, used_names)
 

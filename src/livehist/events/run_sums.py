@@ -37,6 +37,9 @@ def _sum_product(columns: ChunkColumns, tree: str, *names: str) -> NDArray[Any]:
     """Return the product of the branches `names`, summed over all entries of `tree` in 64 bits."""
     branches = _read_branches(columns, tree, names)
     try:
+        if [branch.ndim for branch in branches] == [2, 1]:  # A run without events has an empty list and no weight.
+            contributes = (ak.num(branches[0]) > 0) | (branches[1] != 0)
+            branches = [branch[contributes] for branch in branches]
         arrays = [ak.to_numpy(branch, allow_missing=False).T for branch in branches]
         factors = (array.astype(np.int64 if array.dtype.kind in "biu" else np.float64) for array in arrays)
         return np.asarray(np.sum(math.prod(factors), axis=-1)).T
@@ -59,7 +62,8 @@ def sum_runs(events: Any, branch: str = "genEventSumw", *, weight: str | None = 
     """Return this chunk's share of the sum of `branch`, times the branch `weight`, over `tree` in the chunk's file.
 
     The share is the chunk's fraction of the file's events. As an output, it therefore counts each covered file once,
-    and a partly covered file in proportion. A branch of lists gives a numpy array.
+    and a partly covered file in proportion. A branch of lists gives a numpy array, or None, which merges with any
+    output, if all of the file's lists are empty.
     """
     columns = get_chunk_columns(events) or getattr(events, "attrs", {}).get(COLUMNS_ATTRIBUTE)
     if columns is None:
@@ -71,6 +75,8 @@ def sum_runs(events: Any, branch: str = "genEventSumw", *, weight: str | None = 
             "the data set has files without events, whose sums would be missing; submit with empty_files=True"
         )
     totals = _sum_product(columns, tree, branch, *filter(None, [weight]))
+    if not totals.size:
+        return None
     extent = columns.start, columns.stop, columns.file.entry_count
     shares = [compute_share(total, *extent) for total in totals.ravel().tolist()]
     return np.array(shares, totals.dtype).reshape(totals.shape) if totals.ndim else shares[0]

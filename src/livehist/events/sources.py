@@ -72,6 +72,10 @@ def _wait_until_stamp_is_valid(handle: FileHandle) -> None:
         time.sleep(delay)
 
 
+def _has_only_new_attributes(handle: FileHandle, stored: StoredIndex) -> bool:
+    return isinstance(handle, LocalFile) and handle.has_only_new_attributes(stored.stamp, stored.attributes)
+
+
 def _decode_index(stored: StoredIndex) -> FileIndex | None:
     return decode_record(stored.index, FileIndex)
 
@@ -203,7 +207,7 @@ class FileSource:
         revision = identity.revision
         if needs_hash and not is_hashed:
             revision, index = self._hash_content(handle, index)
-        first_stamp = identity.first_stamp if revision == identity.revision else b""
+        first_stamp = identity.first_stamp if identity.revision in (revision, b"") else b""
         identity = replace(identity, revision=revision, index=_encode_index(index), first_stamp=first_stamp)
         self._store.save(identity)
         return identity
@@ -211,15 +215,19 @@ class FileSource:
     def _revalidate_identity(self, handle: FileHandle, stored: StoredIndex | None, is_current: bool) -> StoredIndex:
         """Return the part of `stored` that holds at the stamp of `handle`. A hashed file may only have been touched."""
         identity = StoredIndex(handle.stamp, compute_fingerprint(handle), b"", memoryview(b""))
+        if isinstance(self.handle, LocalFile):
+            identity = replace(identity, attributes=self.handle.attributes)
         if stored is None or stored.fingerprint != identity.fingerprint:
             return identity
         if is_current:
             return stored
-        if not is_content_revision(stored.revision):
+        if is_content_revision(stored.revision):
+            if (revision := self._create_hasher(handle).finish_revision()) != stored.revision:
+                return replace(identity, revision=revision)
+        elif not _has_only_new_attributes(self.handle, stored):
             return identity
-        if (revision := self._create_hasher(handle).finish_revision()) != stored.revision:
-            return replace(identity, revision=revision)
-        return replace(stored, stamp=handle.stamp, first_stamp=stored.first_stamp or stored.stamp)
+        first_stamp = stored.first_stamp or stored.stamp
+        return replace(stored, stamp=handle.stamp, first_stamp=first_stamp, attributes=identity.attributes)
 
     def _hash_content(self, handle: FileHandle, index: FileIndex | None) -> tuple[bytes, FileIndex | None]:
         """Return the revision, and `index` with checksums. Every read checks the stamp, so both are of one content."""
@@ -236,12 +244,14 @@ class FileSource:
 
     def _reopen_file(self) -> None:
         """Replace a stale handle if the content is provably unchanged. `touch` and `chmod` change only the stamp."""
-        if not is_content_revision(self.identity.revision):
-            raise self._build_change_error("its timestamp changed while it was open")
         handle = get_backend(self.location).open_file(self.location)
         try:
             _wait_until_stamp_is_valid(handle)
-            if self._create_hasher(handle).finish_revision() != self.identity.revision:
+            if not is_content_revision(self.identity.revision):
+                is_explained = _has_only_new_attributes(handle, self.identity)
+                if not is_explained or compute_fingerprint(handle) != self.identity.fingerprint:
+                    raise self._build_change_error("its timestamp changed while it was open")
+            elif self._create_hasher(handle).finish_revision() != self.identity.revision:
                 raise self._build_change_error("it was modified while open")
             self.handle, handle = handle, self.handle
         finally:

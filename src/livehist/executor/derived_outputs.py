@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-import awkward as ak
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import OutputError
@@ -20,7 +20,8 @@ from livehist.events.formats.parser import build_index
 from livehist.events.reader import EventReader
 from livehist.events.sources import ReadCachedRuns
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
-from livehist.executor.row_files import Columns, encode_columns
+from livehist.executor.row_files import encode_table
+from livehist.executor.row_tables import Table, build_table, concatenate_tables, read_table
 from livehist.executor.sources import ReadChannel
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
@@ -32,6 +33,8 @@ from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.mapping import prefix_error
 
 _VISITED_CLASSES = (Rows, EntryList, dict)
+
+_tree_by_target: dict[Target, str] = {}  # Of the files that this executor has written.
 
 
 class _MemorySource:
@@ -95,23 +98,29 @@ class DerivedOutputs:
             path.unlink()
 
     def combine_parts(self, target: Target, encoding: Encoding, open_part: OpenFriend) -> None:
-        """Write the rows of all friends of the chunk's file to one file."""
-        reader, parts = EventReader(), []
-        for index, part in enumerate(self._chunk.file.friends):
-            origin = open_part(index)  # It may be at another site, so it is read whole, not column by column.
-            source = _MemorySource(origin.read_ranges([(0, part.file.size)])[0], origin.read_index())
-            columns = reader.open_chunk(source, part.file, 0, part.file.entry_count)
-            parts.append({name: columns.read_layout(name) for name in columns.branch_names})
-        self._store_columns(
-            target, encoding, {name: ak.to_packed(ak.concatenate([part[name] for part in parts])) for name in parts[0]}
-        )
+        """Write the rows of all friends of the chunk's file to one file, with their common types."""
+        reader, tables = EventReader(), []
+        for position, part in enumerate(self._chunk.file.friends):
+            source = open_part(position)
+            if part.file.entry_count:  # It may be at another site, so it is read whole, not column by column.
+                source = _MemorySource(source.read_ranges([(0, part.file.size)])[0], source.read_index())
+            tables.append(read_table(reader.open_chunk(source, part.file, 0, part.file.entry_count)))
+        self._store_table(target, encoding, concatenate_tables(tables))
 
     def _store_rows(self, rows: Rows, columns: ChunkColumns) -> StoredRows:
         target, records = Target(rows.kind, rows.name, self._chunk.dataset), rows.records
         if rows.kind == "friend":
             self._check_friend(rows, columns)
-        if len(records):
-            self._store_columns(target, rows.encoding, {name: ak.to_packed(records[name]) for name in records.fields})
+        tree = rows.encoding.tree
+        if (other_tree := _tree_by_target.get(target, tree)) != tree:
+            raise OutputError(
+                f"data set {rows.name!r} would count the rows of both trees {other_tree!r} and {tree!r} as events; "
+                "give each tree its own dataset"
+            )
+        # A data set without rows keeps one file with its columns. The few chunks with moments always write one.
+        if len(records) or self._chunk.has_moments or not self._chunk.stop or target not in _tree_by_target:
+            self._store_table(target, rows.encoding, build_table(records, columns, rows.encoding.format == "ttree"))
+            _tree_by_target[target] = tree
         else:
             self._channel.call_daemon(DeclareTarget(self._position, target))
         return StoredRows({rows.name: len(records)})
@@ -135,11 +144,12 @@ class DerivedOutputs:
         selected = BitMap(array.array("I", entries[entry_list.mask].astype("I").tobytes()))
         return SelectedEntries([(chunk.dataset, chunk.file.name, chunk.file.content_key, encode_entries(selected))])
 
-    def _store_columns(self, target: Target, encoding: Encoding, columns: Columns) -> None:
+    def _store_table(self, target: Target, encoding: Encoding, table: Table) -> None:
         """The executor builds the index, because no process outside its sandbox may parse its file."""
-        content = encode_columns(columns, encoding)
+        content = encode_table(table, encoding)
         read_ranges = _MemorySource(content).read_ranges
         index = build_index(SourceFile(read_ranges, len(content), target.name), encoding.tree, b"")
+        index = replace(index, untyped_names=table.list_untyped_names())
         label = "part.parquet" if encoding.format == "parquet" else "part.root"
         self._send_file(
             read_ranges(split_blocks(len(content))), SealFile(self._position, target, label, encoding, index)

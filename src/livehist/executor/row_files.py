@@ -2,7 +2,6 @@
 
 import io
 import re
-from collections.abc import Iterable, Iterator
 from typing import Any
 
 import awkward as ak
@@ -12,12 +11,12 @@ import xxhash
 from cachetools import LRUCache, cached
 
 from livehist.errors import OutputError
+from livehist.executor.row_tables import Columns, Table, find_unused_name
+from livehist.export.root_tables import write_rntuple
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
 from livehist.model.derived import Encoding
 
 CLUSTER_ROW_COUNT = DEFAULT_CHUNK_SIZE
-
-Columns = dict[str, ak.Array]
 
 _CACHED_PAGE_COUNT = 8
 _PARQUET_CODECS = {"zstd": "zstd", "lz4": "lz4", "zlib": "gzip", "none": None}
@@ -35,37 +34,40 @@ def _create_codec(encoding: Encoding) -> Any:
     return codec
 
 
-def _flatten_records(columns: Columns) -> Iterator[tuple[str, ak.Array]]:
-    """Yield the field `pt` of the column `Muon` as `Muon_pt`."""
-    for name, column in columns.items():
-        if column.fields:
-            yield from _flatten_records({f"{name}_{field}": column[field] for field in column.fields})
-        else:
-            yield name, column
-
-
-def _assign_root_names(items: Iterable[tuple[str, ak.Array]]) -> Columns:
+def _build_root_name(name: str) -> str:
     """Replace the characters that separate the parts of a path in ROOT."""
+    return re.sub("[./]", "_", name)
+
+
+def _assign_root_names(table: Table) -> Table:
     columns = {}
-    for name, column in items:
-        if (root_name := re.sub("[./]", "_", name)) in columns:
+    for name, column in table.columns.items():
+        if (root_name := _build_root_name(name)) in columns:
             raise ValueError(f"two columns would both be called {root_name!r}")
         columns[root_name] = column
-    return columns
+    return Table(columns, {_build_root_name(name): _build_root_name(item) for name, item in table.counters.items()})
 
 
-def _assign_counters(columns: Columns) -> dict[str, str]:
-    """Return the counter branch of each list column. `Muon_pt` gets `nMuon`, unless that has other values."""
-    counts_by_name = {name: column.layout.data if column.layout.is_numpy else None for name, column in columns.items()}
-    counter_by_name = {}
-    for name, column in columns.items():
-        if isinstance(column.layout, ak.contents.ListOffsetArray) and column.ndim > 1:
-            counts = np.diff(column.layout.offsets.data)
-            for counter in (f"n{name.partition('_')[0]}", f"n{name}", f"n{name}_items"):
-                if np.array_equal(counts_by_name.setdefault(counter, counts), counts):  # type: ignore[arg-type]
-                    counter_by_name[name] = counter
-                    break
-    return counter_by_name
+def _assign_counters(table: Table) -> dict[str, str]:
+    """Return the counter branch that each column needs if it is a list. One that shares none gets its own."""
+    counters, taken_names = dict(table.counters), {*table.columns, *table.counters.values()}
+    for name in table.columns:
+        if name not in counters:
+            counters[name] = find_unused_name(f"n{name}", taken_names)
+            taken_names.add(counters[name])
+    return counters
+
+
+def _fill_unknown_type(layout: Any, **_: Any) -> Any:
+    return layout.to_NumpyArray("float64") if layout.is_unknown else None
+
+
+def _remove_options(name: str, layout: Any) -> Any:
+    if layout.is_option:
+        if (present := layout.project()).length < layout.length:
+            raise ValueError(f"column {name!r} has missing values; replace them with ak.fill_none")
+        return _remove_options(name, present.to_packed())
+    return layout.copy(content=_remove_options(name, layout.content)) if layout.is_list else layout
 
 
 def _split_clusters(columns: Columns) -> list[Columns]:
@@ -77,24 +79,16 @@ def _split_clusters(columns: Columns) -> list[Columns]:
     ]
 
 
-def _write_ttree(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
-    branches = _assign_root_names(_flatten_records(columns))
+def _write_ttree(directory: uproot.WritableDirectory, tree_name: str, table: Table) -> None:
+    branches = {name: ak.Array(_remove_options(name, column.layout)) for name, column in table.columns.items()}
     types = {name: column.type.content for name, column in branches.items()}
-    tree = directory.mktree(tree_name, types, counter_name=_assign_counters(branches).__getitem__)
-    for cluster in _split_clusters(branches):
+    tree = directory.mktree(tree_name, types, counter_name=_assign_counters(table).__getitem__)
+    for cluster in _split_clusters(branches) if table.row_count else ():
         tree.extend(cluster)
 
 
-def _write_rntuple(directory: uproot.WritableDirectory, tree_name: str, columns: Columns) -> None:
-    """Like ROOT, store equal pages of a cluster only once."""
-    clusters = list(map(ak.Array, _split_clusters(_assign_root_names(columns.items()))))
-    ntuple = directory.mkrntuple(tree_name, clusters[0].layout.form)
-    add_blob = ntuple._cascading.add_rblob
-    for cluster in clusters:
-        ntuple._cascading.add_rblob = cached({}, key=lambda _, data, size: (xxhash.xxh3_128_digest(data), size))(
-            add_blob
-        )
-        ntuple.extend(cluster)
+def _write_rntuple(directory: uproot.WritableDirectory, tree_name: str, table: Table) -> None:
+    write_rntuple(directory, tree_name, list(map(ak.Array, _split_clusters(table.columns))))
 
 
 def _check_root_dtypes(columns: Columns) -> None:
@@ -106,21 +100,23 @@ def _check_root_dtypes(columns: Columns) -> None:
                 )
 
 
-def _write_root(file: _MemoryFile, columns: Columns, encoding: Encoding) -> None:
-    _check_root_dtypes(columns)
+def _write_root(file: _MemoryFile, table: Table, encoding: Encoding) -> None:
+    _check_root_dtypes(table.columns)
     codec = None if encoding.compression == "none" else _create_codec(encoding)
     with uproot.recreate(file, compression=codec) as directory:
-        (_write_ttree if encoding.format == "ttree" else _write_rntuple)(directory, encoding.tree, columns)
+        (_write_ttree if encoding.format == "ttree" else _write_rntuple)(
+            directory, encoding.tree, _assign_root_names(table)
+        )
 
 
-def _write_parquet(file: _MemoryFile, columns: Columns, encoding: Encoding) -> None:
+def _write_parquet(file: _MemoryFile, table: Table, encoding: Encoding) -> None:
     import pyarrow.parquet
 
     if encoding.compression not in _PARQUET_CODECS:
         raise ValueError(f"it has no compression {encoding.compression!r}")
     codec = _PARQUET_CODECS[encoding.compression]
     pyarrow.parquet.write_table(
-        ak.to_arrow_table(ak.Array(columns), extensionarray=False),
+        ak.to_arrow_table(ak.Array(table.columns), extensionarray=False),
         file,
         row_group_size=CLUSTER_ROW_COUNT,
         compression=codec,
@@ -130,11 +126,14 @@ def _write_parquet(file: _MemoryFile, columns: Columns, encoding: Encoding) -> N
     )
 
 
-def encode_columns(columns: Columns, encoding: Encoding) -> memoryview:
-    """Return the content of a file with the packed, non-empty `columns`."""
-    file = _MemoryFile()
+def encode_table(table: Table, encoding: Encoding) -> memoryview:
+    """Return the content of a file with the columns of `table`. The type `unknown` is stored as float64."""
+    file, columns = _MemoryFile(), dict(table.columns)
+    columns |= {name: ak.transform(_fill_unknown_type, columns[name]) for name in table.list_untyped_names()}
     try:
-        (_write_parquet if encoding.format == "parquet" else _write_root)(file, columns, encoding)
+        (_write_parquet if encoding.format == "parquet" else _write_root)(
+            file, Table(columns, table.counters), encoding
+        )
     except (TypeError, ValueError, KeyError, NotImplementedError) as error:
         types = {str(column.type.content): name for name, column in columns.items()}
         examples = ", ".join(f"{name}: {column_type}" for column_type, name in types.items())

@@ -26,6 +26,11 @@ from livehist.outputs.user_values import index_histogram_list
 METADATA_DIRECTORY = "livehist"
 _WRAPPER_CLASS_NAMES = ("column_accumulator", "value_accumulator")
 _ACCUMULATOR_FIELDS = ("value", "variance", "count", "sum_of_weights", "sum_of_weights_squared")
+_STORAGE_BY_ACCUMULATOR = {
+    bh.accumulators.WeightedSum: bh.storage.Weight,
+    bh.accumulators.Mean: bh.storage.Mean,
+    bh.accumulators.WeightedMean: bh.storage.WeightedMean,
+}
 _JSON_SCALAR_TYPES = frozenset({int, float, bool, str, type(None)})
 _RESERVED_CHARACTER = re.compile(r"[/\\;:%\x00-\x1f]|^\.")
 _JSON_BY_NON_FINITE = {"NaN": "null", "Infinity": "1e999"}
@@ -139,19 +144,36 @@ def _are_exact_floats(values: Collection[Any]) -> bool:
     return False
 
 
-def iter_named_outputs(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
-    """Yield each leaf under its slash-separated path. A nested dict of numbers, a cut flow, becomes one histogram."""
+def _build_sum_histogram(value: Any) -> Any:
+    """Return a histogram whose only bin holds `value`, if that is a number or an accumulator, and otherwise `value`."""
+    if not isinstance(value, bool) and _are_exact_floats([value]):
+        is_count = isinstance(value, numbers.Integral) and int(value) >= 0
+        value = bh.accumulators.WeightedSum(value, value if is_count else np.nan)
+    if (storage_class := _STORAGE_BY_ACCUMULATOR.get(type(value))) is None:
+        return value
+    histogram: Any = hist.Hist(hist.axis.Regular(1, 0, 1, label=" "), storage=storage_class())
+    histogram[0] = value
+    return histogram
+
+
+def iter_named_outputs(value: Any, name: str = "", *, bins_sums: bool = False) -> Iterator[tuple[str, Any]]:
+    """Yield each leaf under its slash-separated path. A nested dict of numbers, a cut flow, becomes one histogram.
+
+    With `bins_sums`, so does every other number or accumulator that is a sum over the events.
+    """
+    is_sum = bins_sums and not isinstance(value, Extremum | TopK)
     value = index_histogram_list(_unwrap_value(value))
     if isinstance(value, ChunkedHist):
         value = value.to_hist()
     if not isinstance(value, Mapping):
-        yield name or "output", value
+        yield name or "output", _build_sum_histogram(value) if is_sum else value
     elif name and value and _are_exact_floats(value.values()):
         yield name, build_category_histogram(value)
     else:
         for child_name, child in zip(create_names(value), value.values(), strict=True):
             path = f"{name}/{child_name}" if name else child_name
-            yield from [(path, child)] if type(child) in _JSON_SCALAR_TYPES else iter_named_outputs(child, path)
+            is_leaf = type(child) in _JSON_SCALAR_TYPES and not is_sum
+            yield from [(path, child)] if is_leaf else iter_named_outputs(child, path, bins_sums=is_sum)
 
 
 def is_histogram(value: Any) -> bool:

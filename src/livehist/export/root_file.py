@@ -99,7 +99,7 @@ def _write_ranges(file: Any, name: str, fields: Sequence[str], ranges: Sequence[
 
 def write_root_file(view: View, path: Path) -> None:
     title_suffix = "" if is_complete(view) else f" [{format_status(view)}]"
-    outputs = dict(iter_named_outputs(view.outputs))
+    outputs = dict(iter_named_outputs(view.outputs, bins_sums=True))
     if names := [name for name, value in outputs.items() if is_histogram(value) and lacks_variances(value)]:
         warnings.warn(
             f"the variances of {', '.join(names):.300} are unknown, so their bin errors in {path.name} are NaN; "

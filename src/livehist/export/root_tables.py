@@ -2,6 +2,7 @@
 
 import re
 import struct
+from collections.abc import Sequence
 from typing import Any
 
 import awkward as ak
@@ -23,29 +24,35 @@ def _flag_checksums(page_list: bytes, page_locators: list[tuple[int, int]]) -> b
         position = envelope.index(_LOCATOR.pack(*locator), position)
         (element_count,) = _ELEMENT_COUNT.unpack_from(envelope, position - _ELEMENT_COUNT.size)
         _ELEMENT_COUNT.pack_into(envelope, position - _ELEMENT_COUNT.size, -abs(element_count))
+        position += _LOCATOR.size
     return _append_checksum(envelope)
 
 
-def _write_rntuple(file: Any, name: str, records: Any) -> None:
-    """Write `records` with page checksums, which uproot omits and without which hadd aborts.
+def write_rntuple(file: Any, name: str, clusters: Sequence[Any]) -> None:
+    """Write record arrays of one form with page checksums, which uproot omits and without which hadd aborts."""
+    ntuple = file.mkrntuple(name, clusters[0].layout.form)
+    for cluster in filter(len, clusters):
+        _write_cluster(ntuple, file.file.sink, cluster)
 
-    A page's XXH3 follows its data and is not counted by its locator. The page list announces it by a negative element
-    count, which precedes the locator.
+
+def _write_cluster(ntuple: Any, sink: Any, records: Any) -> None:
+    """A page's XXH3 follows its data and is not counted by its locator. As in ROOT, equal pages are stored once.
+
+    The page list announces the checksum by a negative element count, which precedes the locator.
     """
-    ntuple = file.mkrntuple(name, records.layout.form)
-    if not len(records):
-        return
-    add_blob, locators = ntuple._cascading.add_rblob, []
+    writer, locators = ntuple._cascading, []
+    key_by_content: dict[tuple[bytes, int], Any] = {}
 
     def add_checksummed_blob(sink: Any, data: Any, uncompressed_size: int) -> Any:
-        key = add_blob(sink, _append_checksum(data), uncompressed_size + _CHECKSUM.size)
+        if (key := key_by_content.get(content := (xxhash.xxh3_128_digest(data), uncompressed_size))) is None:
+            key = type(writer).add_rblob(writer, sink, _append_checksum(data), uncompressed_size + _CHECKSUM.size)
+            key_by_content[content] = key
         locators.append((len(data), key.location + key.allocation))
         return key
 
-    ntuple._cascading.add_rblob = add_checksummed_blob
+    writer.add_rblob = add_checksummed_blob
     ntuple.extend(records)
     *page_locators, (page_list_size, page_list_offset), _footer_locator = locators
-    sink = file.file.sink
     sink.write(page_list_offset, _flag_checksums(sink.read(page_list_offset, page_list_size), page_locators))
 
 
@@ -81,4 +88,4 @@ def write_table(file: Any, name: str, values: Any) -> None:
         if len(records):
             tree.extend(columns)
     else:
-        _write_rntuple(file, name, records)
+        write_rntuple(file, name, [records])

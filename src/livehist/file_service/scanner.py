@@ -18,7 +18,6 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from livehist.errors import InternalReadError, LivehistError, ReadError
-from livehist.events.backends.http import is_weak_stamp
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import expand_url, list_files, scan_file
 from livehist.events.identity import has_content_revision
@@ -30,7 +29,6 @@ from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResul
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
 from livehist.model.derived import is_derived_root
 from livehist.model.files import StorageRoot, is_url
-from livehist.model.urls import is_http_url
 from livehist.system.fork_server import ForkServer
 
 _BACKGROUND_NICE_INCREMENT = 19
@@ -90,9 +88,9 @@ def _reuse_stored_index(store: IndexStore) -> BuildIndex:
 
 
 def _resolve_refresh(task: DescribeTask, location: str) -> DescribeTask:
-    if is_http_url(location):
+    if is_url(location):
         with contextlib.closing(get_backend(location).open_file(location)) as handle:
-            if is_weak_stamp(handle.stamp):
+            if handle.has_weak_stamp:
                 return msgspec.structs.replace(task, depth=ScanDepth.REPEATED_CONTENT, known_file=None)
     return msgspec.structs.replace(task, depth=ScanDepth.HEADER)
 

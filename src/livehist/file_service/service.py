@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
+from livehist.events.backends.http_credentials import allow_bearer_token
 from livehist.events.column_cache import ColumnCache
 from livehist.events.index import FileIndex
 from livehist.events.index_store import decode_record
@@ -67,6 +68,8 @@ class FileService:
         self._process_count = process_count
         self._scanners = ScannerPool(process_count)
         self.index_requests = IndexRequests(self._scanners)
+        for root in storage_roots:
+            allow_bearer_token(root.location)
         root_paths = [path for root in storage_roots for path in root.list_local_paths()]
         self._url_scanner = UrlScanner(process_count, hidden_paths, root_paths, url_policy)
         self._read_queues = {name: ReadQueue() for name in self._roots}

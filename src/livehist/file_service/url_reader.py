@@ -36,7 +36,7 @@ class _Reply(Struct):
 
     error: str | None = None
     is_stale: bool = False
-    handle_attributes: tuple[int, bytes, bytes, float] = (0, b"", b"", 0.0)
+    handle_attributes: tuple[int, bytes, bytes, float, bool] = (0, b"", b"", 0.0, False)
     is_file: bool = False
     entries: list[DirectoryEntry] = []
 
@@ -75,7 +75,7 @@ class _ReaderHandle:
     def __init__(self, backend: ReaderBackend, url: str, handle_id: int) -> None:
         self._backend, self._url, self._id = backend, url, handle_id
         reply = backend.call_reader(_Request("open_file", url, handle_id))[0]
-        self.size, self.stamp, self.full_stamp, self.stamp_valid_from = reply.handle_attributes
+        self.size, self.stamp, self.full_stamp, self.stamp_valid_from, self.has_weak_stamp = reply.handle_attributes
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         ranges = [(int(offset), int(size)) for offset, size in ranges]  # msgspec does not encode numpy integers.
@@ -94,7 +94,8 @@ def _execute_request(request: _Request, handle_by_id: dict[int, FileHandle]) -> 
     match request.method:
         case "open_file":
             handle = handle_by_id[request.handle_id] = backend.open_file(request.url)
-            return _Reply(handle_attributes=(handle.size, handle.stamp, handle.full_stamp, handle.stamp_valid_from)), ()
+            attributes = handle.size, handle.stamp, handle.full_stamp, handle.stamp_valid_from, handle.has_weak_stamp
+            return _Reply(handle_attributes=attributes), ()
         case "is_file":
             return _Reply(is_file=backend.is_file(request.url)), ()
         case "list_directory":

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from livehist.catalog.derived import build_dataset_name
 from livehist.catalog.file_lists import parse_dataset
+from livehist.catalog.friend_pairing import ListedFiles
 from livehist.catalog.friends import ComputedFriend, attach_files
 from livehist.catalog.selections import FilesByDataset
 from livehist.errors import InvalidRequestError, NotFoundError
@@ -46,14 +47,19 @@ def _read_manifest(directory: Path) -> list[FileRecord]:
 
 
 def attach_existing_friends(
-    files_by_dataset: FilesByDataset, friends: Mapping[str, Patterns], tree: str, root: str | None, index_directory: str
+    files_by_dataset: FilesByDataset,
+    friends: Mapping[str, Patterns],
+    tree: str,
+    root: str | None,
+    index_directory: str,
 ) -> FilesByDataset:
     if len(files_by_dataset) != 1:
         raise InvalidRequestError(f"friends with patterns need one data set, not {len(files_by_dataset)}")
     ((dataset, files),) = files_by_dataset.items()
     specifications = {name: parse_dataset(name, patterns, tree) for name, patterns in friends.items()}
     for name, friend_files in describe_datasets(specifications, root, index_directory, allow_duplicates=True).items():
-        files = attach_files(files, name, friend_files)
+        friend = ListedFiles(specifications[name].patterns, friend_files)
+        files = attach_files(ListedFiles((), files), name, friend)
     return {dataset: files}
 
 

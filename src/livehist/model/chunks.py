@@ -135,8 +135,8 @@ def _count_selected_events(file: FileRecord) -> int:
 
 
 def _narrow_file(file: FileRecord, start: int, stop: int) -> FileRecord:
-    """Keep only the friends and selected entries that the chunk [start, stop) needs."""
-    friends = tuple(part for part in file.friends if part.start < stop and start < part.stop)
+    """Keep only the friends and selected entries that the chunk [start, stop) needs. An empty file needs all."""
+    friends = tuple(part for part in file.friends if not stop or (part.start < stop and start < part.stop))
     return replace(
         file, friends=friends, entries=file.entries and encode_entries(slice_entries(file.entries, start, stop))
     )

@@ -16,6 +16,7 @@ from typing import NamedTuple
 import urllib3
 
 from livehist.errors import InvalidRequestError, ReadError
+from livehist.events.backends.http_credentials import build_authorization_headers
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
 from livehist.events.backends.retries import ThrottledError, TransientError, call_with_retries, compute_timeout
 from livehist.model.codec import Buffer
@@ -97,7 +98,7 @@ def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
         with _get_pool(os.getpid()).request(
             "GET",
             url,
-            headers={"Range": f"bytes={offset}-{last_offset}"},
+            headers={"Range": f"bytes={offset}-{last_offset}"} | build_authorization_headers(url),
             timeout=timeout,
             retries=_REDIRECTS_ONLY,
             preload_content=False,
@@ -115,11 +116,6 @@ def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
     full_stamp = f"{file_size} {etag} {headers.get('Last-Modified')}".encode()
     stamp = f"{file_size} {etag}".encode() if etag else full_stamp  # RFC 9110 gives the ETag precedence.
     return _RangeResponse(content, file_size, stamp, full_stamp, bool(etag), _compute_stamp_valid_from(headers))
-
-
-def is_weak_stamp(stamp: bytes) -> bool:
-    """Return whether the stamp of an `HttpFile` lacks a strong ETag, so that a modification may preserve it."""
-    return stamp.partition(b" ")[2].startswith((b"None ", b"W/"))
 
 
 def _fetch_range(url: str, byte_range: ByteRange) -> _RangeResponse:
@@ -146,6 +142,7 @@ class HttpFile:
     def __init__(self, url: str) -> None:
         self._url = url
         _, self.size, self.stamp, self.full_stamp, _, self.stamp_valid_from = _fetch_range(url, (0, 1))
+        self.has_weak_stamp = self.stamp.partition(b" ")[2].startswith((b"None ", b"W/"))  # It has no strong ETag.
         self._mirror_stamps = {self.stamp}
 
     def _is_from_mirror(self, response: _RangeResponse) -> bool:

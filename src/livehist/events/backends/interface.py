@@ -28,13 +28,14 @@ class FileHandle(Protocol):
 
     Timestamps have a finite resolution, so only a write after the Unix time `stamp_valid_from` is certain to change
     the stamp. It is infinite if the storage reports no modification time. `full_stamp` includes the fields in which
-    mirrors of one file may differ.
+    mirrors of one file may differ. With `has_weak_stamp`, a modification may have preserved the stamp.
     """
 
     size: int
     stamp: bytes
     full_stamp: bytes
     stamp_valid_from: float
+    has_weak_stamp: bool
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Return the ranges as of `stamp`, or raise `ReadError`. Every range lies within the file."""

@@ -20,6 +20,10 @@ def _open_nonblocking(path: str, flags: int) -> int:
 
 
 class LocalFile:
+    """`attributes` has the fields whose change alters the stamp but not the content."""
+
+    has_weak_stamp = False
+
     def __init__(self, path: str) -> None:
         self._path = path
         try:
@@ -32,8 +36,13 @@ class LocalFile:
             raise ReadError(f"{path} is not a regular file")
         self.size = status.st_size
         self.stamp = self.full_stamp = _encode_stamp(status)
+        self.attributes = status.st_mode, status.st_uid, status.st_gid, status.st_nlink
         has_whole_seconds = status.st_ctime_ns % 1_000_000_000 == 0
         self.stamp_valid_from = status.st_ctime + (1.0 if has_whole_seconds else 0.0)
+
+    def has_only_new_attributes(self, stamp: bytes, attributes: tuple[int, ...]) -> bool:
+        """Return whether `chmod`, `chown` or `ln` explains the difference from an earlier `stamp` and `attributes`."""
+        return attributes not in ((), self.attributes) and stamp.split()[:-1] == self.stamp.split()[:-1]
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         try:

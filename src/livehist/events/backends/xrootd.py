@@ -75,6 +75,8 @@ class XrootdFile:
         self.size: int = status.size
         self.stamp = self.full_stamp = _encode_stamp(status)
         self.stamp_valid_from: float = status.modtime + 1.0
+        # Restoring a modification time leaves a later change time. Older servers report no change time.
+        self.has_weak_stamp = not 0 < (status.ctime or 0) <= status.modtime
 
     def _use_file(self, operation: Callable[[Any], Any]) -> Any:
         """Call `operation` with an open file. A file is reused only after a success, so a retry opens the URL again."""

@@ -14,9 +14,18 @@ from livehist.events.forms import UNKNOWN_FORM
 from livehist.events.index import IndexBuilder
 from livehist.events.schema import Branch, Stream
 
-_MAX_INT64_DIGITS = 18
+_WIDEST_INTEGER_DECIMAL = pyarrow.decimal256(76)
 _MAGIC_SIZE = 4
 _TAIL_SIZE = 8  # The size of the footer, and the magic number.
+
+
+def _convert_decimals(array: pyarrow.Array) -> pyarrow.Array:
+    if array.type.scale > 0:
+        return array.cast(pyarrow.large_string()).cast(pyarrow.float64())  # A direct cast is not correctly rounded.
+    try:
+        return array.cast(_WIDEST_INTEGER_DECIMAL).cast(pyarrow.int64())
+    except pyarrow.ArrowInvalid:
+        raise UnsupportedTypeError(f"{array.type} with values that exceed int64") from None
 
 
 def _simplify_array(array: pyarrow.Array) -> pyarrow.Array:
@@ -27,9 +36,7 @@ def _simplify_array(array: pyarrow.Array) -> pyarrow.Array:
     if types.is_dictionary(kind):
         return _simplify_array(array.dictionary_decode())
     if types.is_decimal(kind):
-        if kind.scale <= 0 and kind.precision - kind.scale <= _MAX_INT64_DIGITS:
-            return array.cast(pyarrow.decimal128(_MAX_INT64_DIGITS)).cast(pyarrow.int64())
-        return array.cast(pyarrow.large_string()).cast(pyarrow.float64())  # A direct cast is not correctly rounded.
+        return _convert_decimals(array)
     if types.is_string_view(kind) or types.is_binary_view(kind):
         return array.cast(pyarrow.large_string() if types.is_string_view(kind) else pyarrow.large_binary())
     if types.is_time(kind):

@@ -66,7 +66,7 @@ def open_with_library(file: SourceFile) -> Any:
 
 def _detect_lzma(file: SourceFile, index: FileIndex) -> bool:
     """The compression settings in a file's metadata need not be those of baskets that were copied into it."""
-    if index.metadata_stream is not None:  # Parquet blocks are not ROOT frames, though their values may contain some.
+    if index.is_parquet:  # Parquet blocks are not ROOT frames, though their values may contain some.
         return False
     ranges = [(offset, min(size, _CODEC_SAMPLE_BYTES)) for offset, size in index.sample_blocks(_CODEC_SAMPLE_COUNT)]
     return any(map(LZMA_FRAME_START.search, file.read_ranges(ranges)))

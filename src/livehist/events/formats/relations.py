@@ -8,7 +8,7 @@ import awkward as ak
 import uproot
 from msgspec.structs import replace
 
-from livehist.events.formats.tree_record import read_relations
+from livehist.events.formats.tree_record import is_reshuffled, read_relations
 from livehist.events.forms import UNKNOWN_FORM, parse_form
 from livehist.events.formulas import evaluate_formula
 from livehist.events.schema import Branch, Layout
@@ -52,8 +52,10 @@ def list_friends(main_tree: Any) -> list[Friend]:
                 continue
             visited_paths.add(friend.object_path)
             refusal = inherited_refusal
-            if read_relations(friend).has_index:
+            if read_relations(friend).index_expressions:
                 refusal = f"comes from the friend {name!r}, which is matched by a TTreeIndex, not by entry number"
+            elif any(is_reshuffled(memoryview(item.chunk.raw_data)) for item in (tree, friend)):
+                refusal = f"comes from the friend {name!r}, but one of the two trees has the bit kEntriesReshuffled"
             elif friend.num_entries != entry_count:
                 refusal = f"comes from the friend {name!r}, which has {friend.num_entries} entries, not {entry_count}"
             yield Friend(name, friend, refusal)

@@ -3,6 +3,7 @@
 With `minimal_ttree_metadata=False`, uproot would also read `fUserInfo`, whose classes it may not support.
 """
 
+import re
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -11,23 +12,46 @@ import uproot
 
 from livehist.events.basket_keys import KEY_END, KEY_START, POSITION_DTYPE, encode_basket
 from livehist.events.root_framing import BYTE_COUNT_FLAG, NEW_CLASS_TAG, WORD
+from livehist.model.codec import Buffer
 
 _ARRAY_HEADER_SIZE = 17  # An unnamed TObjArray, up to its length.
 _BASKET_ROW_SIZE = 20  # An item of each of fBasketBytes, fBasketEntry and fBasketSeek.
 _GENERATED_OFFSETS_FLAG = 80
+_ENTRIES_RESHUFFLED = 1 << 19
+# The byte count and version of each class down to TNamed; then TObject's version, fUniqueID and fBits.
+_TREE_BITS = re.compile(rb"(?:[\x40-\x7f].{5})+\x00.{5}(.{4})", re.DOTALL)
 
 
 class TreeRelations(NamedTuple):
     """`friends` has uproot's `TFriendElement` objects."""
 
     friends: list[Any]
-    has_index: bool
+    index_expressions: tuple[str, ...]
+
+
+def is_reshuffled(record: Buffer) -> bool:
+    """Return the bit `kEntriesReshuffled` from the start of a TTree's `record`."""
+    match = _TREE_BITS.match(record)
+    return bool(match and int.from_bytes(match[1]) & _ENTRIES_RESHUFFLED)
+
+
+def _read_index_expressions(chunk: Any, cursor: Any) -> tuple[str, ...]:
+    """Return `fMajorName` and `fMinorName` of the `TTreeIndex` whose pointer is at `cursor`."""
+    cursor.skip(WORD.size)
+    if cursor.field(chunk, WORD, {}) == NEW_CLASS_TAG:
+        cursor.classname(chunk, {})
+    uproot.deserialization.numbytes_version(chunk, cursor, {})
+    cursor.skip_over(chunk, {})  # TVirtualIndex
+    return cursor.string(chunk, {}), cursor.string(chunk, {})
 
 
 def read_relations(tree: Any) -> TreeRelations:
-    if tree.has_member("fFriends"):
-        index, friends = tree.member("fTreeIndex", none_if_missing=True), tree.member("fFriends")
-        return TreeRelations(list(friends or []), index is not None)
+    if tree.has_member("fIndex"):  # uproot has read this version whole. The oldest ones, Geant4's among them, end here.
+        index, friends = (tree.member(name, none_if_missing=True) for name in ("fTreeIndex", "fFriends"))
+        expressions: tuple[str, ...] = (
+            () if index is None else (str(index.member("fMajorName")), str(index.member("fMinorName")))
+        )
+        return TreeRelations(list(friends or []), expressions)
     leaves, chunk = tree.member("fLeaves"), tree.chunk
     cursor = leaves.cursor.copy()
     cursor.skip(leaves.num_bytes)
@@ -40,9 +64,10 @@ def read_relations(tree: Any) -> TreeRelations:
     skip_pointer()  # fAliases
     for item_size in (8, 4):  # fIndexValues, fIndex
         cursor.skip(item_size * cursor.field(chunk, WORD, {}))
-    has_index = skip_pointer()
+    index_cursor = cursor.copy()
+    expressions = _read_index_expressions(chunk, index_cursor) if skip_pointer() else ()
     friends = uproot.deserialization.read_object_any(chunk, cursor, {}, tree.file, tree.file, tree)
-    return TreeRelations(list(friends or []), has_index)
+    return TreeRelations(list(friends or []), expressions)
 
 
 def _find_baskets_cursor(branch: Any) -> Any:

@@ -15,9 +15,14 @@ from livehist.events.formats import branch_types
 from livehist.events.formats.flat_tree import FlatTree, count_branches, parse_flat_tree
 from livehist.events.formats.interface import UnsupportedTypeError, translate_type_errors
 from livehist.events.formats.relations import Friend, add_aliases, list_friends
-from livehist.events.formats.tree_record import read_basket_file_name, read_embedded_baskets
+from livehist.events.formats.tree_record import (
+    is_reshuffled,
+    read_basket_file_name,
+    read_embedded_baskets,
+    read_relations,
+)
 from livehist.events.forms import UNKNOWN_FORM, parse_form
-from livehist.events.index import IndexBuilder
+from livehist.events.index import EntryOrder, IndexBuilder
 from livehist.events.schema import VECTOR_HEADER_SIZE, WILDCARD_NAME, Branch, Layout, Leaf, Stream
 
 # A record of this size takes tens of milliseconds to decompress and parse. If it is that of a wide tree, its first
@@ -228,8 +233,11 @@ class ParsedTTree:
         builder.cluster_boundaries = self.sample_boundaries() or builder.cluster_boundaries
 
     def _index_branches(self, builder: IndexBuilder) -> None:
-        record, _ = self._key.get_uncompressed_chunk_cursor()
-        if flat_tree := parse_flat_tree(bytes(record.raw_data), self._key.fKeylen):
+        record = bytes(self._key.get_uncompressed_chunk_cursor()[0].raw_data)
+        flat_tree = parse_flat_tree(record, self._key.fKeylen)
+        index_expressions = () if flat_tree else read_relations(self._tree).index_expressions
+        builder.entry_order = EntryOrder(index_expressions, is_reshuffled(record))
+        if flat_tree:
             _index_flat_tree(flat_tree, builder)
             return
         indexer = _TreeIndexer(self._tree, "", builder)

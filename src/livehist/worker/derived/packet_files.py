@@ -6,15 +6,14 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-import xxhash
 from msgspec.structs import replace
 
+from livehist.catalog.part_types import compute_type_key
 from livehist.errors import InvalidRequestError, UnavailableError
-from livehist.events.index import FileIndex, IndexBuilder
+from livehist.events.index import IndexBuilder
 from livehist.executor.protocol import AppendBlock, RunPacket, SealFile, WriteRequest
 from livehist.file_service.derived_store import DerivedStore, Upload
 from livehist.model.chunks import Chunk
-from livehist.model.codec import encode
 from livehist.model.derived import DerivedPart, Target, build_file_name, check_target_name, merge_parts
 from livehist.model.files import FileRecord
 from livehist.worker.executors.interface import PacketResult
@@ -30,11 +29,6 @@ class DerivedStorage(NamedTuple):
 
     store: DerivedStore
     replicate_file: Callable[[FileRecord], Awaitable[FileRecord]] | None = None
-
-
-def _compute_type_key(index: FileIndex) -> bytes:
-    """Unlike `schema_key`, it does not depend on how the columns are stored, which differs for empty ones."""
-    return xxhash.xxh3_128_digest(encode([(branch.name, branch.form) for branch in index.get_schema().branches]))
 
 
 class PacketFiles:
@@ -94,7 +88,7 @@ class PacketFiles:
         async def seal_file() -> None:
             try:
                 file = await upload.seal_file(name, index)
-                type_key = _compute_type_key(index)
+                type_key = compute_type_key(index)
                 if storage.replicate_file is not None:
                     file = await storage.replicate_file(file)
             except Exception as error:  # After any failure, the partial must not be delivered without this file.

@@ -1,0 +1,89 @@
+"""Pairs the existing files of a friend with those of a data set: by evidence or by explicit order, never by a sort."""
+
+import posixpath
+import re
+from collections import Counter
+from collections.abc import Callable, Hashable, Sequence
+from typing import NamedTuple
+
+from livehist.catalog.manifests import raise_problems
+from livehist.errors import RegistrationError
+from livehist.model.files import FilePattern, FileRecord
+from livehist.model.urls import strip_credentials
+
+_TOKEN = re.compile(r"0*(\d+)|([^\W\d_]+)")  # A number without its leading zeros, or a word.
+
+
+class ListedFiles(NamedTuple):
+    """The `files` that `patterns` match."""
+
+    patterns: Sequence[FilePattern]
+    files: Sequence[FileRecord]
+
+    def list_base_names(self) -> list[str]:
+        return [posixpath.basename(file.name) for file in self.files]
+
+    def list_entry_counts(self) -> list[int]:
+        return [file.entry_count for file in self.files]
+
+    def list_distinctive_tokens(self) -> list[Hashable]:
+        """Return the words and numbers of each name, without those that all names have equally often."""
+        token_lists = [_TOKEN.findall(file.name) for file in self.files]
+        constant = dict(set.intersection(*(set(Counter(tokens).items()) for tokens in token_lists)))
+        return [tuple(token for token in tokens if token not in constant) for tokens in token_lists]
+
+    def list_pattern_indexes(self) -> list[int | None]:
+        """Return the index of the shortest pattern that ends with each file's name. A glob's matches have none."""
+        paths = [posixpath.normpath(strip_credentials(item.pattern)).split("/") for item in self.patterns]
+        index_by_suffix = {
+            "/".join(parts[start:]): index
+            for index, parts in sorted(enumerate(paths), key=lambda item: -len(item[1]))
+            for start in range(len(parts))
+        }
+        return [index_by_suffix.get(posixpath.normpath(file.name)) for file in self.files]
+
+
+def _pair_by_keys(
+    main: ListedFiles, friend: ListedFiles, list_keys: Callable[[ListedFiles], Sequence[Hashable]]
+) -> list[FileRecord]:
+    """Return the friend's file for each main file, or none unless both sides have the same distinct keys."""
+    keys, file_by_key = list_keys(main), dict(zip(list_keys(friend), friend.files, strict=True))
+    return (
+        [file_by_key[key] for key in keys] if len(file_by_key) == len(keys) and file_by_key.keys() == set(keys) else []
+    )
+
+
+def _list_misalignments(main: ListedFiles, name: str, friend_files: Sequence[FileRecord]) -> list[str]:
+    return [
+        f"friend {name!r} is misaligned: {friend.name} has {friend.entry_count} entries, "
+        f"but {file.name} has {file.entry_count}"
+        for file, friend in zip(main.files, friend_files, strict=False)
+        if friend.entry_count != file.entry_count
+    ]
+
+
+def pair_files(main: ListedFiles, name: str, friend: ListedFiles) -> list[FileRecord]:
+    """Return the file of the friend `name` for each of `main.files`, or raise `RegistrationError`."""
+    if len(friend.files) != len(main.files):
+        raise RegistrationError(
+            f"friend {name!r} has {len(friend.files)} files, but the data set has {len(main.files)}"
+        )
+    if by_base_name := _pair_by_keys(main, friend, ListedFiles.list_base_names):
+        raise_problems(_list_misalignments(main, name, by_base_name))
+        return by_base_name
+    rules = ListedFiles.list_distinctive_tokens, ListedFiles.list_pattern_indexes, ListedFiles.list_entry_counts
+    pairings = [pairing for list_keys in rules if (pairing := _pair_by_keys(main, friend, list_keys))]
+    aligned = [pairing for pairing in pairings if not _list_misalignments(main, name, pairing)]
+    if pairings and not aligned:
+        raise_problems(_list_misalignments(main, name, pairings[0]))
+    if not aligned:
+        raise RegistrationError(
+            f"neither the names nor the entry counts of the files of friend {name!r} identify their main files; "
+            "list the files of both sides one by one, in the same order"
+        )
+    if any(pairing != aligned[0] for pairing in aligned):
+        raise RegistrationError(
+            f"the names of the files of friend {name!r} imply other pairs than the order of the two lists; "
+            "reorder one list, or rename the files"
+        )
+    return aligned[0]
