@@ -1,3 +1,4 @@
+import base64
 import contextlib
 import random
 import struct
@@ -43,8 +44,8 @@ def test_format_version_1_is_readable():
 
 
 def test_other_format_versions_are_named():
-    with pytest.raises(ProtocolError, match=r"version 3.*version 2"):
-        Partial.decode(build_message(None, version=3))
+    with pytest.raises(ProtocolError, match=r"version 4.*version 3"):
+        Partial.decode(build_message(None, version=4))
 
 
 def test_empty_partial_round_trips():
@@ -188,3 +189,12 @@ def test_kernel_cache_skips_unwritable_paths_and_replaces_corrupt_files(tmp_path
     paths[1].write_bytes(paths[1].read_bytes()[:-1])
     assert [object_code.get_object_code(group, paths) for _ in range(2)] == [b"second"] * 2
     assert object_code.get_object_code(group, paths[:1]) == b"third"
+
+
+def test_format_version_2_is_readable():
+    data = base64.b64decode(
+        "TEhQVAIAAABlAAAAAAAAABAAAAAAAAAAlcQSOjAAAAEAAAAAAAAAEAAAAAAAlalBcnJheU5vZGWRApUCAcKQwsPCgJeoRGljdE5vZGWkZGlj"
+        "dKAAgcQCoXiTxAKheACTqk51bWJlck5vZGWTxAEBAMsAAAAAAAAAAMPAwIAAAAAAAAAAAADwPwAAAAAAAAAAFDGqkGVWeC0="
+    )
+    partial = transmit_partial(Partial.decode(data))
+    assert (partial.outputs.to_user().tolist(), partial.moments.to_user()) == ([1, 0], {"sums": {"x": 1}})

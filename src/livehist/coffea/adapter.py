@@ -10,7 +10,7 @@ import uproot
 from coffea.nanoevents import NanoAODSchema
 from coffea.nanoevents.util import key_to_tuple
 
-from livehist.coffea.accumulators import mark_concatenated_lists
+from livehist.coffea.accumulators import mark_coffea_merges
 from livehist.coffea.nanoevents import build_nanoevents
 from livehist.errors import InvalidRequestError
 from livehist.events.reader import get_chunk_columns
@@ -120,7 +120,7 @@ class ProcessorAnalysis:
         nanoevents = build_nanoevents(columns, self._schema, metadata, access_log)
         if (output := getattr(self._processor, "process", self._processor)(nanoevents)) is None:
             raise ValueError("the processor returned None instead of an accumulator")
-        output = mark_concatenated_lists(output)
+        output = mark_coffea_merges(output)
         if not self._lists_columns:
             return output
         return {

@@ -1,5 +1,6 @@
 """The sum of the outputs of one run's chunks."""
 
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
@@ -8,13 +9,14 @@ from pyroaring import BitMap
 from livehist.errors import OutputError
 from livehist.model.chunks import Chunk
 from livehist.outputs.accumulator import OutputAccumulator
-from livehist.outputs.chunk_moments import MomentBuilder
+from livehist.outputs.chunk_moments import build_chunk_moments
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.parts import assign_part_index
 
 
 class RunSum:
-    def __init__(self) -> None:
+    def __init__(self, datasets: Collection[str] = ()) -> None:
+        self._datasets = datasets  # All those of the query.
         self.coverage = BitMap()  # Without the split chunks.
         self._outputs, self._moments = OutputAccumulator(), OutputAccumulator()
         self._split_chunks: Partial | None = None
@@ -22,9 +24,7 @@ class RunSum:
     def add_chunk(self, chunk: Chunk, value: Any) -> None:
         self._outputs.add_user(value, chunk.rank)
         self.coverage.add(chunk.index)
-        if not chunk.has_moments:
-            return
-        if (moments := MomentBuilder(len(chunk.list_entries()) or 1).build_moments(value)) is not None:
+        if moments := build_chunk_moments(value, chunk, self._datasets):
             with suppress(OutputError):  # As in `Partial.merge_contents`.
                 self._moments.add_user(moments, chunk.rank)
 
@@ -40,9 +40,9 @@ class RunSum:
         return merge_partials(filter(None, [self._split_chunks, partial]))
 
 
-def append_part(total: Partial | None, part: Chunk, value: Any) -> Partial:
+def append_part(total: Partial | None, part: Chunk, value: Any, datasets: Collection[str] = ()) -> Partial:
     """Return the sum of `value` and `total`, which has the chunk's parts before `part`, if any."""
-    (part_sum := RunSum()).add_chunk(part, value)
+    (part_sum := RunSum(datasets)).add_chunk(part, value)
     if total is None:
         return part_sum.finish_partial(0)
     entries = total.splits[part.index] = (*total.splits.get(part.index, ()), part.start)

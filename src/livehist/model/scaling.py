@@ -11,11 +11,16 @@ import numpy as np
 from livehist.model.user_classes import has_own_addition
 
 Path = tuple[Any, ...]
+FACTOR_TOLERANCE = 0.002  # `sample` and `fraction` round to whole events.
+
+
+def list_key_parts(path: Path) -> list[Any]:
+    return [key for part in path for key in (part if isinstance(part, tuple) else [part])]
 
 
 def find_dataset_key(path: Path, dataset_names: Collection[str]) -> str | None:
     """Return the data set to which the output at `path` belongs: the only one, or the only one that a key names."""
-    keys = {part for key in path for part in (key if isinstance(key, tuple) else [key])}
+    keys = set(list_key_parts(path))
     names = list(dataset_names) if len(dataset_names) == 1 else [key for key in keys if key in dataset_names]
     return names[0] if len(names) == 1 else None
 
@@ -66,9 +71,12 @@ class DatasetSample(NamedTuple):
 
 
 class OutputScaler:
-    def __init__(self, samples: Mapping[str, DatasetSample]) -> None:
+    def __init__(self, samples: Mapping[str, DatasetSample], mixed_paths: Collection[Path] = ()) -> None:
+        """At `mixed_paths`, a data set has filled a key or category with the name of another."""
         self.unscaled_paths: list[Path] = []
         self._samples = samples
+        factors = [sample.factor for sample in samples.values()]
+        self._mixed_paths = mixed_paths if max(factors) > (1 + FACTOR_TOLERANCE) * min(factors) else ()
 
     def scale_output(self, value: Any, moments: Any, path: Path = ()) -> Any:
         """Return a scaled copy of `value`, or `value` itself if it is not a sum over one known data set."""
@@ -76,7 +84,7 @@ class OutputScaler:
         def scale_item(key: Any, item: Any) -> Any:
             return self.scale_output(item, moments.get(key) if isinstance(moments, dict) else None, (*path, key))
 
-        if has_own_addition(type(value)):  # That addition need not be a sum.
+        if path in self._mixed_paths or has_own_addition(type(value)):  # That addition need not be a sum.
             self.unscaled_paths.append(path)
             return value
         if isinstance(value, dict):
@@ -90,17 +98,20 @@ class OutputScaler:
         if _is_count_histogram(value):
             if sample := sample or self._combine_samples(value):
                 return _scale_histogram(value, sample, _align_moments(moments, value))
-        elif sample and _is_additive(value):
+        elif sample and is_additive(value):
             return value * sample.factor
         self.unscaled_paths.append(path)
         return value
 
     def _combine_samples(self, histogram: Any) -> DatasetSample | None:
-        """Return a sample whose fields are arrays along the data set axis of `histogram`, if it has one."""
+        """Return a sample whose fields are arrays along the data set axis of `histogram`, if all entries are on one."""
         categories = [list(axis) if isinstance(axis, bh.axis.StrCategory) else None for axis in histogram.axes]
         if (index := find_dataset_axis(categories, self._samples)) is None:
             return None
         names = [*histogram.axes[index], ""][: histogram.axes[index].extent]
+        other_bins = [position for position, name in enumerate(names) if name not in self._samples]
+        if histogram.values(flow=True).take(other_bins, axis=index).any():
+            return None
         fields = np.array([self._samples.get(name, DatasetSample()) for name in names], float).T
         return DatasetSample(*fields.reshape(len(fields), -1, *[1] * (histogram.ndim - 1 - index)))
 
@@ -121,7 +132,7 @@ def _is_count_histogram(value: Any) -> bool:
     return isinstance(value, bh.Histogram) and type(value).view is bh.Histogram.view and value.kind == bh.Kind.COUNT
 
 
-def _is_additive(value: Any) -> bool:
+def is_additive(value: Any) -> bool:
     if isinstance(value, np.ndarray):
         return value.dtype.kind in "iufc"
     return isinstance(value, numbers.Number | bh.accumulators.WeightedSum) and not isinstance(value, bool)

@@ -11,6 +11,10 @@ from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.html import format_table
 from livehist.model.queries import QueryInfo
 
+# The items of a partial's moments; see `outputs.chunk_moments`.
+MOMENT_SUMS_KEY = "sums"
+MIXED_PATHS_KEY = "mixed_paths"
+
 
 class EventRange(NamedTuple):
     """Entries [start, stop) of the file with logical name `file`."""
@@ -102,8 +106,9 @@ class View:
             )
             for name, chunks in self._plan.chunks_by_dataset.items()
         }
-        scaler = OutputScaler(samples)
-        return scaler.scale_output(self.outputs, self._build_moments()), scaler.unscaled_paths
+        moments = self._build_moments()
+        scaler = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ()))
+        return scaler.scale_output(self.outputs, moments.get(MOMENT_SUMS_KEY)), scaler.unscaled_paths
 
     @cached_property
     def coverage(self) -> list[EventRange]:

@@ -23,7 +23,7 @@ from livehist.outputs.exact import ExactArray, ExactScalar
 from livehist.outputs.kernels import join_buffers
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.mapping import AnyNode, bundle_histograms
-from livehist.outputs.migration import migrate_version_1
+from livehist.outputs.migration import migrate_version_1, migrate_version_2_moments
 from livehist.outputs.nodes import Segment, check_format
 from livehist.outputs.plain import decode_integer, encode_integer
 from livehist.outputs.sections import SectionReader, compute_padded_size, pad_sections
@@ -31,7 +31,7 @@ from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH, SegmentedArray, rel
 from livehist.system.checksum import compute_checksum
 from livehist.system.spool import MIN_SPILLED_BYTES, allocate_buffer, release_pages, store_buffers
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _MAGIC = b"LHPT"
 _PREFIX = struct.Struct("<4sIQQ")  # Magic, version, header size, body size.
 _CHECKSUM_BYTES = 8
@@ -249,8 +249,9 @@ def _decode_partial(data: memoryview) -> PartialFields:
     check_format(magic == _MAGIC, "magic number")
     parts = SectionReader(data[_PREFIX.size :])
     header_data, body = parts.read_section(header_size), parts.read_section(body_size)
-    if version != 1:
+    if version not in (1, 2):
         check_format_version("the partial", version, FORMAT_VERSION)
+    if version != 1:
         checksum = _encode_checksum([data[: len(data) - len(parts.remaining)]])
         check_format(parts.read_section(_CHECKSUM_BYTES) == checksum, "checksum")
     reader = _FieldReader()
@@ -270,5 +271,7 @@ def _decode_partial(data: memoryview) -> PartialFields:
             header.root = migrate_version_1(header.root)
         check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
     if header.moments_root is not None:
-        header.moments_root.validate(0)
+        if version == 2:
+            header.moments_root = migrate_version_2_moments(header.moments_root)
+        header.moments_root.validate(-1)  # Its root has the tree of the outputs as an item.
     return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived)

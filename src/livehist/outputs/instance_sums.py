@@ -13,12 +13,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livehist.errors import OutputError
+from livehist.model.user_classes import has_own_addition
 from livehist.outputs.instance_groups import list_leaves
+from livehist.outputs.plain_classes import find_class
 from livehist.outputs.user_instances import (
     ClassName,
     UnmergedInstances,
     add_instances,
-    find_class,
     get_state,
     is_histogram_class,
     restore_instance,
@@ -57,7 +58,7 @@ def sum_groups(groups: Sequence[InstanceGroup]) -> Any:
     """Raises `OutputError` if the result depends on how the sums of a group divide among its runs."""
     class_by_name = {}
     for class_name in dict.fromkeys(group.class_name for group in groups):
-        if (value_class := find_class(*class_name)) is None:
+        if (value_class := find_class(*class_name)) is None or not has_own_addition(value_class):
             return UnmergedInstances(".".join(class_name), [group.build_state(group.sums) for group in groups])
         class_by_name[class_name] = value_class
     sequence = sorted((position, index) for index, group in enumerate(groups) for position in group.positions)

@@ -1,5 +1,6 @@
 """The dict node, and the operations on nodes of any type."""
 
+import enum
 from collections.abc import Callable
 from typing import Any, Literal, Self
 
@@ -22,6 +23,7 @@ from livehist.outputs.nodes import (
     check_format,
 )
 from livehist.outputs.plain import decode_plain, encode_plain
+from livehist.outputs.plain_classes import strip_class
 from livehist.outputs.ranking import ExtremumNode, TopKNode
 from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH
 from livehist.outputs.sets import SetNode
@@ -50,9 +52,9 @@ def prefix_error(error: OutputError, path: KeyPath) -> OutputError:
 
 
 def _normalize_key(key: Any) -> Any:
-    if isinstance(key, tuple | frozenset):
+    if isinstance(key := strip_class(key), tuple | frozenset):
         return type(key)(map(_normalize_key, key))
-    if not isinstance(key, str | int | float | bytes | None) or key != key:
+    if not isinstance(key, str | int | float | bytes | enum.Enum | None) or key != key:
         raise OutputError(f"{key!r} is not supported as a dict key")
     return int(key) if isinstance(key, bool) or (isinstance(key, float) and key.is_integer()) else key
 

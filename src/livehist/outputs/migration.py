@@ -1,16 +1,23 @@
-"""Converts the nodes of a partial of format version 1, so that they merge with new ones when a query is resumed.
+"""Converts the nodes of a partial of an earlier format, so that they merge with new ones when a query is resumed.
 
-That version stored the coffea Runner's instances as {_STATES_KEY: {(module, qualified name, chunk): attributes}},
+Version 1 stored the coffea Runner's instances as {_STATES_KEY: {(module, qualified name, chunk): attributes}},
 with each plain attribute in a list of one item. Its other nodes only lack fields that have defaults.
 """
 
 from msgspec.structs import replace
 
+from livehist.model.view import MOMENT_SUMS_KEY
 from livehist.outputs.mapping import AnyNode, DictNode, Entry
 from livehist.outputs.nodes import NoneNode, SequenceNode
 from livehist.outputs.plain import decode_plain, encode_plain
 
 _STATES_KEY = encode_plain("livehist.accumulator_states")
+
+
+def migrate_version_2_moments(sums: AnyNode) -> AnyNode:
+    """Version 2 had the sums at the root of the moments, and no mixed paths."""
+    key = encode_plain(MOMENT_SUMS_KEY)
+    return DictNode("dict", "", 0, {key: Entry(key, 0, sums)})
 
 
 def _migrate_instance(entry: Entry) -> Entry:

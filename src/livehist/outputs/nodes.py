@@ -115,12 +115,13 @@ class NumberNode(Node):
 
 
 class ArrayNode(Node):
-    """A numpy or regular awkward array that is summed element by element."""
+    """A numpy or regular awkward array that is summed element by element. With `is_union`, users get sum != 0."""
 
     shape: Annotated[tuple[Count, ...], Meta(max_length=64)]
     total: ExactArray
     is_integer: bool
     is_awkward: bool = False
+    is_union: bool = False
 
     def get_size(self) -> int:
         return 8 * self.total.length
@@ -135,6 +136,7 @@ class ArrayNode(Node):
     def merge(self, other: Self) -> None:
         self.total.add(other.total)
         self.is_awkward |= other.is_awkward
+        self.is_union &= other.is_union
         self.is_integer &= other.is_integer
 
     def copy(self) -> Self:

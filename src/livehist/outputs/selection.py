@@ -1,5 +1,6 @@
 """Lists the leaves of an output tree, and copies those that a view selects."""
 
+import enum
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -11,6 +12,7 @@ from livehist.outputs.histogram import HistogramNode
 from livehist.outputs.mapping import AnyNode, DictNode, KeyPath, encode_lookup_key, format_path
 from livehist.outputs.nodes import Node
 from livehist.outputs.plain import decode_plain
+from livehist.outputs.plain_classes import strip_class
 
 
 def iter_leaves(node: AnyNode, path: KeyPath = ()) -> Iterator[tuple[KeyPath, Node]]:
@@ -41,8 +43,16 @@ def select_nodes(node: AnyNode, selections: Sequence[OutputSelection], depth: in
     return replace(node, entries=entries) if entries else None
 
 
+def _name_enum_members(key: Any) -> Any:
+    """Daemons lack the `__repr__` of a user's class."""
+    if isinstance(key, tuple):
+        return tuple(map(_name_enum_members, key))
+    return f"{type(key).__name__}.{key.name or ''}" if isinstance(key, enum.Enum) else key
+
+
 def to_path_key(key: Any) -> str | int:
     """Return the form of a dict key in descriptions and selections, which have only strings and 64-bit integers."""
+    key = key if type(key) is str else _name_enum_members(strip_class(key))
     return key if type(key) is str or (type(key) is int and key.bit_length() < 64) else repr(key)
 
 

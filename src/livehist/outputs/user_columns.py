@@ -41,7 +41,7 @@ def convert_column(array: Any) -> ColumnData:
     if isinstance(array, np.ndarray) and array.ndim:
         is_numeric = array.dtype.kind in "biufc"
         kind = "numbers" if is_numeric else {"U": "strings", "S": "bytes"}.get(array.dtype.kind, array.dtype)
-        flags = {_ROOT_FIELD: classify_numbers(np.asarray(array))} if is_numeric else {}
+        flags = {_ROOT_FIELD: classify_numbers(np.asarray(np.ma.filled(array, 0)))} if is_numeric else {}
         return ColumnData(f"numpy {kind} of shape {array.shape[1:]}", array, flags)
     if (awkward := sys.modules.get("awkward")) and isinstance(array, awkward.Array):
         form, length, buffers = awkward.to_buffers(awkward.to_packed(awkward.materialize(array)))
@@ -66,6 +66,9 @@ def _unify_dtypes(parts: list[Any]) -> None:
 
 def concatenate_arrays(parts: list[Any]) -> Any:
     """Concatenate numpy `parts` without changing a value."""
+    if any(map(np.ma.isMaskedArray, parts)):
+        values = concatenate_arrays([np.ma.filled(part, np.zeros(1, part.dtype)[0]) for part in parts])
+        return np.ma.MaskedArray(values, np.concatenate([np.ma.getmaskarray(part) for part in parts]))
     dtype = find_common_dtype(_ROOT_FIELD, parts) if parts[0].dtype.kind in "biufc" else None
     return np.concatenate(parts, dtype=dtype, casting="unsafe")
 

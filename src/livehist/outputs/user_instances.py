@@ -8,7 +8,6 @@ import inspect
 import operator
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from types import MemberDescriptorType
 from typing import Any
@@ -16,7 +15,7 @@ from typing import Any
 import numpy as np
 
 from livehist.errors import OutputError
-from livehist.model.user_classes import has_own_addition, list_user_bases
+from livehist.model.user_classes import list_user_bases
 
 ClassName = tuple[str, str]  # Module and name. Shipping a class by value does not preserve its qualified name.
 
@@ -113,24 +112,6 @@ def restore_instance(value_class: type, contents: Any, attributes: Any, factory_
         for name, value in attributes.items():
             object.__setattr__(instance, name, value)
     return instance
-
-
-def _iter_subclasses(base: type) -> Iterator[type]:
-    subclasses: list[type] = type.__subclasses__(base)
-    for subclass in subclasses:
-        if subclass.__bases__[0] is base:  # Visits a class with several bases once.
-            yield subclass
-            yield from _iter_subclasses(subclass)
-
-
-def find_class(module_name: str, name: str) -> type | None:
-    """Return the module's class, or else its only nested or local one. Names from the cluster cause no import."""
-    candidates = [getattr(sys.modules.get(module_name), "__dict__", {}).get(name)]
-    if not isinstance(candidates[0], type):
-        candidates = [
-            item for item in _iter_subclasses(object) if item.__name__ == name and item.__module__ == module_name
-        ]
-    return candidates[0] if len(candidates) == 1 and candidates[0] and has_own_addition(candidates[0]) else None
 
 
 def add_instances(total: Any, instance: Any) -> Any:

@@ -6,6 +6,7 @@ import itertools
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
 from typing import Any, cast
 
 import msgspec
@@ -21,6 +22,7 @@ from livehist.outputs.histogram import HistogramNode
 from livehist.outputs.instance_groups import SCALAR_CLASSES, SkeletonCodec, join_state, split_state
 from livehist.outputs.instance_sums import InstanceGroup, sum_groups
 from livehist.outputs.key_table import DUPLICATE_KEY_MESSAGE, MIN_TABLE_LENGTH, KeyTable, Numbers
+from livehist.outputs.library_items import restore_library_item, split_library_item
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
 from livehist.outputs.mapping import AnyNode, DictNode, Entry, encode_lookup_key, format_path, prefix_error
 from livehist.outputs.nodes import (
@@ -33,6 +35,7 @@ from livehist.outputs.nodes import (
     iter_orders,
 )
 from livehist.outputs.plain import decode_plain, encode_plain
+from livehist.outputs.plain_classes import has_named_class
 from livehist.outputs.ranking import ExtremumNode, TopKNode
 from livehist.outputs.sets import SetNode
 from livehist.outputs.user_columns import build_column, convert_column
@@ -55,6 +58,13 @@ _MODULE_BY_CLASS_NAME = {name: module for module, names in _CLASS_NAMES_BY_MODUL
 _LIST_CLASS_NAMES = ("list", "tuple", "list_accumulator")
 
 _Converter = Callable[[Any, int, int], AnyNode]  # Takes the value, the chunk's rank and the nesting depth.
+
+
+@dataclass
+class BooleanUnion:
+    """A numpy or awkward `array` of booleans that is merged by logical OR instead of being counted."""
+
+    array: Any
 
 
 def _get_class_name(value_class: Any) -> Any:
@@ -102,18 +112,24 @@ def _convert_awkward_array(array: Any, rank: int) -> AnyNode:
     return replace(cast(ArrayNode, _convert_array(values, rank)), is_awkward=True)
 
 
+def _convert_union(union: BooleanUnion, rank: int) -> ArrayNode:
+    shape = union.array.shape if type(union.array).__module__ == "numpy" else None
+    node = cast(ArrayNode, convert_value(union.array if shape is None else np.atleast_1d(union.array), rank))
+    return replace(node, shape=node.shape if shape is None else shape, is_union=True)
+
+
 def _convert_set(value: Any, rank: int) -> SetNode:
     return SetNode.from_values(_get_class_name(type(value)), list(value))
 
 
 def _convert_plain_items(container: Any, items: Any, rank: int) -> SequenceNode:
-    data = encode_plain(items)
+    data = encode_plain(items, split_library_item)
     return SequenceNode(container, "plain values", [Segment(rank, data)], len(items), len(data))
 
 
 def _convert_column(column: Any, rank: int) -> SequenceNode:
     item_type, contents, flags = convert_column(column.value)
-    data = encode_plain(contents)
+    data = encode_plain(contents, split_library_item)
     return SequenceNode(
         _get_class_name(type(column)), item_type, [Segment(rank, data)], len(column.value), len(data), flags
     )
@@ -129,6 +145,8 @@ def _find_leaf_converter(value_class: type) -> Callable[[Any, int], AnyNode] | N
         return _convert_float
     if value_class is np.ndarray:
         return _convert_array
+    if value_class is BooleanUnion:
+        return _convert_union
     if name in ("set", "frozenset", "set_accumulator"):
         return _convert_set
     if name in ("Column", "column_accumulator"):
@@ -275,7 +293,8 @@ def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
         from livehist.outputs.user_histograms import get_axis_state
 
         return _convert_plain_items("axis", get_axis_state(value), rank)
-    if converter is None or value_class in SCALAR_CLASSES or value_class is np.ndarray:
+    is_named_value = has_named_class(value) and converter is not _convert_instance
+    if converter is None or value_class in SCALAR_CLASSES or value_class is np.ndarray or is_named_value:
         return _convert_plain_items("constant", [value], rank)
     return converter(value, rank, depth)
 
@@ -283,6 +302,11 @@ def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
 @functools.lru_cache(maxsize=256)
 def _find_converter(value_class: type) -> _Converter | None:
     name = _get_class_name(value_class)
+    if hasattr(value_class, "__dask_graph__"):
+        raise OutputError(
+            f"{value_class.__module__}.{value_class.__name__} is a lazy dask collection, and has no contents yet; "
+            "events are in memory here, so use hist.Hist and awkward instead of hist.dask and dask_awkward"
+        )
     if has_own_addition(value_class):
         return _convert_instance
     if name in _LIST_CLASS_NAMES:
@@ -350,7 +374,10 @@ def _build_dict(node: DictNode) -> Any:
 
 
 def _build_sequence(node: SequenceNode) -> Any:
-    parts = [decode_plain(segment.data) for segment in sorted(node.segments, key=lambda segment: segment.rank)]
+    parts = [
+        decode_plain(segment.data, restore_library_item)
+        for segment in sorted(node.segments, key=lambda segment: segment.rank)
+    ]
     match node.container:
         case "constant":
             return parts[0][0]
@@ -377,6 +404,7 @@ def build_value(node: AnyNode) -> Any:
             return node.total.numerator if node.is_integer else node.total.to_float()
         case ArrayNode():
             array = (node.total.to_integers() if node.is_integer else node.total.to_floats()).reshape(node.shape)
+            array = array != 0 if node.is_union else array
             is_awkward = node.is_awkward and not array.dtype.hasobject
             return importlib.import_module("awkward").Array(array) if is_awkward else array
         case SetNode():
