@@ -20,6 +20,7 @@ from livehist.errors import InvalidRequestError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import ControlQuery, CreateToken, GetView, Submit
 from livehist.model.codec import encode
+from livehist.model.control_messages import WaitReason
 from livehist.model.files import FileRecord
 from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
 from livehist.outputs.partial import Partial, warm_up
@@ -206,7 +207,10 @@ class ModelledExecutors(TimedExecutors):
 
     async def execute_run(self, job, run, servers):
         try:
-            return await self._run_chunks(job, run)
+            run.contention_seconds = 0.0
+            result = await self._run_chunks(job, run)
+            result.waiting_seconds = {WaitReason.CONTENTION: run.contention_seconds}
+            return result
         finally:
             self._model.slot_seconds_by_user[job.user] += run.measure_active_seconds()
 
@@ -246,6 +250,7 @@ class ModelledExecutors(TimedExecutors):
         name, transfer_seconds = self._host.name, self._model.transfer_seconds_by_worker
         speed, transfer_seconds[name] = self._model.speed_by_worker[name], 0.0
         await run.spend_seconds(cpu_seconds / speed, cpu_fraction=min(1.0, speed))
+        run.contention_seconds += transfer_seconds[name]
         await run.spend_seconds(transfer_seconds.pop(name, 0.0))
 
 

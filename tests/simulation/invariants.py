@@ -74,9 +74,9 @@ def _list_resources(host):
     elif host.role == "submaster":
         resources["outboxes"] = list(server._machine._outboxes)
         resources["deliveries"] = len(server._deliveries)
-        resources["packets"] = sum(map(len, parent._packets._unfinished.values()))
+        resources["packets"] = sum(map(len, parent._packets._queued_weights.values()))
         resources["busy slots"] = parent.count_busy_slots()
-        resources["ordered jobs"] = list(parent._packets.order)
+        resources["offers"] = sum(map(len, parent._packets._offers.values()))
         resources["rounds"] = [*parent._rounds, *parent._withheld_job_ids]
     elif host.role == "worker":
         resources["jobs"] = [*server._machine._queues, *server._machine.outputs._jobs]
@@ -84,5 +84,5 @@ def _list_resources(host):
         resources["runs"] = [
             run for run in server._run_tasks if not run.is_suspended
         ] + server._machine.slots.active_runs
-        resources["queued packets"] = list(server._machine.slots._order)
+        resources["queued packets"] = list(server._machine.slots._queues)
     return resources

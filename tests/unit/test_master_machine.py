@@ -23,7 +23,11 @@ def start_job(replicas_by_file, slot_count=1):
 
 def report_queue(site, now, chunk_seconds=1.0, chunk_bytes=0, cost_factors=()):
     usage = Usage(1, slot_seconds=chunk_seconds, node_bytes=chunk_bytes)
-    site.uplink.add_events(JobEvents("job", usage=usage, weight=CHUNK_WEIGHT, cost_factors=dict(cost_factors)))
+    site.uplink.add_events(
+        JobEvents(
+            "job", usage=usage, weight=CHUNK_WEIGHT, service_seconds=chunk_seconds, cost_factors=dict(cost_factors)
+        )
+    )
     return site.send_report(JobReport(site.assigned.copy(), backlog=Backlog(site.assigned.copy())), now)
 
 

@@ -16,7 +16,6 @@ def create_job(replicas_by_file, chunk_seconds=1.0, transfer_seconds=0.01):
     job.ledger.add_chunks(plan.all_chunks)
     job.table.add_chunks(plan.chunks, {})
     job.estimator.set_prior(Estimate(chunk_seconds / CHUNK_WEIGHT, transfer_seconds / CHUNK_WEIGHT, True))
-    job.priority = 0.0
     return job, plan
 
 
@@ -93,7 +92,9 @@ def test_queue_behind_a_long_chunk_is_recalled():
 def test_one_costly_chunk_does_not_make_a_child_slow(cpu_seconds, expected):
     job, plan = create_job("*" * 42)
     for name, usage in (("a", Usage(1, slot_seconds=1.0)), ("b", Usage(1, slot_seconds=20.0, cpu_seconds=cpu_seconds))):
-        job.estimator.add_sample(name, 1, JobEvents("job", usage=usage, weight=CHUNK_WEIGHT))
+        job.estimator.add_sample(
+            name, 1, JobEvents("job", usage=usage, weight=CHUNK_WEIGHT, service_seconds=usage.slot_seconds)
+        )
     plan_job(job, plan, "ab")
     assert count_planned(job, "ab") == expected
 

@@ -9,6 +9,7 @@ from livehist.model.control_messages import Assignment, Backlog, Capacity, JobDi
 from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
+from livehist.scheduling import packets
 from livehist.submaster.machine import SubmasterMachine
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_estimate, build_job, deliver_directives
 
@@ -19,10 +20,11 @@ def start_site(worker_names, slot_count=1):
     return machine, [FakeChild(machine, name, slot_count) for name in worker_names]
 
 
-def grant_chunks(machine, workers, spec, chunks, now, chunk_seconds=1.0, cost_factors=()):
+def grant_chunks(machine, workers, spec, chunks, now, chunk_seconds=1.0, cost_factors=(), priority=1.0):
     grants = [Assignment(chunks, cost_factors=dict(cost_factors))]
     estimate = None if chunk_seconds is None else build_estimate(chunk_seconds)
-    job_directive = JobDirective(spec, grants, estimate=estimate, priority=1.0)
+    job_directive = JobDirective(spec, grants, estimate=estimate)
+    machine.packetizer.set_priorities({spec.id: priority})
     machine.packetizer.apply_job_directive(spec.id, job_directive, now)
     deliver_directives(machine, workers, now)
     return machine.packetizer.jobs[spec.id]
@@ -81,8 +83,8 @@ def test_repeated_grants_do_not_starve_the_chunks_of_a_busy_worker():
     assert workers[1].assigned
 
 
-@pytest.mark.parametrize(("chunk_seconds", "expected_count"), [(0.0501, 40), (10.0, 4)])
-def test_packet_fills_the_slots_for_half_a_second(chunk_seconds, expected_count):
+@pytest.mark.parametrize(("chunk_seconds", "expected_count"), [(0.201, 40), (10.0, 4)])
+def test_packet_fills_the_slots_for_two_seconds(chunk_seconds, expected_count):
     machine, [worker] = start_site("a", slot_count=4)
     spec, plan = build_job("a" * 100)
     grant_chunks(machine, [worker], spec, plan.chunks, 0.0, chunk_seconds)
@@ -96,13 +98,19 @@ def test_file_that_was_costly_in_the_previous_query_starts_first():
     assert list(worker.assigned) == [70]
 
 
-def test_job_without_a_slot_shares_one_with_a_long_chunk_of_a_job_that_precedes_it():
+def test_full_worker_gets_short_jobs_at_once_and_others_in_order_of_arrival(monkeypatch):
+    monkeypatch.setattr(packets, "MAX_JOBS_PER_WORKER", 2)
     machine, [worker] = start_site("a")
     spec, plan = build_job("a")
-    grant_chunks(machine, [worker], spec, plan.chunks, now=0.0).priority = 5.0
-    worker.send_report(JobReport(BitMap([0]), backlog=Backlog(started_seconds=20.0)), now=0.1)
-    other = grant_chunks(machine, [worker], replace(spec, id="other", user="other"), plan.chunks, now=0.1)
-    assert other.compute_unfinished("a") == BitMap([0])
+    jobs = [
+        grant_chunks(machine, [worker], replace(spec, id=str(index)), plan.chunks, 0.0, priority=priority)
+        for index, priority in enumerate([1, 1, 0.1, 1, 2, 10])
+    ]
+    assert [job.spec.id for job in jobs if job.is_working("a")] == ["0", "1", "5"]
+    for job_id in "015":
+        machine.packetizer.end_job(job_id)
+    worker.send_report(None, now=0.1)
+    assert [job.spec.id for job in jobs[2:5] if job.is_working("a")] == ["2", "3"]
 
 
 def test_master_recalls_chunks_from_the_queue_of_a_worker():

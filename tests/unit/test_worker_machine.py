@@ -27,22 +27,23 @@ def take_job_reports(machine):
     return [command.message.job_reports["job"] for command in take_commands(machine, Send)]
 
 
-def build_packet(indexes, chunk_seconds=0.1, user="user", priority=0.0, servers=()):
+def build_packet(indexes, chunk_seconds=0.1, user="user", servers=()):
     spec, plan = build_job("a" * 100)
     spec = replace(spec, id="job" if user == "user" else user, user=user)
     assignment = Assignment(plan.build_chunks(BitMap(indexes)), dict(servers))
-    return {spec.id: JobDirective(spec, [assignment], estimate=build_estimate(chunk_seconds), worker_priority=priority)}
+    return {spec.id: JobDirective(spec, [assignment], estimate=build_estimate(chunk_seconds))}
 
 
-def send_directive(machine, job_directives, lease_deadline=math.inf):
+def send_directive(machine, job_directives, lease_deadline=math.inf, priorities=()):
     directive = Directive("site", "site", next(SEQUENCES), "first", math.inf, lease_deadline, job_directives)
+    directive.priorities = dict(priorities)
     machine.receive_directive(directive, now=0.0)
 
 
-def start_worker(job_directives, slot_count=1):
+def start_worker(job_directives, slot_count=1, priorities=()):
     """Return a worker that has sent its heartbeat, and the runs that it has started."""
     machine = WorkerMachine("a", "a", "first", ["site"], Capacity("site", {"a": slot_count}, {}))
-    send_directive(machine, job_directives)
+    send_directive(machine, job_directives, priorities=priorities)
     machine.tick(0.0, is_stalled=False)
     return machine, [command.run for command in take_commands(machine, StartRun)]
 
@@ -185,7 +186,7 @@ def test_partial_with_a_returned_chunk_is_dropped():
 
 def test_short_job_suspends_a_long_chunk_which_resumes_only_under_a_lease():
     machine, [long_run] = start_worker(build_packet([0], chunk_seconds=100.0))
-    send_directive(machine, build_packet([0], user="other", priority=2.0), lease_deadline=1.0)
+    send_directive(machine, build_packet([0], user="other"), lease_deadline=1.0, priorities={"other": 1000.0})
     suspension, start = take_commands(machine, SuspendRun | StartRun)
     assert suspension == SuspendRun(long_run)
     finish_run(machine, start.run)
@@ -194,24 +195,18 @@ def test_short_job_suspends_a_long_chunk_which_resumes_only_under_a_lease():
     assert take_commands(machine, ResumeRun, now=2.0) == [ResumeRun(long_run)]
 
 
-@pytest.mark.parametrize(("priority", "expected_share"), [(6.0, 4 / 5), (8.0, 10 / 11)])
-def test_job_with_little_remaining_work_gets_a_larger_but_bounded_share(priority, expected_share):
-    machine, [run] = start_worker(build_packet([0], priority=priority) | build_packet([0], user="other"))
-    for step in range(10_000):
+@pytest.mark.parametrize("priority", [1.0, 4.0, 0.1])
+def test_long_chunks_share_a_slot_in_proportion_to_their_priorities(priority):
+    machine, [run] = start_worker(build_packet([0]), priorities={"job": priority})
+    send_directive(machine, build_packet([0], user="other"))
+    for step in range(1000):
         machine.take_commands(now=step / 10)
-    assert run.active_seconds / 1000 == pytest.approx(expected_share, abs=0.03)
-
-
-def test_long_chunks_of_two_users_share_a_slot_equally():
-    machine, [run] = start_worker(build_packet([0]) | build_packet([0], user="other"))
-    for step in range(100):
-        machine.take_commands(now=step / 10)
-    assert run.active_seconds == pytest.approx(5.0, abs=0.5)
+    assert run.active_seconds / 100 == pytest.approx(priority / (priority + 1), abs=0.02)
 
 
 def test_local_chunks_run_while_the_bytes_of_others_are_fetched():
-    remote = build_packet([0], user="other", priority=2.0, servers={"a": "b:1"})
-    _, [run] = start_worker(remote | build_packet([0]))
+    remote = build_packet([0], user="other", servers={"a": "b:1"})
+    _, [run] = start_worker(remote | build_packet([0]), priorities={"other": 10.0})
     assert run.queue.spec.user == "user"
 
 

@@ -25,6 +25,7 @@ MAX_REPORTS_PER_SECOND = 250  # From all children.
 class ScheduledJob(Protocol):
     spec: Job
     ledger: Ledger
+    priority: float
 
 
 J = TypeVar("J", bound=ScheduledJob)
@@ -139,6 +140,7 @@ class Parent(ABC, Generic[J]):
             directive = self._build_directive(child.report, lease)
             directive.base_sequence, child.base_sequence = child.base_sequence, self._sequence
             directive.job_directives = self._take_job_directives(child)
+            directive.priorities = {job_id: self.jobs[job_id].priority for job_id in child.job_ids}
             job_ids = {*child.report.job_reports, *child.report.executor_job_ids}
             directive.ended_job_ids = sorted(job_ids.difference(self.jobs))
             directive.report_interval = max(MIN_REPORT_INTERVAL_SECONDS, len(self.children) / MAX_REPORTS_PER_SECOND)

@@ -6,13 +6,10 @@ from pyroaring import BitMap
 
 from livehist.master.availability import Availability
 from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
-from livehist.model.control_messages import JobEvents
 from livehist.model.queries import Job, Usage
-from livehist.scheduling import constants
 from livehist.scheduling.deliveries import DeliveryTimes
 from livehist.scheduling.history import AnalysisCosts
 from livehist.scheduling.job import PlannedJob
-from livehist.scheduling.order import compute_priority
 
 _EMPTY_PLAN = ChunkPlan({})
 
@@ -33,7 +30,6 @@ class ClusterJob(PlannedJob):
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.
         self.is_ending = False
-        self._total_weight = self._finished_weight = self._cpu_seconds = self._active_seconds = 0.0
 
     @property
     def has_plan(self) -> bool:
@@ -46,19 +42,3 @@ class ClusterJob(PlannedJob):
         self.plan, self.availability = plan, Availability(plan)
         self.ledger.remove_chunks(BitMap(range(len(plan.all_chunks), MAX_CHUNK_COUNT)))
         self.table.set_event_counts(plan.compute_event_counts())
-        self._total_weight = self.table.sum_weights(self.ledger.owned)
-
-    def record_usage(self, events: JobEvents) -> None:
-        self.usage.add(events.usage)
-        self._active_seconds += events.active_seconds
-        self._finished_weight += events.weight
-        self._cpu_seconds += max(0.0, events.usage.cpu_seconds - events.usage.startup_seconds)
-
-    def update_priority(self, slot_count: int) -> None:
-        """Extrapolate this job's own CPU time. Its slot time would also reflect the load of other jobs."""
-        weight = self._finished_weight
-        rate = self._cpu_seconds / weight if weight else constants.DEFAULT_SECONDS_PER_WEIGHT
-        cluster_seconds = max(self._active_seconds, self._total_weight * rate) / max(1, slot_count)
-        remaining_fraction = max(1 - weight / max(1.0, self._total_weight), 1 / constants.WORST_COST_FACTOR)
-        self.priority = compute_priority(cluster_seconds)
-        self.worker_priority = compute_priority(remaining_fraction * cluster_seconds)

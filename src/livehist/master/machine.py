@@ -17,6 +17,7 @@ from livehist.scheduling import constants
 from livehist.scheduling.grants import concentrate_grant, select_grant
 from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
+from livehist.scheduling.priorities import Priorities
 
 BATCH_BUDGET_BYTES = 2_000_000_000  # Per job.
 PERIODIC_BYTES_PER_SECOND = 20e6
@@ -55,6 +56,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._history = CostHistory()
+        self._priorities = Priorities()
         self._job_counts: Counter[str] = Counter()  # By user.
         self._commands: list[Command] = []
 
@@ -94,6 +96,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
         if now >= self._adoption_deadline:
             self._sites_without_report.clear()
+        self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), self.slot_count, now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
         self._send_credits(self.credits.grant_periodic(PERIODIC_BYTES_PER_SECOND, now))
@@ -130,7 +133,8 @@ class MasterMachine(Parent[ClusterJob]):
             job_directive.claimed = holder.reported.backlog.unconfirmed_claims & (holder.claimed | holder.yielded)
 
     def _apply_events(self, job: ClusterJob, site: Child, events: JobEvents, now: float) -> None:
-        job.record_usage(events)
+        job.usage.add(events.usage)
+        self._priorities.charge_user(job.spec.user, events.active_seconds)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.estimator.add_sample(site.name, site.slot_count, events)
@@ -170,7 +174,8 @@ class MasterMachine(Parent[ClusterJob]):
         return True
 
     def _plan_job(self, job: ClusterJob, now: float) -> None:
-        job.update_priority(self.slot_count)
+        if not job.ledger.holders:
+            job.priority = self._priorities.compute_priority(job, self.slot_count)
         sites = [
             build_candidate(self.children[name], local, now, job.deliveries.estimate_delay(name))
             for name, local in job.availability.local_by_site.items()

@@ -6,6 +6,8 @@ and reordering become loss. A loss in either direction is repaired by a snapshot
 every job.
 """
 
+from enum import StrEnum
+
 from msgspec import Struct, field
 from pyroaring import BitMap
 
@@ -56,10 +58,24 @@ class JobReport(Struct, array_like=True):
     has_unlogged_outputs: bool = False  # A sub-master's disk has refused outputs that it still holds.
 
 
+class WaitReason(StrEnum):
+    """Why chunks did not run. `CONTENTION` is the time for which an executor was runnable but had no core."""
+
+    WITHHELD = "withheld"
+    ORDER = "order"
+    BYTES = "bytes"
+    MEMORY = "memory"
+    STARTUP = "start-up"
+    SUSPENSION = "suspension"
+    CONTENTION = "contention"
+    FLUSH = "flush"
+
+
 class JobEvents(Struct, array_like=True):
     """What happened to a job before report `sequence`. It is repeated until a directive acknowledges that report.
 
-    `weight` is that of the finished chunks. `active_seconds` is slot time, that of unfinished runs included.
+    `weight` and `service_seconds`, their slot time without any waiting, are those of the finished chunks.
+    `active_seconds` is all slot time, that of unfinished runs included. `slowest_file` is (seconds of a chunk, name).
     `cost_factors` has, by file name, the multiple of its estimate that a costly chunk took.
     """
 
@@ -74,12 +90,23 @@ class JobEvents(Struct, array_like=True):
     cross_site_waits: list[float] = []  # Of each cross-site run: the seconds per chunk for which its slot was idle.
     cost_factors: dict[str, float] = {}
     is_slow_by_root: dict[str, bool] = {}
+    service_seconds: float = 0.0
+    waiting_seconds: dict[WaitReason, float] = {}
+    slowest_file: tuple[float, str] = (0.0, "")
+
+    def add_waiting(self, reason: WaitReason, seconds: float) -> None:
+        if seconds > 0:
+            self.waiting_seconds[reason] = self.waiting_seconds.get(reason, 0.0) + seconds
 
     def add(self, other: "JobEvents") -> None:
         """Append the later events `other`."""
         self.usage.add(other.usage)
         self.startup_error = other.startup_error or (None if other.usage.chunk_count else self.startup_error)
         self.weight += other.weight
+        self.service_seconds += other.service_seconds
+        for reason, seconds in other.waiting_seconds.items():
+            self.add_waiting(reason, seconds)
+        self.slowest_file = max(self.slowest_file, other.slowest_file)
         self.cross_site_waits += other.cross_site_waits
         self.active_seconds += other.active_seconds
         self.cost_factors |= other.cost_factors
@@ -124,7 +151,7 @@ class Assignment(Struct, array_like=True):
 
 
 class Estimate(Struct, frozen=True, array_like=True):
-    """The slot time to process one unit of a chunk's weight, and the time to transfer the bytes that it reads."""
+    """The service time of one unit of a chunk's weight, and the time to transfer the bytes that it reads."""
 
     seconds_per_weight: float
     transfer_seconds_per_weight: float
@@ -145,7 +172,7 @@ class JobDirective(Struct, omit_defaults=True):
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
     that it has not started. It may merge what `claimed` contains. With `has_credit` it delivers its partial.
-    The parent has the outputs of `accepted`. The priorities are valid only with `estimate`.
+    The parent has the outputs of `accepted`.
     A worker keeps its `contribution` frozen until a job directive omits it.
     """
 
@@ -158,8 +185,6 @@ class JobDirective(Struct, omit_defaults=True):
     recalled: BitMap | None = None
     has_credit: bool = False
     estimate: Estimate | None = None
-    priority: float = 0.0
-    worker_priority: float = 0.0
 
 
 class Directive(Message):
@@ -181,6 +206,7 @@ class Directive(Message):
     lease_deadline: float
     job_directives: dict[str, JobDirective] = {}
     ended_job_ids: list[str] = []
+    priorities: dict[str, float] = {}  # Of every job that the child holds.
     base_sequence: int = 0
     needs_capacity: bool = False
     profile: dict[str, str] | None = None

@@ -3,16 +3,17 @@
 import itertools
 from collections import deque
 from dataclasses import dataclass
+from operator import itemgetter
 
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Backlog, JobEvents
+from livehist.model.control_messages import Assignment, Backlog, JobEvents, WaitReason
 from livehist.model.files import is_url
 from livehist.model.queries import Job
 from livehist.outputs.partial import Partial
 from livehist.scheduling import constants
-from livehist.scheduling.estimator import Estimator, compute_weight, is_slow
+from livehist.scheduling.estimator import Estimator, compute_urgent_weight, compute_weight, is_slow
 
 
 @dataclass(slots=True, eq=False)
@@ -21,7 +22,7 @@ class Packet:
 
     assignment: Assignment
     chunks: deque[Chunk]
-    assumed_seconds_per_weight: float
+    sorted_rate: float  # The seconds per weight for which `chunks` were ordered.
     is_ready: bool = True
 
     def compute_cost(self, chunk: Chunk) -> float:
@@ -30,7 +31,10 @@ class Packet:
 
 @dataclass(slots=True, eq=False)
 class Run:
-    """The chunks of one call of an executor, whose outputs it returns as one partial."""
+    """The chunks of one call of an executor, whose outputs it returns as one partial.
+
+    It last got its slot at `selected_at`, when the highest priority among the waiting jobs was `rival_priority`.
+    """
 
     id: int
     queue: "ChunkQueue"
@@ -39,6 +43,8 @@ class Run:
     started_at: float
     active_seconds: float = 0.0  # Without suspensions.
     cpu_seconds: float = 0.0
+    selected_at: float = 0.0
+    rival_priority: float = 0.0
     is_suspended: bool = False
     is_truncated: bool = False
 
@@ -66,11 +72,13 @@ class Run:
 
 
 class ChunkQueue:
-    """The unfinished chunks of one job at a worker."""
+    """The unfinished chunks of one job at a worker. `debt_seconds` is the slot time that it has used in advance."""
 
     def __init__(self, spec: Job) -> None:
         self.spec = spec
-        self.priority = 0.0
+        self.priority = 1.0
+        self.debt_seconds = 0.0
+        self.events = JobEvents(spec.id)  # Its slot time and waiting since the last report.
         self.estimator = Estimator()
         self.packets: list[Packet] = []
         self.queued = BitMap()
@@ -83,16 +91,22 @@ class ChunkQueue:
     def has_chunks(self) -> bool:
         return bool(self.queued or self.runs)
 
+    @property
+    def is_runnable(self) -> bool:
+        """Whether the job could use one more slot now."""
+        has_bytes = any(packet.is_ready for packet in self.packets)
+        return (has_bytes and self.preparing_since is None) or any(run.is_suspended for run in self.runs)
+
+    def find_wait_reason(self) -> WaitReason:
+        """Return why the job has no slot."""
+        if self.runs:
+            return WaitReason.SUSPENSION
+        if self.preparing_since is not None:
+            return WaitReason.STARTUP
+        return WaitReason.ORDER if self.is_runnable else WaitReason.BYTES
+
     def compute_working_chunks(self) -> BitMap:
         return BitMap().union(self.queued, *(run.indexes for run in self.runs))
-
-    def estimate_queued_seconds(self) -> float:
-        return self._queued_cost * self.estimator.estimate.seconds_per_weight
-
-    def has_underestimated_packet(self) -> bool:
-        return any(
-            self.estimator.estimate.seconds_per_weight > 2 * item.assumed_seconds_per_weight for item in self.packets
-        )
 
     def add_packet(self, assignment: Assignment) -> Packet:
         self.packets.append(packet := Packet(assignment, deque(), self.estimator.prior.seconds_per_weight))
@@ -113,8 +127,7 @@ class ChunkQueue:
 
     def cut_run(self, run_id: int, slot_count: int, now: float) -> Run:
         """Take one slot's part of the queue, up to `run_seconds`, so that runs shrink as the queue drains."""
-        packet = next((item for item in self.packets if item.is_ready), self.packets[0])
-        seconds_per_weight = self.estimator.estimate.seconds_per_weight
+        packet, seconds_per_weight = self._select_packet(slot_count), self.estimator.estimate.seconds_per_weight
         max_cost = min(self._queued_cost / slot_count, self.estimator.run_seconds / seconds_per_weight)
         costs = itertools.accumulate(map(packet.compute_cost, packet.chunks))
         count = next((count for count, cost in enumerate(costs, start=1) if cost >= max_cost), len(packet.chunks))
@@ -146,9 +159,18 @@ class ChunkQueue:
         root, *other_roots = {chunk.file.replicas[0] for chunk in chunks}
         if not (other_roots or run.packet.assignment.servers or is_url(root)):  # A busy file service is no slow disk.
             events.is_slow_by_root = {root: is_slow(wait_seconds, expected_seconds, reference.is_measured)}
-        idle_seconds = min(usage.read_seconds, usage.slot_seconds - usage.cpu_seconds)
+        unexplained_seconds = usage.slot_seconds - usage.cpu_seconds - sum(events.waiting_seconds.values())
+        idle_seconds = min(usage.read_seconds, unexplained_seconds)
         if run.packet.assignment.is_cross_site:
             events.cross_site_waits = [max(0.0, idle_seconds) / len(chunks)]
+        events.add_waiting(WaitReason.STARTUP, usage.startup_seconds)
+        events.add_waiting(WaitReason.BYTES, idle_seconds if run.packet.assignment.servers else 0.0)
+        events.service_seconds = max(0.0, cpu_seconds, usage.slot_seconds - sum(events.waiting_seconds.values()))
+        costs = [
+            (compute_weight([item]) * events.cost_factors.get(item.file.name, 1), item.file.name) for item in chunks
+        ]
+        max_cost, name = max(costs)
+        events.slowest_file = events.service_seconds * max_cost / sum(cost for cost, _ in costs), name
         self.waits_for_reads = idle_seconds > constants.BALANCE_TOLERANCE * usage.slot_seconds
         self.estimator.add_sample("", 1, events)
 
@@ -159,6 +181,24 @@ class ChunkQueue:
             queued=self.queued.copy(),
             overdue=BitMap().union(*(run.indexes for run in self.runs if run.is_overdue(now))),
             started_seconds=delay_seconds + sum(run.estimate_remaining_seconds() for run in self.runs),
+        )
+
+    def _select_packet(self, slot_count: int) -> Packet:
+        """Chunks that could prolong the job go first. Non-local ones follow, which spreads their transfers."""
+        rate = self.estimator.estimate.seconds_per_weight
+        min_cost = compute_urgent_weight(self._queued_cost / slot_count, rate)
+        for packet in self.packets:
+            if rate > 2 * packet.sorted_rate:
+                costs = [max(min_cost, packet.compute_cost(chunk)) for chunk in packet.chunks]
+                pairs = sorted(zip(costs, packet.chunks, strict=True), key=itemgetter(0), reverse=True)
+                packet.chunks, packet.sorted_rate = deque(chunk for _, chunk in pairs), rate
+        return max(
+            self.packets,
+            key=lambda item: (
+                item.is_ready,
+                max(min_cost, item.compute_cost(item.chunks[0])),
+                bool(item.assignment.servers),
+            ),
         )
 
     def _prepend_chunks(self, packet: Packet, chunks: list[Chunk]) -> None:

@@ -20,12 +20,14 @@ class ChunkTable:
 
     def __init__(self) -> None:
         self.weights = np.zeros(0, np.float32)
+        self.mean_weight = 0.0  # Known only to the leader.
         self._affinity_keys = np.zeros(0, np.uint32)
 
     def set_event_counts(self, event_counts: NDArray[np.int64]) -> None:
         """Describe all chunks of a plan."""
         indexes = np.arange(len(event_counts))
         self._set_rows(indexes, event_counts, 1.0, indexes)
+        self.mean_weight = float(self.weights.sum()) / max(1, len(indexes))
 
     def add_chunks(self, chunks: Sequence[Chunk], cost_factors: Mapping[str, float]) -> None:
         self._set_rows(

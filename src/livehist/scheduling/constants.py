@@ -12,25 +12,23 @@ SAMPLE_COUNT = 32
 WORST_COST_FACTOR = 32  # The multiple of its estimate that a chunk may take.
 SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
 GRACE_SECONDS = 0.5  # plus this.
-STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured. Also bounds starvation.
+STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured.
 SLOW_ROOT_RETRY_SECONDS = 60.0
 ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker's environment may move elsewhere.
 
-# Order. Virtual time and priority are in seconds of all slots of a node.
-MAX_PRIORITY_SECONDS = 8.0
-HALF_PRIORITY_SECONDS = 0.4  # A job that needs the whole cluster for this long has half of the maximum priority.
-UNCROWDED_USER_COUNT = 12  # With more users at a node, the unit is this many users' shares instead.
-MIN_CHARGED_FRACTION = 0.1  # Of a job's slot time at a worker.
-MAX_LAG_SECONDS = 1.0
-PREEMPTION_LEAD_SECONDS = 0.25
+# Order. A job's remaining time is in seconds of all slots of the cluster.
+MIN_REMAINING_SECONDS = 0.01
+PRIORITY_EXPONENT = 1.5
+HALVING_LEAD_SECONDS = 3.0  # A user's lead of this length halves the priority.
+MAX_LEAD_SECONDS = 15.0
+MIN_SHARE = 0.005  # Of each worker, so that a job's views advance under any load.
+PREEMPTION_RATIO = 4.0  # Of priorities.
 
 # Sizes, in seconds per slot.
 RUN_SECONDS = 0.25
-PACKET_SECONDS = 0.5
-MAX_PACKETS_PER_SECOND = 50  # Of a site. A large site's packets are longer, since each costs its sub-master 3 ms.
-REFILL_SECONDS = 0.4  # A worker gets a packet that would start within this time.
 MAX_RUN_SECONDS = 2.0
-PACKET_TO_TRANSFER_RATIO = 5.0  # A packet lasts at least this multiple of the time to transfer its partial.
+PACKET_SECONDS = 2.0
+RUN_TO_TRANSFER_RATIO = 2.5  # A run lasts at least this multiple of the time to transfer its partial.
 
 # Placement.
 BALANCE_TOLERANCE = 0.2  # A move must lower a finish time by this fraction.
@@ -39,5 +37,6 @@ SITE_MOVE_SECONDS = 0.25  # The same between sites. Also the default wait of a c
 MISS_COST_DECAY = 0.9  # Per rerun, so that one slow period does not pin chunks to their workers.
 MIN_COMPUTE_TO_TRANSFER_RATIO = 1.5  # Below it, serving a chunk saves its node too little time.
 MAX_READERS_PER_STALLED_SLOT = 6  # Limits non-local reads from a slow node, whose disk may be the cause.
+SATURATED_JOB_COUNT = 12  # A child with more jobs will not become idle, so balancing gains nothing.
 PLANS_PER_FINISH_TIME = 8
 MAX_PLAN_INTERVAL_SECONDS = 0.4  # It grows with the cost of a plan at a large site.

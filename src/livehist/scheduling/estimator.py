@@ -16,13 +16,18 @@ def compute_weight(chunks: Iterable[Chunk]) -> int:
     return sum(chunk.stop - chunk.start + constants.CHUNK_OVERHEAD_EVENTS for chunk in chunks)
 
 
+def compute_urgent_weight(weight_per_slot: float, seconds_per_weight: float) -> float:
+    """Return the weight above which a chunk could prolong a queue of `weight_per_slot`, and so leaves index order."""
+    return max(weight_per_slot / constants.WORST_COST_FACTOR, constants.RUN_SECONDS / 2 / seconds_per_weight)
+
+
 def is_slow(seconds: float, expected_seconds: float, is_measured: bool = True) -> bool:
     grace_seconds = constants.GRACE_SECONDS if is_measured else constants.STALL_TIMEOUT_SECONDS
     return seconds > constants.SLOWDOWN_FACTOR * expected_seconds + grace_seconds
 
 
 class Estimator:
-    """`estimate` is the median of recent samples, so a few costly chunks or slow children do not change it.
+    """`estimate` is the median of recent service times, so load, costly chunks and slow children do not change it.
 
     Until the first sample it equals `prior`, which comes from the parent or from the user's previous query.
     """
@@ -34,12 +39,16 @@ class Estimator:
         self._samples: deque[float] = deque(maxlen=constants.SAMPLE_COUNT)
         self._cross_site_waits = deque([constants.SITE_MOVE_SECONDS], constants.SAMPLE_COUNT)
         self._samples_by_child: dict[str, tuple[float, float]] = {}  # The last two.
-        self._weight, self._transfer_seconds = 0, 0.0
+        self._weight, self._service_seconds, self._transfer_seconds = 0, 0.0, 0.0
 
     @property
     def reference(self) -> Estimate:
         """The estimate for a healthy node. It differs from `estimate` if this whole node is slow."""
         return min(self.estimate, self.prior, key=lambda item: (not item.is_measured, item.seconds_per_weight))
+
+    @property
+    def mean_seconds_per_weight(self) -> float:
+        return self._service_seconds / self._weight if self._weight else self.prior.seconds_per_weight
 
     @property
     def cross_site_wait_seconds(self) -> float:
@@ -50,12 +59,9 @@ class Estimator:
         return self.partial_bytes * constants.TRANSFER_SECONDS_PER_BYTE
 
     @property
-    def packet_seconds(self) -> float:
-        return max(constants.PACKET_SECONDS, constants.PACKET_TO_TRANSFER_RATIO * self.flush_seconds)
-
-    @property
     def run_seconds(self) -> float:
-        return min(constants.MAX_RUN_SECONDS, self.packet_seconds * constants.RUN_SECONDS / constants.PACKET_SECONDS)
+        seconds = constants.RUN_TO_TRANSFER_RATIO * self.flush_seconds
+        return min(max(constants.RUN_SECONDS, seconds), constants.MAX_RUN_SECONDS)
 
     def set_prior(self, prior: Estimate) -> None:
         self.prior = prior
@@ -67,15 +73,18 @@ class Estimator:
             return
         usage = events.usage
         self._cross_site_waits.extend(events.cross_site_waits)
-        seconds = max(usage.slot_seconds - usage.startup_seconds, 1e-5)
+        seconds = max(events.service_seconds, 1e-5)
         if child in self._samples_by_child:
             previous = self._samples_by_child[child][1]
         else:  # One sample shows that a child is slow only if it spent the time waiting.
             previous = (seconds - usage.cpu_seconds) / events.weight
             self.startup_seconds = usage.startup_seconds / max(1, min(slot_count, usage.chunk_count))
         self._samples.append(seconds / events.weight)
-        self._samples_by_child[child] = (previous, self._samples[-1])
+        # Waiting makes a child slow only if it dominates, as when another program occupies its cores.
+        elapsed_seconds = usage.slot_seconds - usage.startup_seconds
+        self._samples_by_child[child] = (previous, max(seconds, elapsed_seconds / 2) / events.weight)
         self._weight += events.weight
+        self._service_seconds += seconds
         byte_count = usage.node_bytes + usage.site_bytes + usage.remote_bytes
         self._transfer_seconds += byte_count * constants.TRANSFER_SECONDS_PER_BYTE
         self._transfer_seconds += usage.chunk_count * constants.TRANSFER_SECONDS_PER_CHUNK

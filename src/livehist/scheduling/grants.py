@@ -13,6 +13,7 @@ from livehist.scheduling.job import PlannedJob
 # These bound a sub-master's memory, and its work after a burst of submissions.
 MAX_UNFINISHED_CHUNKS = 20_000  # Per job and site.
 MAX_CHUNKS_PER_SITE = 100_000
+MAX_SINGLE_GRANT_CHUNKS = 10_000
 BUFFERED_GRANT_COUNT = 4  # A site that holds this many full grants gets smaller ones.
 
 
@@ -21,7 +22,9 @@ def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, ma
     if not (assignable := job.compute_assignable(site)):
         return assignable
     unfinished = job.compute_unfinished(site)
-    if len(unfinished) >= BUFFERED_GRANT_COUNT * max_count:  # Pulls wait while a sub-master takes in a grant.
+    if not unfinished and len(assignable) <= MAX_SINGLE_GRANT_CHUNKS:  # Each worker then needs only one packet.
+        max_count = MAX_SINGLE_GRANT_CHUNKS
+    elif len(unfinished) >= BUFFERED_GRANT_COUNT * max_count:  # Pulls wait while a sub-master takes in a grant.
         max_count //= BUFFERED_GRANT_COUNT
     free_count = min(MAX_UNFINISHED_CHUNKS, math.ceil(MAX_CHUNKS_PER_SITE / job_count)) - len(unfinished)
     if free_count < min(len(unfinished), len(assignable), max_count):
@@ -45,7 +48,7 @@ def concentrate_grant(
     Among many users, a job needs only a few workers at a time. Its window then fills whole packets for those, instead
     of giving every worker a chunk or two. No chunk advances in index order by more than one packet per worker.
     """
-    crowding = user_count / constants.UNCROWDED_USER_COUNT
+    crowding = user_count / constants.SATURATED_JOB_COUNT
     if crowding <= 1 or not (local := chunks & stored):
         return chunks
     chunk_seconds = job.table.sum_weights(local) / len(local) * job.estimator.estimate.seconds_per_weight

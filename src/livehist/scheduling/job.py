@@ -7,7 +7,6 @@ from pyroaring import BitMap
 from livehist.control.ledger import Ledger
 from livehist.model.control_messages import Backlog, JobDirective
 from livehist.model.queries import Job
-from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import ChunkTable
 from livehist.scheduling.estimator import Estimator
 
@@ -27,8 +26,7 @@ class PlannedJob:
         self.ledger = Ledger()
         self.estimator = Estimator()
         self.table = ChunkTable()
-        self.priority = constants.MAX_PRIORITY_SECONDS
-        self.worker_priority = self.priority  # That of the remaining work. At a sub-master it would distort shares.
+        self.priority = 1.0
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
@@ -36,8 +34,17 @@ class PlannedJob:
         self.miss_seconds_per_weight = 0.0
 
     @property
-    def has_chunks(self) -> bool:
-        return bool(self.ledger.pending)
+    def unfinished_count(self) -> int:
+        return len(self.ledger.owned) - len(self.ledger.claimed) - len(self.ledger.received)
+
+    def estimate_remaining_seconds(self) -> float:
+        """Return the slot time that the job still needs. That of a run grows while it exceeds its estimate."""
+        seconds = self.unfinished_count * self.table.mean_weight * self.estimator.mean_seconds_per_weight
+        return max(seconds, sum(self.get_backlog(name).started_seconds for name in self.ledger.holders))
+
+    def is_working(self, child: str) -> bool:
+        holder = self.ledger.holders.get(child)
+        return holder is not None and bool(holder.unconfirmed or holder.reported.working)
 
     def get_backlog(self, child: str) -> Backlog:
         holder = self.ledger.holders.get(child)
@@ -57,8 +64,7 @@ class PlannedJob:
         return self.planned[child] & self.ledger.pending
 
     def complete_job_directive(self, child: str, job_directive: JobDirective) -> None:
-        if self.compute_unfinished(child):
-            job_directive.estimate, job_directive.priority = self.estimator.reference, self.priority
-            job_directive.worker_priority = self.worker_priority
+        if self.is_working(child):
+            job_directive.estimate = self.estimator.reference
             if child in self.recalled:
                 job_directive.recalled = self.recalled[child] & self.compute_queued(child) or None

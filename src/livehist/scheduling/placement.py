@@ -258,7 +258,7 @@ class Placement:
             return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
         # A source that has other jobs serves only chunks that cost it much more to process.
         min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + min(1.0, source.load)
-        is_saturated = target.load > max(constants.UNCROWDED_USER_COUNT, source.load / 2)
+        is_saturated = target.load > max(constants.SATURATED_JOB_COUNT, source.load / 2)
         if is_saturated or source.slowdown * self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
             return 0
         if job.estimator.estimate.is_measured:

@@ -17,6 +17,7 @@ BUDGET_PER_TICK = 200
 COST_PER_PLAN = 6
 COST_PER_STEP = 3
 CHILDREN_PER_INTERVAL = 25
+BUSY_SECONDS = 0.5  # A job with less work per slot counts as a fraction of a job in the load of a child.
 
 J = TypeVar("J", bound=PlannedJob)
 
@@ -45,7 +46,8 @@ class Planner(Generic[J]):
         self._requested_jobs: set[J] = set()  # Those whose next plan is not optional.
         self._planned_at = -math.inf
         self._loads: defaultdict[str, float] = defaultdict(float)  # By child: the number of jobs that keep it busy.
-        self._loads_by_job: dict[J, dict[str, float]] = {}
+        self._priority_sums: defaultdict[str, float] = defaultdict(float)  # Of those jobs.
+        self._loads_by_job: dict[J, tuple[dict[str, float], float]] = {}  # With its priority at that time.
 
     def request_plan(self, job: J, due_at: float, is_optional: bool = False) -> None:
         """An optional plan could only balance the children better, like a periodic one."""
@@ -69,10 +71,10 @@ class Planner(Generic[J]):
         While every worker has many jobs, none can become idle, so optional plans are rare.
         """
         interval = constants.MAX_PLAN_INTERVAL_SECONDS
-        is_saturated = min(self._loads.values(), default=0.0) > constants.UNCROWDED_USER_COUNT
+        is_saturated = min(self._loads.values(), default=0.0) > constants.SATURATED_JOB_COUNT
         allows_optional = self._is_cross_site or not is_saturated or now >= self._planned_at + interval
         urgencies = {
-            job: (now - due_at + interval) * job.priority
+            job: (now - due_at + interval) * math.sqrt(job.priority)
             for job, due_at in self._due_times.items()
             if due_at <= now and (allows_optional or job in self._requested_jobs)
         }
@@ -93,19 +95,15 @@ class Planner(Generic[J]):
     ) -> Stragglers:
         """Update `job.planned` and `job.recalled`."""
         self._remove_loads(job)
-        # Other jobs are suspended for as long as the priority of this one lasts.
-        shared_fraction = max(0.0, 1 - 2 * job.priority / constants.MAX_PRIORITY_SECONDS)
         for candidate in candidates:
             candidate.load = max(0.0, self._loads[candidate.name])
-            candidate.contention = candidate.load * shared_fraction
+            candidate.contention = min(candidate.load, max(0.0, self._priority_sums[candidate.name]) / job.priority)
         placement = Placement(job, candidates, readable, self._is_cross_site)
         placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)))
         self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
-        loads = self._loads_by_job[job] = {
-            item.name: min(1.0, item.slot_seconds / item.slot_count / constants.PACKET_SECONDS) for item in candidates
-        }
-        for name, load in loads.items():
-            self._loads[name] += load
+        loads = {item.name: min(1.0, item.slot_seconds / item.slot_count / BUSY_SECONDS) for item in candidates}
+        self._loads_by_job[job] = loads, job.priority
+        self._add_loads(loads, job.priority, 1)
         finish_times = [item.finish_seconds for item in candidates if item.planned or item.started]
         self._requested_jobs.discard(job)
         self._due_times[job] = now + min(
@@ -117,8 +115,13 @@ class Planner(Generic[J]):
         return Stragglers(overdue, list(placement.iter_duplicates(replicable)) if replicable else [])
 
     def _remove_loads(self, job: J) -> None:
-        for name, load in self._loads_by_job.pop(job, {}).items():
-            self._loads[name] -= load
+        if job in self._loads_by_job:
+            self._add_loads(*self._loads_by_job.pop(job), -1)
+
+    def _add_loads(self, loads: Mapping[str, float], priority: float, sign: int) -> None:
+        for name, load in loads.items():
+            self._loads[name] += sign * load
+            self._priority_sums[name] += sign * load * priority
 
     def _find_overdue_chunks(self, job: J, overdue_by_child: Mapping[str, BitMap]) -> tuple[BitMap, BitMap]:
         """Return the chunks that are overdue at all their holders, and those of them that may get another holder."""

@@ -1,10 +1,10 @@
 """Decides which runs occupy a worker's slots, and which are suspended."""
 
 import itertools
-import math
-from collections import defaultdict
+from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass
-from enum import IntEnum
+from random import Random
 
 from pyroaring import BitMap
 
@@ -12,7 +12,6 @@ from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_queue import ChunkQueue, Packet, Run
-from livehist.scheduling.order import JobOrder
 
 
 @dataclass
@@ -59,31 +58,41 @@ class PrepareEnvironment:
 SlotCommand = PrepareEnvironment | StartRun | CancelRun | SuspendRun | ResumeRun | TruncateRun | PrefetchChunks
 
 
-class Demand(IntEnum):
-    """How soon a worker needs its next packet."""
-
-    NONE = 0
-    SHORT_QUEUE = 1
-    IDLE_SLOT = 2
-
-
 class SlotScheduler:
-    def __init__(self, slot_count: int) -> None:
+    """Stride scheduling: a slot goes to the job with the least debt per priority, and running adds to the debt.
+
+    Each job thus gets slot time in proportion to its priority. `name` seeds the initial debts.
+    """
+
+    def __init__(self, name: str, slot_count: int) -> None:
         self.active_runs: list[Run] = []
         self._slot_count = slot_count
-        self._order: JobOrder[ChunkQueue] = JobOrder()  # The queues that have unfinished chunks.
+        self._queues: list[ChunkQueue] = []  # Those that have unfinished chunks.
+        self._random = Random(name)
         self._run_ids = itertools.count(1)
         self._charged_at = 0.0
-        self._active_seconds: defaultdict[str, float] = defaultdict(float)  # By job ID, since the last report.
         self._preparing_queues: list[ChunkQueue] = []
         self._commands: list[SlotCommand] = []
 
+    @property
+    def has_free_slot(self) -> bool:
+        return len(self.active_runs) < self._slot_count
+
     def add_packet(self, queue: ChunkQueue, assignment: Assignment, now: float) -> None:
         if not queue.has_chunks:
-            self._order.add_job(queue)
+            self.charge_queues(now)
+            # A job with a small share then runs at different times on different workers, so its views keep advancing.
+            queue.debt_seconds = max(queue.debt_seconds, self._random.uniform(0, constants.RUN_SECONDS))
+            self._queues.append(queue)
             if queue.spec.code.requirements and queue.preparing_since is None:
                 self._start_preparation(queue, now)
         self._prefetch_chunks(queue, queue.add_packet(assignment))
+
+    def set_priorities(self, priority_by_job_id: Mapping[str, float]) -> None:
+        priorities = [priority_by_job_id.get(queue.spec.id, queue.priority) for queue in self._queues]
+        min_priority = constants.MIN_SHARE * sum(priorities)
+        for queue, priority in zip(self._queues, priorities, strict=True):
+            queue.priority = max(priority, min_priority)
 
     def finish_preparation(self, queue: ChunkQueue) -> None:
         self._preparing_queues.remove(queue)
@@ -94,19 +103,6 @@ class SlotScheduler:
         if is_removed := queue.remove_queued_chunks(indexes):
             self._remove_if_empty(queue)
         return is_removed
-
-    def trim_queue(self, queue: ChunkQueue) -> None:
-        """Give up most of a packet that was underestimated, so that the sub-master's order applies to its chunks."""
-        seconds = queue.estimate_queued_seconds() / self._slot_count
-        if seconds > queue.estimator.packet_seconds + constants.REFILL_SECONDS and queue.has_underestimated_packet():
-            indexes = [chunk.index for packet in queue.packets for chunk in packet.chunks]
-            queue.remove_queued_chunks(BitMap(indexes[math.ceil(len(indexes) * constants.RUN_SECONDS / seconds) :]))
-
-    def estimate_demand(self) -> Demand:
-        if len(self.active_runs) < self._slot_count:
-            return Demand.IDLE_SLOT
-        seconds = sum(queue.estimate_queued_seconds() for queue in self._order) / self._slot_count
-        return Demand.SHORT_QUEUE if seconds < constants.REFILL_SECONDS - constants.RUN_SECONDS else Demand.NONE
 
     def discard_chunks(self, queue: ChunkQueue, indexes: BitMap) -> bool:
         """Drop `indexes`, and cancel every run that overlaps them. Return whether `queue` had any."""
@@ -122,41 +118,35 @@ class SlotScheduler:
             self.active_runs.remove(run)
         self._remove_if_empty(run.queue)
 
-    def charge_runs(self, now: float) -> None:
-        """Charge the active runs for the time since the last call."""
+    def charge_queues(self, now: float) -> None:
+        """Account for the time since the last call."""
         seconds, self._charged_at = now - self._charged_at, now
-        seconds_by_queue: defaultdict[ChunkQueue, float] = defaultdict(float)
+        run_counts = Counter(run.queue for run in self.active_runs)
         for run in self.active_runs:
             run.active_seconds += seconds
-            seconds_by_queue[run.queue] += seconds
-        for queue, slot_seconds in seconds_by_queue.items():
-            # A job with little remaining work occupies few workers, so it gets a larger share of each.
-            charged_fraction = max(constants.MIN_CHARGED_FRACTION, 1 - queue.priority / constants.MAX_PRIORITY_SECONDS)
-            self._order.charge_job(queue, slot_seconds / self._slot_count, charged_fraction)
-            self._active_seconds[queue.spec.id] += slot_seconds
-
-    def take_active_seconds(self) -> dict[str, float]:
-        seconds_by_job, self._active_seconds = self._active_seconds, defaultdict(float)
-        return seconds_by_job
+        for queue in self._queues if seconds else ():
+            if queue in run_counts:
+                queue.debt_seconds += seconds * run_counts[queue]
+                queue.events.active_seconds += seconds * run_counts[queue]
+            else:
+                queue.events.add_waiting(queue.find_wait_reason(), seconds)
 
     def tick(self, now: float) -> None:
         """Truncate each late run, so that its finished chunks are reported and its unstarted ones can move."""
-        for run in (run for queue in self._order for run in queue.runs if len(run.chunks) > 1):
+        for run in (run for queue in self._queues for run in queue.runs if len(run.chunks) > 1):
             seconds = min(run.estimate_seconds(), run.queue.estimator.run_seconds)
             if not run.is_truncated and now - run.started_at > seconds + constants.RUN_SECONDS / 2:
                 run.is_truncated = True
                 self._commands.append(TruncateRun(run))
 
     def take_commands(self, has_lease: bool, now: float) -> list[SlotCommand]:
-        self.charge_runs(now)
+        self.charge_queues(now)
         if has_lease:
-            self._order.sort_jobs()
-            queues = [queue for queue in self._order if queue.preparing_since is None]
-            for queue in queues:
-                self._start_ready_runs(queue, now)
-            for queue in queues:  # Waiting for a read is better than idling.
-                while queue.queued and len(self.active_runs) < self._slot_count:
-                    self._start_run(queue, now)
+            while self._fill_slot(now):
+                pass
+            for queue in self._queues:  # An idle slot starts the executor while the bytes arrive.
+                while self.has_free_slot and queue.queued and queue.preparing_since is None:
+                    self._activate_run(queue, queue.priority, now)
         commands, self._commands = self._commands, []
         return commands
 
@@ -168,42 +158,42 @@ class SlotScheduler:
         self._preparing_queues.append(queue)
         self._commands.append(PrepareEnvironment(queue))
 
-    def _start_ready_runs(self, queue: ChunkQueue, now: float) -> None:
-        for run in queue.runs:
-            if run.is_suspended:
-                if not self._acquire_slot(queue):
-                    return
-                run.is_suspended = False
-                self.active_runs.append(run)
-                self._commands.append(ResumeRun(run))
-        while any(packet.is_ready for packet in queue.packets) and self._acquire_slot(queue):
-            self._start_run(queue, now)
-
-    def _acquire_slot(self, queue: ChunkQueue) -> bool:
-        """Return whether a slot is free for `queue`, after suspending the newest run of the last job if necessary."""
-        if len(self.active_runs) < self._slot_count:
-            return True
-        active_queues = {run.queue for run in self.active_runs}
-        *_, last = filter(active_queues.__contains__, self._order)
-        if self._order.compute_lead(queue, last) <= constants.PREEMPTION_LEAD_SECONDS:
+    def _fill_slot(self, now: float) -> bool:
+        """Give a slot to the first runnable job, if one is free or can be preempted. Return whether it got one."""
+        if not (queues := [queue for queue in self._queues if queue.is_runnable]):
             return False
-        # A suspended run occupies memory, so a job of similar length waits for a run of ordinary length.
-        is_shorter = queue.priority > last.priority + constants.PREEMPTION_LEAD_SECONDS
-        for run in reversed(last.runs):
-            if not run.is_suspended and (is_shorter or run.active_seconds > constants.MAX_RUN_SECONDS):
-                self._suspend_run(run)
-                return True
-        return False
+        run_counts = Counter(run.queue for run in self.active_runs)
+
+        def rank_queue(queue: ChunkQueue) -> float:
+            return (queue.debt_seconds + run_counts[queue] * constants.RUN_SECONDS) / queue.priority
+
+        first, max_priority = min(queues, key=rank_queue), max(queue.priority for queue in queues)
+        if not self.has_free_slot:
+            runs = [run for run in self.active_runs if _is_preemptible(run, max_priority, now)]
+            last = max(reversed(runs), key=lambda run: rank_queue(run.queue), default=None)
+            if last is None or rank_queue(last.queue) <= rank_queue(first):
+                return False
+            self._suspend_run(last)
+            max_priority = max(max_priority, last.queue.priority)
+        virtual_seconds = min(queue.debt_seconds / queue.priority for queue in queues)
+        for queue in self._queues:
+            queue.debt_seconds = max(0.0, queue.debt_seconds - virtual_seconds * queue.priority)
+        self._activate_run(first, max_priority, now)
+        return True
 
     def _suspend_run(self, run: Run) -> None:
         run.is_suspended = True
         self.active_runs.remove(run)
         self._commands.append(SuspendRun(run))
 
-    def _start_run(self, queue: ChunkQueue, now: float) -> None:
-        self.active_runs.append(run := queue.cut_run(next(self._run_ids), self._slot_count, now))
-        self._commands.append(StartRun(run))
-        self._prefetch_chunks(queue, run.packet)
+    def _activate_run(self, queue: ChunkQueue, rival_priority: float, now: float) -> None:
+        if run := next((run for run in queue.runs if run.is_suspended), None):
+            self._commands.append(ResumeRun(run))
+        else:
+            self._commands.append(StartRun(run := queue.cut_run(next(self._run_ids), self._slot_count, now)))
+            self._prefetch_chunks(queue, run.packet)
+        run.is_suspended, run.selected_at, run.rival_priority = False, now, rival_priority
+        self.active_runs.append(run)
 
     def _prefetch_chunks(self, queue: ChunkQueue, packet: Packet) -> None:
         """Prefetch the chunks with which the next runs begin. A run prefetches its later chunks itself."""
@@ -214,4 +204,14 @@ class SlotScheduler:
 
     def _remove_if_empty(self, queue: ChunkQueue) -> None:
         if not queue.has_chunks:
-            self._order.remove_job(queue)
+            self._queues.remove(queue)
+
+
+def _is_preemptible(run: Run, waiting_priority: float, now: float) -> bool:
+    """Return whether a much shorter job has arrived, or the time slice of `run` has ended.
+
+    A suspended run occupies memory, so the slice is long unless the waiting job has a higher priority.
+    """
+    slice_seconds = constants.MAX_RUN_SECONDS * min(1.0, run.queue.priority / waiting_priority)
+    has_slice_ended = now - run.selected_at > max(slice_seconds, 2 * constants.RUN_SECONDS)
+    return has_slice_ended or waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority

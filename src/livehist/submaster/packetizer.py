@@ -1,6 +1,7 @@
 """The part of a sub-master that assigns packets to its workers."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 
 from pyroaring import BitMap
@@ -17,8 +18,6 @@ from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.site_job import SiteJob
 
-MAX_SORTED_JOBS_PER_SECOND = 600
-
 
 class Packetizer(OutputCollector):
     def __init__(self, address: str, incarnation: str, profile: dict[str, str], locality: Locality) -> None:
@@ -28,23 +27,26 @@ class Packetizer(OutputCollector):
         self.capacity_version = 0
         self._packets: PacketScheduler[SiteJob] = PacketScheduler()
         self._planner: Planner[SiteJob] = Planner(is_cross_site=False)
-        self._next_sort_at = -math.inf
+        self._priority_by_job_id: dict[str, float] = {}
         self._affinity = CacheAffinity()
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
+
+    def set_priorities(self, priority_by_job_id: dict[str, float]) -> None:
+        self._priority_by_job_id = priority_by_job_id
+        for job_id, job in self.jobs.items():
+            job.priority = priority_by_job_id.get(job_id, job.priority)
 
     def apply_job_directive(self, job_id: str, job_directive: JobDirective, now: float) -> None:
         """Apply the master's grants, estimate and recall."""
         if job_directive.job is not None and job_id not in self.jobs:
             self.jobs[job_id] = SiteJob(job_directive.job)
             self.credits.add_job(job_id, job_directive.job.options)
-            self._packets.order.add_job(self.jobs[job_id])
         if (job := self.jobs.get(job_id)) is None:
             return
+        job.priority = self._priority_by_job_id.get(job_id, job.priority)
         if job_directive.estimate is not None:
             job.estimator.set_prior(job_directive.estimate)
-            self._packets.order.set_priority(job, job_directive.priority)
-            job.worker_priority = job_directive.worker_priority
         if job_directive.recalled:
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
@@ -81,9 +83,6 @@ class Packetizer(OutputCollector):
 
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
-        if now >= self._next_sort_at:
-            self._next_sort_at = now + len(self.jobs) / MAX_SORTED_JOBS_PER_SECOND
-            self._packets.order.sort_jobs()
         for job in self._planner.iter_due_jobs(now):
             self._plan_job(job, now)
         self._start_periodic_flushes(now)
@@ -95,7 +94,6 @@ class Packetizer(OutputCollector):
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         for events in job_events:
             job = self.jobs[events.job_id]
-            self._packets.order.charge_job(job, events.active_seconds / max(1, self.slot_count))
             job.estimator.add_sample(child.name, child.slot_count, events)
             self._affinity.record_events(job, events)
             if events.startup_error:
@@ -116,7 +114,7 @@ class Packetizer(OutputCollector):
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
         pending_count = len(job.ledger.pending)
         super()._reconcile(child, job, job_report, now)
-        self._packets.update_unfinished(job, child, self.slot_count)
+        self._packets.update_queue(job, child.name)
         if len(job.ledger.pending) > pending_count:
             self._requeued_jobs.append(job)
         if job.get_backlog(child.name).overdue:
@@ -206,14 +204,19 @@ class Packetizer(OutputCollector):
 
     def _offer_job(self, job: SiteJob, now: float) -> None:
         for name, planned in list(job.planned.items()):
-            if name in self.children and planned.intersect(job.ledger.pending) and self._packets.offer_job(job, name):
-                self._issue_packets(self.children[name], now)
+            if name in self.children and planned.intersect(job.ledger.pending):
+                self._packets.offer_job(job, name)
+                self._issue_packets(self.children[name], now, job)
 
-    def _issue_packets(self, worker: Child, now: float) -> None:
+    def _issue_packets(self, worker: Child, now: float, only_job: SiteJob | None = None) -> None:
         if now >= self.lease_deadline or not worker.is_responsive(now) or not worker.slot_count:
             return
-        while job := self._packets.select_job(worker):
-            self._send_packet(worker, job, self._packets.select_packet(job, worker, job.cross_site))
+        for job, indexes in self._packets.iter_packets(worker, only_job):
+            indexes_by_origin = defaultdict(list)  # Local chunks must not wait for the bytes of the others.
+            for index in indexes:
+                indexes_by_origin[index in job.cross_site, index in job.non_local].append(index)
+            for part in indexes_by_origin.values():
+                self._send_packet(worker, job, part)
 
     def _send_packet(self, worker: Child, job: SiteJob, indexes: Iterable[int], is_speculative: bool = False) -> None:
         assignment = self.locality.build_assignment(job, worker, indexes)
@@ -222,5 +225,5 @@ class Packetizer(OutputCollector):
             self._assign(worker, job, chunks, assignment)
             if not is_speculative:  # A duplicate may be cancelled before it has read anything.
                 self._affinity.record_packet(job, worker.name, assignment.chunks)
-            self._packets.update_unfinished(job, worker, self.slot_count)
+            self._packets.update_queue(job, worker.name)
         self._return_chunks(job, BitMap(indexes) - chunks)

@@ -20,7 +20,7 @@ from livehist.model.control_messages import (
 )
 from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
-from livehist.scheduling.slots import Demand, SlotCommand, SlotScheduler
+from livehist.scheduling.slots import SlotCommand, SlotScheduler
 from livehist.worker.output_machine import OutputCommand, OutputMachine
 
 HEARTBEAT_SECONDS = 0.6
@@ -39,7 +39,7 @@ class WorkerMachine:
     ) -> None:
         self.uplink = Uplink(name, address, incarnation, capacity)
         self.outputs = OutputMachine(self.uplink)
-        self.slots = SlotScheduler(capacity.slots_by_worker[name])
+        self.slots = SlotScheduler(name, capacity.slots_by_worker[name])
         self._address = address
         self._capacity = capacity
         self._submaster_addresses = submaster_addresses
@@ -47,7 +47,7 @@ class WorkerMachine:
         self._attach_deadline: float | None = None
         self._drain_deadline = math.inf  # Finite while the worker prepares to return to its own sub-master.
         self._queues: dict[str, ChunkQueue] = {}  # By job ID.
-        self._reported_demand = Demand.NONE  # Since the last packet.
+        self._has_reported_free_slot = False  # Since the last packet.
         self._commands: list[Command] = []
         self._is_report_due = False
         self._has_deferred_report = False
@@ -72,6 +72,7 @@ class WorkerMachine:
                 self._apply_job_directive(queue, job_directive, now)
             else:
                 self._is_report_due |= bool(job_directive.assignments)
+        self.slots.set_priorities(directive.priorities)
 
     def receive_probe_reply(self, now: float) -> None:
         if self._submaster_index != 0 and self._drain_deadline == math.inf:
@@ -83,11 +84,10 @@ class WorkerMachine:
         """The sub-master issues the chunks of `run` again that are neither in `partial` nor have failed."""
         queue, job_id, is_complete = run.queue, run.queue.spec.id, False
         if run in queue.runs:  # Otherwise it was cancelled.
-            self.slots.charge_runs(now)
+            self.slots.charge_queues(now)
             self.slots.remove_run(run)
             if partial is not None and partial.coverage.issubset(run.indexes):
                 queue.record_result(run, partial, events)
-                self.slots.trim_queue(queue)
                 is_complete = self.outputs.add_partial(job_id, partial) and len(partial.coverage) == len(run.chunks)
             if events.startup_error:
                 self.slots.remove_queued_chunks(queue, queue.queued)
@@ -123,7 +123,9 @@ class WorkerMachine:
         commands, self._commands = self._commands, []
         address = self._submaster_addresses[self._submaster_index]
         commands += self.slots.take_commands(now < self.uplink.lease_deadline, now)
-        self._is_report_due |= self._has_deferred_report and self.slots.estimate_demand() > self._reported_demand
+        self._is_report_due |= (
+            self._has_deferred_report and self.slots.has_free_slot and not self._has_reported_free_slot
+        )
         # With one report in flight per worker, a busy sub-master gets fewer and larger reports instead of a backlog.
         may_report = self.uplink.is_acknowledged or self.uplink.needs_snapshot or self._is_heartbeat_due(now)
         if may_report and (self._is_report_due or self.outputs.is_report_due):
@@ -138,11 +140,13 @@ class WorkerMachine:
         job_reports = self.outputs.build_job_reports(working_by_job)
         for job_id, queue in busy_queues.items():
             job_reports[job_id].backlog = queue.build_backlog(now)
-        for job_id, seconds in self.slots.take_active_seconds().items():
-            self.uplink.add_events(JobEvents(job_id, active_seconds=seconds))
-        self._queues = {job_id: self._queues[job_id] for job_id in job_reports}
-        self._reported_demand = self.slots.estimate_demand()
         aged_job_ids = self._select_aged_jobs(job_reports, now)
+        for job_id, queue in self._queues.items():
+            if job_id not in aged_job_ids and (queue.events.active_seconds or queue.events.waiting_seconds):
+                self.uplink.add_events(queue.events)
+                queue.events = JobEvents(job_id)
+        self._queues = {job_id: self._queues[job_id] for job_id in job_reports}
+        self._has_reported_free_slot = self.slots.has_free_slot
         covered = {job_id: item for job_id, item in job_reports.items() if job_id not in aged_job_ids}
         report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
         report.partials = self.outputs.encode_attachments(job_reports)
@@ -179,12 +183,11 @@ class WorkerMachine:
     def _apply_job_directive(self, queue: ChunkQueue, job_directive: JobDirective, now: float) -> None:
         if job_directive.estimate is not None:
             queue.estimator.set_prior(job_directive.estimate)
-            queue.priority = job_directive.worker_priority
         if job_directive.revoked:
             self._is_report_due |= self.slots.discard_chunks(queue, job_directive.revoked)
         if job_directive.recalled:
             self._is_report_due |= self.slots.remove_queued_chunks(queue, job_directive.recalled)
         for assignment in job_directive.assignments:
             self.slots.add_packet(queue, assignment, now)
-            self._reported_demand = Demand.NONE
+            self._has_reported_free_slot = False
         self.outputs.apply_job_directive(queue.spec.id, job_directive, queue.has_chunks)

@@ -192,4 +192,11 @@ class WorkerServer:
         logs = [LogRecord(time.time(), self._name, text) for text in texts if text]
         # A packet that has text but no attempted chunk failed to get its code or an executor.
         startup_error = None if usage.chunk_count or result.failures else result.printed_text.strip()
-        return JobEvents(job_id, usage=usage, failures=result.failures, logs=logs, startup_error=startup_error)
+        return JobEvents(
+            job_id,
+            usage=usage,
+            failures=result.failures,
+            logs=logs,
+            startup_error=startup_error,
+            waiting_seconds=result.waiting_seconds,
+        )

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Protocol
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
+from livehist.model.control_messages import WaitReason
 from livehist.model.queries import ChunkFailure, Job, Usage
 
 if TYPE_CHECKING:
@@ -31,6 +32,7 @@ class PacketResult:
     printed_text: str = ""
     is_oversized: bool = False
     column_names: frozenset[str] = frozenset()
+    waiting_seconds: dict[WaitReason, float] = field(default_factory=dict)  # Parts of `usage.slot_seconds`.
 
 
 class Executors(Protocol):

@@ -1,0 +1,115 @@
+"""The leader's priorities and a worker's slots together, with jobs whose remaining time is constant."""
+
+import itertools
+from collections import Counter
+from dataclasses import dataclass
+
+import pytest
+from msgspec.structs import replace
+
+from livehist.model.control_messages import Assignment
+from livehist.model.queries import Job
+from livehist.scheduling.chunk_queue import ChunkQueue
+from livehist.scheduling.constants import RUN_SECONDS
+from livehist.scheduling.priorities import Priorities
+from livehist.scheduling.slots import SlotScheduler
+from tests.unit.scheduling_fakes import build_estimate, build_job
+
+SPEC, PLAN = build_job("aa")
+
+
+@dataclass(eq=False)
+class FakeJob:
+    spec: Job
+    slot_seconds: float
+    unfinished_count: int
+    priority: float = 1.0
+
+    def estimate_remaining_seconds(self):
+        return self.slot_seconds
+
+
+class FakeCluster:
+    def __init__(self, worker_count=4):
+        self._workers = [SlotScheduler(str(index), 1) for index in range(worker_count)]
+        self._priorities = Priorities()
+        self._job_by_queue = {}
+        self._job_ids = map(str, itertools.count())
+        self._now = 0.0
+
+    def add_job(self, user, cluster_seconds=100.0, worker_count=None):
+        spec = replace(SPEC, id=next(self._job_ids), user=user)
+        job = FakeJob(spec, cluster_seconds * len(self._workers), worker_count or 10_000)
+        for worker in self._workers[:worker_count]:
+            self._job_by_queue[queue := ChunkQueue(spec)] = job
+            queue.estimator.set_prior(build_estimate(RUN_SECONDS))
+            worker.add_packet(queue, Assignment(PLAN.chunks), self._now)
+        return job
+
+    def measure_shares(self, seconds):
+        """Return each job's fraction of the runs in the next `seconds`."""
+        counts = Counter()
+        for _ in range(round(seconds / RUN_SECONDS)):
+            self._priorities.update_priorities(
+                dict.fromkeys(self._job_by_queue.values()), len(self._workers), self._now
+            )
+            priorities = {job.spec.id: job.priority for job in self._job_by_queue.values()}
+            for worker in self._workers:
+                worker.set_priorities(priorities)
+                [start] = worker.take_commands(True, self._now)
+                counts[job := self._job_by_queue[start.run.queue]] += 1
+                self._priorities.charge_user(job.spec.user, RUN_SECONDS)
+                worker.charge_queues(self._now + RUN_SECONDS)
+                worker.remove_run(start.run)
+                worker.add_packet(start.run.queue, Assignment(start.run.chunks), self._now + RUN_SECONDS)
+            self._now += RUN_SECONDS
+        return Counter({job: count / counts.total() for job, count in counts.items()})
+
+
+def test_users_share_equally_and_so_do_the_jobs_of_a_user():
+    cluster = FakeCluster()
+    jobs = [cluster.add_job("bob"), *(cluster.add_job("alice") for _ in range(5))]
+    shares = cluster.measure_shares(25)
+    assert [shares[job] for job in jobs] == pytest.approx([0.5, *[0.1] * 5], abs=0.01)
+
+
+def test_new_user_gets_no_credit_for_the_past():
+    cluster = FakeCluster()
+    cluster.add_job("alice")
+    cluster.measure_shares(100)
+    job = cluster.add_job("bob")
+    assert cluster.measure_shares(25)[job] == pytest.approx(0.5, abs=0.01)
+
+
+def test_user_who_needs_few_slots_gets_them_and_gives_the_others_no_lead():
+    cluster = FakeCluster()
+    wide, narrow = cluster.add_job("alice"), cluster.add_job("bob", cluster_seconds=1.0, worker_count=1)
+    assert cluster.measure_shares(50)[narrow] == pytest.approx(0.25, abs=0.01)
+    newcomer = cluster.add_job("carol")
+    shares = cluster.measure_shares(10)
+    assert shares[wide] == pytest.approx(shares[newcomer], abs=0.03)
+
+
+@pytest.mark.parametrize("user", ["alice", "bob", "carol"])
+def test_short_job_of_any_user_precedes_long_ones(user):
+    cluster = FakeCluster()
+    for name in ("alice", "bob"):
+        cluster.add_job(name)
+    cluster.measure_shares(25)
+    short = cluster.add_job(user, cluster_seconds=0.1)
+    assert cluster.measure_shares(1)[short] == 1
+
+
+def test_stream_of_short_jobs_gets_no_larger_share():
+    cluster = FakeCluster()
+    long_job, _ = cluster.add_job("bob"), cluster.add_job("alice", cluster_seconds=0.01)
+    cluster.measure_shares(30)
+    assert cluster.measure_shares(30)[long_job] == pytest.approx(0.5, abs=0.03)
+
+
+def test_long_job_advances_every_few_seconds_while_shorter_ones_saturate_the_cluster():
+    cluster = FakeCluster(worker_count=60)
+    long_job = cluster.add_job("bob", cluster_seconds=600.0)
+    for index in range(30):
+        cluster.add_job(f"user{index}", cluster_seconds=0.3)
+    assert all(cluster.measure_shares(4)[long_job] for _ in range(5))
