@@ -20,8 +20,8 @@ from livehist.model.queries import QueryOptions
 from tests.unit.pool_fixtures import start_node
 
 EVENT_COUNT = 10  # Of each chunk of `node`.
-BYTES_PER_EVENT = PART_ARRAY_BYTES // 4
-EXPECTED_SPLITS = (4, 7)
+BYTES_PER_EVENT = PART_ARRAY_BYTES // 2
+EXPECTED_SPLITS = (2, 4, 6, 8)
 
 
 @pytest.fixture(scope="module")
@@ -160,7 +160,7 @@ def test_parts_keep_their_order_among_whole_chunks(node, replica):
         return {"entries": events.x.tolist(), "keys": {-entry: 1 for entry in events.x.tolist()}}
 
     partial = node.run_analysis(analysis, replica, split_version=SPLIT_VERSION).partial
-    assert partial.splits == {1: (14, 17), 2: (24, 27)}
+    assert partial.splits == {1: (12, 14, 16, 18), 2: (22, 24, 26, 28)}
     outputs = partial.outputs.to_user()
     assert outputs["entries"] == [-key for key in outputs["keys"]] == list(range(40))
 

@@ -24,7 +24,7 @@ from livehist.model.chunks import Chunk
 from livehist.outputs.user_values import convert_value
 
 LARGE_ARRAY_BYTES = 32 << 20
-PART_ARRAY_BYTES = 16 << 20  # What the array that caused a split is expected to take in each part.
+PART_ARRAY_BYTES = 8 << 20  # What the array that caused a split is expected to take in each part.
 PROBE_DIVISOR = 64  # The probe has this fraction of a chunk's events, and parts are about that long or longer.
 OUTPUT_FACTOR = 4  # Every part creates and merges outputs, so its arrays may be this many times their size.
 
