@@ -15,7 +15,7 @@ from livehist.tasks import get_time
 from livehist.transport.interface import Reply
 from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.interface import PacketResult
-from livehist.worker.executors.memory_budget import Reservation
+from livehist.worker.executors.shares import Reservation
 from tests.simulation.analysis import analyze_chunk
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import SimulatedMemory

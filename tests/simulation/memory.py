@@ -5,7 +5,8 @@ from collections import defaultdict
 
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.worker.executors.interface import PacketResult
-from livehist.worker.executors.memory_budget import MemoryBudget, Termination
+from livehist.worker.executors.memory_budget import MemoryBudget
+from livehist.worker.executors.shares import Termination
 from tests.simulation.kernel import Violation
 
 BUDGET_BYTES = 800 << 20

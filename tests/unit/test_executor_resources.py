@@ -155,3 +155,58 @@ def test_suspended_run_uses_no_time_and_resumes_only_under_a_lease(node):
     status, result, elapsed_seconds = node.runner.run(suspend_and_resume())
     assert (status, list(result.partial.coverage), result.failures) == (psutil.STATUS_STOPPED, [0], [])
     assert result.usage.slot_seconds < elapsed_seconds - 2
+
+
+async def start_suspended_run(node, job, run_id):
+    """Return the task of a run that is suspended once its analysis has created the link "running"."""
+    pattern = f"{node.directory}/state/scratch/**/work/running*"
+    earlier_links = set(glob.glob(pattern, recursive=True))
+    task = asyncio.create_task(node.pool.run_packet(job, node.build_chunks()[:1], {}, run_id))
+    while earlier_links.issuperset(glob.glob(pattern, recursive=True)):
+        assert not task.done()
+        await asyncio.sleep(0.01)
+    node.pool.suspend_run(run_id)
+    return task
+
+
+def test_exception_after_a_suspension_is_retried(node):
+    def analysis(events):
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
+        os.symlink("target", "running")
+        time.sleep(2)
+        if signal.sigpending():
+            raise TimeoutError
+        return len(events)
+
+    async def suspend_and_resume():
+        task = await start_suspended_run(node, node.build_job(analysis, job_id="timeout"), 1)
+        node.pool.resume_run(1)
+        return await task
+
+    result = node.runner.run(suspend_and_resume())
+    assert (result.failures, result.partial.outputs.to_user()) == ([], 10)
+
+
+@pytest.mark.parametrize("resource_name", ["descriptors", "scratch space"])
+def test_suspended_executors_of_the_largest_user_yield_to_the_total_limit(node, monkeypatch, resource_name):
+    def analysis(events):
+        os.write(tempfile.mkstemp()[0], bytes(1 << 20))
+        os.symlink("target", "running")
+        time.sleep(600)
+
+    async def list_remaining_users():
+        jobs = [node.build_job(analysis, user, f"job{index}") for index, user in enumerate(["bob", *["alice"] * 4])]
+        tasks = [await start_suspended_run(node, job, run_id) for run_id, job in enumerate(jobs)]
+        async with asyncio.timeout(30):
+            while len(users := [run.user for run in node.pool._runs if run.executor]) > 3:
+                await asyncio.sleep(0.01)
+        for task in tasks:
+            assert task.cancel()
+        await asyncio.wait(tasks)
+        return users
+
+    if resource_name == "descriptors":
+        monkeypatch.setattr("resource.getrlimit", lambda _: (30, 30))
+    else:
+        monkeypatch.setattr(node.pool, "_total_scratch_bytes", 7 << 19)
+    assert node.runner.run(list_remaining_users()) == ["bob", "alice", "alice"]

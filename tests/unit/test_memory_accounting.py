@@ -4,7 +4,8 @@ from contextlib import ExitStack
 import pytest
 
 from livehist.system.memory import SystemMemory
-from livehist.worker.executors.memory_budget import MemoryBudget, Reservation, Termination
+from livehist.worker.executors.memory_budget import MemoryBudget
+from livehist.worker.executors.shares import Reservation, Termination
 from tests.simulation.memory import ExecutorMemory
 
 CGROUP_FILES = {
@@ -60,6 +61,22 @@ def test_idle_executors_are_evicted_first_and_then_only_the_largest():
     node = FakeNode(idle_sizes=[30, 30])
     assert asyncio.run(node.list_terminations({Reservation(): 60})) == [None] and node.idle_sizes == [30]
     assert asyncio.run(node.list_terminations({Reservation(): 30, Reservation(): 80})) == [None, Termination.EVICTED]
+
+
+def test_user_who_holds_the_most_is_evicted_although_another_has_the_largest_executor():
+    sizes = {Reservation(user="bob"): 45, Reservation(user="alice"): 31, Reservation(0, "alice", is_suspended=True): 30}
+    assert asyncio.run(FakeNode().list_terminations(sizes)) == [None, None, Termination.EVICTED]
+
+
+@pytest.mark.parametrize(("user", "byte_count", "eviction_count"), [("bob", 40, 2), ("alice", 40, 0), ("bob", 90, 0)])
+def test_admission_evicts_suspended_executors_only_up_to_an_equal_share(user, byte_count, eviction_count):
+    node = FakeNode()
+    budget, node.executors = MemoryBudget(node, 150, 1), [ExecutorMemory(20) for _ in range(5)]
+    with ExitStack() as stack:
+        for executor in node.executors:
+            stack.enter_context(budget.hold_reservation(Reservation(0, "alice", True, 20, executor=executor)))
+        assert budget.can_admit(Reservation(byte_count, user)) == bool(eviction_count)
+    assert sum(executor.termination is not None for executor in node.executors) == eviction_count
 
 
 @pytest.mark.parametrize(("partial_bytes", "expected"), [(0, Termination.OVERSIZED), (50, Termination.EVICTED)])

@@ -66,11 +66,14 @@ class SystemMemory:
         machine_bytes = _sum_fields(self._meminfo_path, "MemTotal:") << 10
         self._cgroups = list(_iter_limited_cgroups(root, machine_bytes))
         self.total_bytes = min((cgroup.limit_bytes for cgroup in self._cgroups), default=machine_bytes)
+        self._available_bytes = self.total_bytes
 
     def measure_available_bytes(self) -> int:
         """Return what can still be allocated, counting the page cache as available."""
-        machine_bytes = _sum_fields(self._meminfo_path, "MemAvailable:") << 10
-        return min([machine_bytes, *(cgroup.measure_available_bytes() for cgroup in self._cgroups)])
+        with suppress(OSError):  # Without a free descriptor, the last figure stands.
+            machine_bytes = _sum_fields(self._meminfo_path, "MemAvailable:") << 10
+            self._available_bytes = min([machine_bytes, *(item.measure_available_bytes() for item in self._cgroups)])
+        return self._available_bytes
 
 
 class ProcessMemory(NamedTuple):
@@ -81,12 +84,14 @@ class ProcessMemory(NamedTuple):
 
 
 def measure_process_memory(pid: int) -> ProcessMemory | None:
-    """Return None while the process exits and the kernel is still freeing its memory, and zeros afterwards."""
+    """Return zeros for an ended process; None while the kernel frees its memory, or if no descriptor is free."""
     try:
         with open(f"/proc/{pid}/status", "rb", 0) as file:
             status = file.read()
     except (FileNotFoundError, ProcessLookupError):
         return ProcessMemory()
+    except OSError:
+        return None
     if match := _PROCESS_MEMORY.search(status):
         anonymous_bytes, shared_bytes, swap_bytes = (int(value) << 10 for value in match.groups())
         return ProcessMemory(anonymous_bytes + swap_bytes, shared_bytes)

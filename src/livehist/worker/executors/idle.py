@@ -56,9 +56,9 @@ class IdleExecutors:
         if release := _pop_last(self._release_waiters, key):
             release.set_result(None)
 
-    def evict_executor(self) -> bool:
-        """End the least recently used executor, or return False if there is none."""
-        if (executor := next(iter(self._idle), None)) is not None:
+    def evict_executor(self, is_selected: Callable[[ExecutorProcess], object] = bool) -> bool:
+        """End the least recently used of the selected executors, or return False if there is none."""
+        if (executor := next(filter(is_selected, self._idle), None)) is not None:
             del self._idle[executor]
             self._launcher.discard_executor(executor)
         return executor is not None

@@ -1,15 +1,14 @@
 """Decides which executors start, wait or end, so that the kernel never has to. See journal/memory-budget.md."""
 
 import asyncio
-import enum
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from typing import Protocol
 
 from livehist.errors import UnavailableError
 from livehist.tasks import get_time
+from livehist.worker.executors.shares import ActiveExecutor, Reservation, Termination, select_victim, sum_by_user
 
 logger = logging.getLogger(__name__)
 
@@ -18,11 +17,6 @@ MAX_GROWTH_BYTES_PER_SECOND = 8 << 30
 MIN_CHECK_SECONDS, MAX_CHECK_SECONDS = 0.005, 0.25
 ADMISSION_TIMEOUT_SECONDS = 2.0  # Doubles with each eviction, so a packet eventually outwaits any running chunk.
 _MAX_UNEXPLAINED_EVICTION_COUNT = 2
-
-
-class Termination(enum.Enum):
-    OVERSIZED = enum.auto()  # The running chunk does not fit even alone.
-    EVICTED = enum.auto()  # The node needs the memory. No chunk is at fault.
 
 
 class NodeMemory(Protocol):
@@ -36,24 +30,6 @@ class NodeMemory(Protocol):
         """End the least recently used idle executor or template, or return False if there is none."""
 
 
-class ActiveExecutor(Protocol):
-    def measure_memory(self) -> int: ...
-
-    def terminate(self, termination: Termination) -> None: ...
-
-
-@dataclass(eq=False)
-class Reservation:
-    """The memory of one packet, across its evictions. `executor` is None until one has been started."""
-
-    expected_bytes: int = 0
-    used_bytes: int = 0
-    peak_bytes: int = 0
-    eviction_count: int = 0
-    unexplained_eviction_count: int = 0  # Those that no other query caused.
-    executor: ActiveExecutor | None = None
-
-
 class MemoryBudget:
     def __init__(self, node: NodeMemory, executor_limit_bytes: int, slot_count: int) -> None:
         self.executor_limit_bytes = executor_limit_bytes
@@ -64,17 +40,20 @@ class MemoryBudget:
         self._timer: asyncio.TimerHandle | None = None
 
     def can_admit(self, reservation: Reservation) -> bool:
-        """Return whether all packets can reach their expected sizes, after evicting idle executors if necessary."""
+        """Return whether all packets can reach their expected sizes, after any evictions that this justifies."""
         needed_bytes = sum(max(0, item.expected_bytes - item.used_bytes) for item in (reservation, *self._reservations))
         # A small packet does not wait for the growth of large ones, which the next check can still evict.
         needed_bytes = min(needed_bytes, 2 * reservation.expected_bytes)
         has_ample_memory = self._timer is not None and self._checked_headroom > self._slot_count * needed_bytes
-        return has_ample_memory or self._free_memory(needed_bytes)
+        while not (has_ample_memory or self._free_memory(needed_bytes)):
+            if not self._reclaim_share(reservation):
+                return False
+        return True
 
-    async def wait_for_admission(self, reservation: Reservation) -> None:
-        """Wait until `can_admit` holds or the timeout passes. Raises `UnavailableError` if no memory is left then."""
+    async def wait_for_admission(self, reservation: Reservation, is_ready: Callable[[], bool] = lambda: True) -> None:
+        """Wait for `can_admit` and `is_ready`, or the timeout. Raises `UnavailableError` if no memory is left then."""
         deadline = get_time() + ADMISSION_TIMEOUT_SECONDS * 2**reservation.eviction_count
-        while not self.can_admit(reservation) and get_time() < deadline:
+        while not (is_ready() and self.can_admit(reservation)) and get_time() < deadline:
             await asyncio.sleep(10 * MIN_CHECK_SECONDS)
         if not self._free_memory(0):
             raise UnavailableError("the worker's memory budget is exhausted")
@@ -121,11 +100,26 @@ class MemoryBudget:
                 return False
         return True
 
+    def _reclaim_share(self, reservation: Reservation) -> bool:
+        """Evict a suspended executor whose user would still hold as much as the user of `reservation`."""
+        usage = {item: item.used_bytes for item in self._reservations if item.used_bytes}
+        bytes_by_user = sum_by_user(usage | {reservation: reservation.expected_bytes or 1})
+        candidates = {
+            item: byte_count
+            for item, byte_count in usage.items()
+            if item.is_suspended and bytes_by_user[item.user] - byte_count >= bytes_by_user[reservation.user]
+        }
+        if candidates:
+            victim = select_victim(candidates)
+            victim.expected_bytes = max(victim.expected_bytes, victim.peak_bytes)
+            self._terminate_executor(victim, Termination.EVICTED)
+        return bool(candidates)
+
     def _evict_active_executor(self) -> bool:
-        """End the largest one. Each eviction halves a packet's weight, so every packet eventually finishes."""
+        """Each eviction halves a packet's weight, so every packet eventually finishes."""
         if not (candidates := [item for item in self._reservations if item.executor is not None]):
             return False
-        victim = max(candidates, key=lambda item: item.used_bytes >> item.eviction_count)
+        victim = select_victim({item: item.used_bytes >> item.eviction_count for item in candidates})
         # Other programs, or memory that cannot be attributed to the executor, leave less than `executor_limit_bytes`.
         is_alone = len(candidates) == 1 and not self._node.has_large_partials()
         if is_alone and victim.unexplained_eviction_count == _MAX_UNEXPLAINED_EVICTION_COUNT:
@@ -139,6 +133,7 @@ class MemoryBudget:
 
     def _terminate_executor(self, reservation: Reservation, termination: Termination) -> None:
         assert reservation.executor is not None
-        logger.info("ending an executor that uses %d MiB: %s", reservation.used_bytes >> 20, termination.name.lower())
+        user, used_mib = reservation.user, reservation.used_bytes >> 20
+        logger.info("ending an executor of user %r that uses %d MiB: %s", user, used_mib, termination.name.lower())
         reservation.executor.terminate(termination)
         reservation.executor, reservation.used_bytes = None, 0

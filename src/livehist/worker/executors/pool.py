@@ -10,7 +10,7 @@ import resource
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -35,10 +35,11 @@ from livehist.worker.executors.code_store import CodeStore
 from livehist.worker.executors.idle import IdleExecutors
 from livehist.worker.executors.interface import FetchArtifacts, PacketResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, SPARE_DELAY_SECONDS, ExecutorLauncher
-from livehist.worker.executors.memory_budget import MemoryBudget, Termination
+from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.node_memory import WorkerMemory
-from livehist.worker.executors.processes import ExecutorProcess
+from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess
 from livehist.worker.executors.runs import Run
+from livehist.worker.executors.shares import Termination, select_victim
 from livehist.worker.executors.supervision import PacketSupervisor
 from livehist.worker.executors.transfer_limit import TransferLimit
 from livehist.worker.reads.friends import FriendReader
@@ -50,14 +51,16 @@ logger = logging.getLogger(__name__)
 MAX_IDLE_SECONDS = 600.0
 SCAN_INTERVAL_SECONDS = 0.5
 MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 512 << 20, 8 << 30
+MIN_SCRATCH_SHARE_COUNT = 8  # All executors together may use this many times the limit of one, or once per slot.
 
 
 @dataclass
-class _MemoryHistory:
+class _JobHistory:
     """What a job's earlier packets on this node have needed."""
 
     expected_bytes: int = 0
     splits: Splits = field(default_factory=dict)
+    has_own_timeout: bool = False  # The analysis has raised an exception after a suspension.
 
 
 class ExecutorPool:
@@ -117,6 +120,7 @@ class ExecutorPool:
             execution_log=None if execution_log is None else os.path.abspath(execution_log),
             account_owner=account_owner,
         )
+        self._total_scratch_bytes = self._settings.scratch_limit_bytes * max(MIN_SCRATCH_SHARE_COUNT, slot_count)
         self._launcher = ExecutorLauncher(
             self._settings, CodeStore(code_root, fetch_artifacts), environment_store, slot_count, trusted_users
         )
@@ -126,7 +130,7 @@ class ExecutorPool:
         self._transfer_limit = TransferLimit(slot_count)
         self._last_used_at = -math.inf
         self._runs: list[Run] = []
-        self._history_by_job_id: defaultdict[str, _MemoryHistory] = defaultdict(_MemoryHistory)
+        self._history_by_job_id: defaultdict[str, _JobHistory] = defaultdict(_JobHistory)
         self._lease_deadline = math.inf
 
     @property
@@ -135,7 +139,6 @@ class ExecutorPool:
 
     async def start(self) -> None:
         """Return once the template and the spares are warm. The calling thread must outlive the pool."""
-        # An executor takes five descriptors here, and the usual soft limit is 1,024.
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         for root in self._roots.values():
@@ -210,7 +213,7 @@ class ExecutorPool:
         self._reads.prefetch_packet(packet, servers)
         history = self._history_by_job_id[packet.job.id]
         self._last_used_at = time.monotonic()
-        self._runs.append(run := Run(run_id, packet, history.expected_bytes))
+        self._runs.append(run := Run(run_id, packet, history.expected_bytes, history.has_own_timeout))
         try:
             run_ranges = functools.partial(self._run_ranges, run, servers)
             with self._reads.idle_queue.occupy_slot():
@@ -219,6 +222,7 @@ class ExecutorPool:
             self._runs.remove(run)
             self._last_used_at = time.monotonic()
         history.expected_bytes = max(run.reservation.peak_bytes, history.expected_bytes // 2)
+        history.has_own_timeout |= run.has_own_timeout
         run.record_times(result.usage)
         return result
 
@@ -231,7 +235,7 @@ class ExecutorPool:
             if not run.ranges:  # A truncation has released the chunk that was to be split.
                 return PacketResult()
             try:
-                await self._wait_for_memory(run)
+                await self._wait_for_resources(run)
             except UnavailableError as error:
                 return await _report_startup_error(ranges[0], error)
             files = PacketFiles(self._derived_storage)
@@ -249,7 +253,9 @@ class ExecutorPool:
             self._reads.predictor.record_names(run.job, result.column_names)
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
             has_died_idle = executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0
-            if not (is_evicted or has_died_idle):
+            if supervisor.has_analysis_raised and executor.was_stopped:
+                run.has_own_timeout = True
+            elif not (is_evicted or has_died_idle):
                 if not result.failures:
                     self._reads.schedule_transcoding(packet, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
@@ -265,16 +271,23 @@ class ExecutorPool:
             return await self._friend_reader.serve_read(packet, request)
         return await self._reads.serve_read(packet, servers, request)
 
-    async def _wait_for_memory(self, run: Run) -> None:
+    async def _wait_for_resources(self, run: Run) -> None:
+        def has_descriptors() -> bool:
+            return run.job.id in self._idle.list_job_ids() or self._free_resource(bool, max_other_count)
+
         await run.wait_until_resumed()
-        if not self._budget.can_admit(run.reservation):
-            run.is_waiting_for_memory = True
-            try:
-                self._update_executors()
-                await self._budget.wait_for_admission(run.reservation)
-            finally:
-                run.is_waiting_for_memory = False
-                self._update_executors()
+        max_other_count = self._compute_executor_limit() - 1
+        if has_descriptors() and self._budget.can_admit(run.reservation):
+            return
+        run.is_waiting_for_resources = True
+        try:
+            self._update_executors()
+            await self._budget.wait_for_admission(run.reservation, has_descriptors)
+            if not has_descriptors():
+                self._enforce_limit(bool, max_other_count)
+        finally:
+            run.is_waiting_for_resources = False
+            self._update_executors()
 
     async def _supervise_packet(
         self, run: Run, executor: ExecutorProcess, supervisor: PacketSupervisor
@@ -304,6 +317,26 @@ class ExecutorPool:
             or 2 * executor.scratch_bytes >= self._settings.scratch_limit_bytes
         )
 
+    def _compute_executor_limit(self) -> int:
+        """Reserve half of the daemon's descriptors for its connections, its files and executors that are starting."""
+        return max(self._slot_count, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // (2 * DESCRIPTOR_COUNT))
+
+    def _free_resource(self, get_usage: Callable[[ExecutorProcess], int], limit: int) -> bool:
+        """Return whether all executors together use at most `limit`, after ending idle ones if necessary."""
+        while sum(get_usage(executor) for executor in self._list_executors() if not executor.is_killed) > limit:
+            if not self._idle.evict_executor(get_usage):
+                return False
+        return True
+
+    def _enforce_limit(self, get_usage: Callable[[ExecutorProcess], int], limit: int) -> None:
+        """Like `_free_resource`, but also evict the executors of runs."""
+        usage = {run.reservation: get_usage(run.executor) for run in self._runs if run.executor}
+        while not self._free_resource(get_usage, limit) and any(usage.values()):
+            del usage[victim := select_victim(usage)]
+            if victim.executor is not None:
+                victim.eviction_count += 1
+                victim.executor.terminate(Termination.EVICTED)
+
     def _find_run(self, run_id: int) -> Run | None:
         return next((run for run in self._runs if run.id == run_id), None)
 
@@ -313,12 +346,16 @@ class ExecutorPool:
             self._update_executors()
 
     def _update_executors(self) -> None:
-        """Apply the lease and the suspensions. A run that waits for memory lends its core to those that hold some."""
-        has_idle_core = any(run.is_waiting_for_memory and not run.is_suspended for run in self._runs)
+        """Apply the lease and the suspensions. A run that waits for resources lends its core to their holders.
+
+        Stopping a process does not stop its timeouts, so up to one suspended run per slot that has them keeps running.
+        """
+        unstoppable_runs = [run for run in self._runs if run.has_own_timeout and run.executor][: self._slot_count]
+        has_idle_core = any(run.is_waiting_for_resources and not run.is_suspended for run in self._runs)
         for run in self._runs:
             if run.executor is not None:
                 run.executor.status.lease_deadline = self._lease_deadline
-                if run.is_suspended and not has_idle_core:
+                if run.is_suspended and not has_idle_core and run not in unstoppable_runs:
                     run.executor.set_stopped(True)
                 elif time.monotonic() < self._lease_deadline:
                     run.executor.set_stopped(False)
@@ -350,11 +387,12 @@ class ExecutorPool:
         while True:
             await asyncio.sleep(SCAN_INTERVAL_SECONDS)
             if executors := self._list_executors():
-                with suppress(RuntimeError):  # No thread starts while the interpreter exits.
+                with suppress(RuntimeError, OSError):  # The interpreter is exiting, or no descriptor is free.
                     await asyncio.to_thread(_scan_executors, executors)
                 self._idle.discard_executors(self._is_expired)
                 self._trim_idle_executors()
                 self._budget.enforce_limits()
+                self._enforce_limit(operator.attrgetter("scratch_bytes"), self._total_scratch_bytes)
 
 
 def _scan_executors(executors: Iterable[ExecutorProcess]) -> None:
@@ -364,12 +402,10 @@ def _scan_executors(executors: Iterable[ExecutorProcess]) -> None:
 
 
 def _compute_scratch_limit(directory: Path, slot_count: int) -> int:
-    """Let one executor use 1/16 of the free space, and the running ones together half."""
+    """Let all executors together use half of the free space."""
     directory.mkdir(parents=True, exist_ok=True)
-    return min(
-        MAX_DEFAULT_SCRATCH_BYTES,
-        max(MIN_DEFAULT_SCRATCH_BYTES, shutil.disk_usage(directory).free // max(16, 2 * slot_count)),
-    )
+    share_bytes = shutil.disk_usage(directory).free // (2 * max(MIN_SCRATCH_SHARE_COUNT, slot_count))
+    return min(MAX_DEFAULT_SCRATCH_BYTES, max(MIN_DEFAULT_SCRATCH_BYTES, share_bytes))
 
 
 def _make_absolute(root: StorageRoot) -> StorageRoot:

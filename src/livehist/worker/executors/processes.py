@@ -25,6 +25,7 @@ from livehist.system.memory import measure_private_bytes, measure_process_memory
 from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
 
+DESCRIPTOR_COUNT = 5  # Those that the daemon holds for one executor.
 _FILE_REQUEST_TYPES: Any = protocol.FileRequest
 
 ReadHandler = Callable[[protocol.FileRequest], Awaitable[list[Buffer]]]
@@ -42,6 +43,7 @@ class ExecutorProcess:
         self.last_used_at = time.monotonic()
         self.packet_count = 0
         self.is_killed = self.is_stopped = False
+        self.was_stopped = False  # During the current packet.
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.
         self.template_bytes = 0
         self._template = template
@@ -82,7 +84,7 @@ class ExecutorProcess:
         self.status.chunk_limit = chunk_count
         self.status.chunk_position = self.status.reading_position = -1
         self.packet_count += 1
-        self._is_transferring = False
+        self._is_transferring = self.was_stopped = False
 
     async def send_packet(self, packet: protocol.RunPacket) -> None:
         """Send `packet` without the credentials in its URLs, which only reader processes receive."""
@@ -121,7 +123,7 @@ class ExecutorProcess:
 
     def set_stopped(self, is_stopped: bool) -> None:
         if is_stopped != self.is_stopped and not self._is_transferring:
-            self.is_stopped = is_stopped
+            self.is_stopped, self.was_stopped = is_stopped, True
             self._send_signal(signal.SIGSTOP if is_stopped else signal.SIGCONT)
 
     def start_transfer(self) -> None:

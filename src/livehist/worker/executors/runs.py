@@ -10,19 +10,21 @@ from pyroaring import BitMap
 from livehist.executor.protocol import RunPacket
 from livehist.model.chunks import Chunk
 from livehist.model.queries import Usage
-from livehist.worker.executors.memory_budget import Reservation
 from livehist.worker.executors.processes import ExecutorProcess
+from livehist.worker.executors.shares import Reservation
 
 
 class Run:
     """`ranges` are the chunks, or the one part of a chunk, that the current or next executor is given."""
 
-    def __init__(self, run_id: int, packet: RunPacket, expected_bytes: int) -> None:
+    def __init__(self, run_id: int, packet: RunPacket, expected_bytes: int, has_own_timeout: bool) -> None:
         self.id = run_id
         self.job = packet.job
+        self.user = packet.job.user
         self.ranges: list[Chunk] = packet.chunks.copy()
-        self.reservation = Reservation(expected_bytes)
-        self.is_waiting_for_memory = False
+        self.reservation = Reservation(expected_bytes, self.user)
+        self.is_waiting_for_resources = False
+        self.has_own_timeout = has_own_timeout
         self.executor: ExecutorProcess | None = None
         self._location_by_index = dict(zip((chunk.index for chunk in packet.chunks), packet.locations, strict=True))
         self.held_chunks = BitMap(self._location_by_index)
@@ -38,6 +40,7 @@ class Run:
 
     def set_suspended(self, is_suspended: bool) -> None:
         self._slot_seconds, self._resumed_at = self._measure_slot_seconds(), time.monotonic()
+        self.reservation.is_suspended = is_suspended
         (self._resumed.clear if is_suspended else self._resumed.set)()
 
     async def wait_until_resumed(self) -> None:

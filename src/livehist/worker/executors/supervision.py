@@ -16,8 +16,8 @@ from livehist.outputs.partial import Partial
 from livehist.outputs.parts import MAX_PART_COUNT
 from livehist.tasks import run_in_thread_if_large
 from livehist.worker.executors.interface import PacketResult
-from livehist.worker.executors.memory_budget import Termination
 from livehist.worker.executors.processes import ExecutorProcess
+from livehist.worker.executors.shares import Termination
 from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
 
 _CHECK_INTERVAL_SECONDS = 0.25
@@ -40,6 +40,7 @@ class PacketSupervisor:
         self, executor: ExecutorProcess, packet: RunPacket, settings: TemplateSettings, transfer_limit: TransferLimit
     ) -> None:
         self.termination: Termination | None = None
+        self.has_analysis_raised = False
         self._transfer_limit = transfer_limit
         self._executor = executor
         self._packet = packet
@@ -154,4 +155,5 @@ class PacketSupervisor:
             report.failures[index] = msgspec.structs.replace(failure, replica=expected_replica)
         if not all(0 <= value < 2**48 for value in msgspec.structs.astuple(report.usage)):
             raise ProtocolError(f"{report.usage} is out of range")
+        self.has_analysis_raised = any(failure.kind is FailureKind.USER for failure in report.failures)
         return PacketResult(partial, report.failures, report.usage, column_names=report.column_names)
