@@ -66,6 +66,16 @@ the checksums match. That loses the saved transfer until the file is hashed.
 
 blosc2 is faster, but its first import took 53 MB and 1.2 s, against 6 MB and 0.1 s. Three processes of each worker need the codec.
 
+## Vectors
+
+Reruns over `std::vector` branches kept decoding zlib. The 10-byte header of each entry misaligns the values, so the bit shuffle
+failed, the fallback was plain zstd, and the result missed the required speedup of 2. Such runs now store item counts and items apart.
+
+| 8 branches of `vector<float>`, 100,000 entries, 12.4 MB of zlib | Cached bytes | Hit | Miss |
+| --- | --- | --- | --- |
+| With headers: rejected | 12.9 MB | 32 ms | 53 ms |
+| **Without headers** | 8.3 MB | 7 ms | 61 ms |
+
 ## Gain of each change
 
 | Change | Before | After |

@@ -23,6 +23,7 @@ class _RangeHandler(http.server.BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
 
     def do_GET(self):
+        self.server.authorizations.append(self.headers["Authorization"])
         fault = self.server.faults.pop(0) if self.server.faults else None
         path = self.server.directory / urllib.parse.unquote(self.path[1:].partition("?")[0])
         if fault == "hang":
@@ -66,6 +67,7 @@ class HttpsServer(http.server.ThreadingHTTPServer):
         self.url = f"https://127.0.0.1:{self.server_port}"
         self.directory = directory
         self.faults = []
+        self.authorizations = []
         self.edit_response = lambda status, headers, body: (status, headers, body)
         self.response_sizes = []
         self.sends_modification_time = True

@@ -368,6 +368,19 @@ ALIASES = {
 }
 
 
+def write_entry_orders(path):
+    with ROOT.TFile(path, "RECREATE") as file:
+        trees = {name: create_tree(name, 10, y=7) for name in ("Plain", "Reshuffled")}
+        trees |= {name: create_tree(name, 10, x=0) for name in ("ReshuffledEvents", "WithStoredFriend")}
+        trees |= {name: create_tree(name, 10, key=key) for key, name in enumerate(["Events", "Shifted"])}
+        trees["Indexed"] = create_tree("Indexed", 10, key=0, y=7)
+        trees["Indexed"].BuildIndex("key")
+        trees["WithStoredFriend"].AddFriend(trees["Reshuffled"])
+        for name in ("Reshuffled", "ReshuffledEvents"):
+            trees[name].SetBit(ROOT.TTree.kEntriesReshuffled)
+        file.Write()
+
+
 def write_relations(path):
     """Return ROOT's values of the aliases and of the friends' branches."""
     with ROOT.TFile(path, "RECREATE") as file:
@@ -426,6 +439,7 @@ def write_files():
         write_tree(f"{name}.root", *options)
     write_external_baskets("external.root", "external_baskets.root")
     write_external_friend("external_friend.root")
+    write_entry_orders("entry_orders.root")
     expected = {
         "tree": read_tree("zstd.root"),
         "external": read_tree("external.root"),

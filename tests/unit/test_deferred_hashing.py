@@ -176,3 +176,16 @@ def test_url_is_hashed_at_once_only_without_a_stamp(tmp_path, monkeypatch, requi
             body,
         )
         assert not awaits_hashing(build_record(url, None).revisions)
+
+
+@pytest.mark.parametrize("change", [lambda path: path.chmod(0o444), lambda path: os.link(path, f"{path}.link")])
+def test_unhashed_file_stays_readable_with_new_attributes(path, index_directory, change):
+    record = build_record(path, index_directory)
+    with open_chunk(path, record, index_directory=index_directory) as columns:
+        change(path)
+        assert ak.array_equal(columns.read_column("x"), VALUES)
+    assert not have_conflict(record.revisions, build_record(path, index_directory, ScanDepth.CONTENT).revisions)
+    check_values(path, record, index_directory)
+    edit_in_place(path)
+    with pytest.raises(ReadError, match="changed after registration"):
+        check_values(path, record, index_directory)

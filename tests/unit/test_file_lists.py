@@ -15,6 +15,8 @@ def parse_patterns(source, name="dy"):
     ("source", "expected"),
     [
         ("dy/**/*.root", [("dy/**/*.root", "Events")]),
+        (["file:///a%20b.root", "file:/a b.root", "file://localhost/a b.root"], [("/a b.root", "Events")] * 3),
+        ("file:a.root:T", [("a.root", "T")]),
         (Path("/data/a.root"), [("/data/a.root", "Events")]),
         (["a.root", "b.root:sub/Tree;2"], [("a.root", "Events"), ("b.root", "sub/Tree;2")]),
         ("root://storage.example:1094//a.root", [("root://storage.example:1094//a.root", "Events")]),

@@ -7,7 +7,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
+import livehist
+from livehist.events.formats import parquet
+from livehist.events.index import FileIndex
+from livehist.events.index_store import IndexStore, decode_record, encode_record
 from tests.event_files import open_chunk, register_file
 
 NOON = datetime.datetime(2020, 1, 2, 12)
@@ -67,3 +72,26 @@ def test_extension_types_and_ambiguous_names_are_readable(tmp_path):
     columns = [pa.FixedShapeTensorArray.from_numpy_ndarray(values), [{"b": 1}] * 4, [2] * 4, [3] * 4, [4] * 4]
     expected = {"tensor": values.tolist(), "a": [{"b": 1}] * 4, "a.b": [2] * 4, "repeated": [3] * 4}
     check_columns(tmp_path / "names.parquet", pa.table(columns, [*expected, "repeated"]), expected)
+
+
+def test_wide_integer_decimals_are_never_rounded_even_with_an_older_index(tmp_path, monkeypatch):
+    path, index_directory = tmp_path / "a.parquet", str(tmp_path / "index")
+    values = {"event": 2**60 + 1, "huge": 2**63}
+    pq.write_table(pa.table({name: pa.array([value], pa.decimal128(20)) for name, value in values.items()}), path)
+    with monkeypatch.context() as patch:
+        patch.setattr(parquet, "_convert_decimals", lambda array: array.cast(pa.float64()))
+        record = register_file(path, index_directory)
+    stored = (store := IndexStore(str(path), "Events", index_directory)).load()
+    older_index = replace(decode_record(stored.index, FileIndex), entry_order=None)
+    store.save(replace(stored, index=memoryview(encode_record(older_index))))
+    with open_chunk(path, record, index_directory=index_directory) as columns:
+        assert (str(columns.get_form("event").type), columns.read_column("event").tolist()) == ("?int64", [2**60 + 1])
+        with pytest.raises(livehist.LivehistError, match="values that exceed int64"):
+            columns.read_column("huge")
+
+
+def test_partition_columns_equal_those_of_pyarrow(tmp_path):
+    table = pa.table({"x": [1, 1, 1, 2], "year": [2017, 2018, 2018, 2018], "era": ["a b", "a b", "c/d", "c/d"]})
+    pq.write_to_dataset(table, tmp_path, partition_cols=["year", "era"])
+    view = livehist.run_local(lambda events: events.tolist(), tmp_path / "**/*.parquet", allow_duplicates=True)
+    assert view.outputs == pq.read_table(tmp_path).to_pylist()

@@ -13,11 +13,13 @@ from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends import retries
+from livehist.events.backends.http_credentials import allow_bearer_token
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import expand_url, list_files
 from livehist.events.sources import join_location
 from livehist.file_service.scanner import run_task
-from livehist.file_service.scanner_pool import ListTask
+from livehist.file_service.scanner_pool import DescribeTask, ListTask
+from livehist.model.catalog_messages import ScanDepth
 from livehist.model.files import StorageRoot
 from tests.event_files import (
     build_columns,
@@ -285,3 +287,28 @@ def test_broken_xrootd_link_as_a_literal_directory_is_reported(xrootd_server, pa
     (xrootd_server.directory / "other/data").symlink_to("absent")
     with pytest.raises(ReadError, match=r"other/data/?: it is a broken symbolic link"):
         list_files(xrootd_server.url, pattern)
+
+
+def test_bearer_token_is_sent_only_under_a_storage_root(https_server, tmp_path, monkeypatch):
+    (tmp_path / "token").write_text("DUMMY\n")
+    monkeypatch.setenv("BEARER_TOKEN_FILE", str(tmp_path / "token"))
+    monkeypatch.setenv("LIVEHIST_BEARER_ROOTS", "")
+    allow_bearer_token(f"{https_server.url}/store")
+    authorization_by_url = {
+        f"{https_server.url}/store/a.root": "Bearer DUMMY",
+        f"{https_server.url}/store2/a.root": None,
+        f"{https_server.url}/store/%2E%2E/a.root": None,
+        https_server.url.replace("://", "://user:p%40ss@") + "/store/a.root": "Basic dXNlcjpwQHNz",
+    }
+    for url in authorization_by_url:
+        get_backend(url).is_file(url)
+    assert https_server.authorizations == list(authorization_by_url.values())
+
+
+def test_refresh_finds_new_content_with_the_same_size_and_time(server):
+    path, url = publish_file(server)
+    file = run_task(DescribeTask(None, url, "Events", depth=ScanDepth.HEADER)).file
+    invert_byte(path, file.size // 2)
+    os.utime(path, (1e9, 1e9))
+    refreshed = run_task(DescribeTask(None, url, "Events", depth=ScanDepth.REFRESH, known_file=file)).file
+    assert refreshed.revisions != file.revisions

@@ -4,9 +4,12 @@ import itertools
 import math
 from fractions import Fraction
 
+import awkward as ak
 import numpy as np
 import pytest
+import uproot
 
+import livehist
 from livehist.events.run_sums import compute_share
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import FileRecord
@@ -33,3 +36,13 @@ def test_limits_select_the_same_fraction_of_empty_files(limits, expected_count):
     plan, default_plan = ChunkPlan({"a": files}, empty_files=True, **limits), ChunkPlan({"a": files}, **limits)
     assert len({chunk.file.name for chunk in plan.chunks if chunk.start == chunk.stop}) == expected_count
     assert plan.list_ranges(plan.all_chunks)[:-expected_count] == default_plan.list_ranges(default_plan.all_chunks)
+
+
+def test_run_with_an_empty_list_and_no_weight_adds_nothing(tmp_path):
+    runs = ak.Array({"weight": [10.0, 0.0], "scales": [[1.0, 2.0], []]})
+    for name, file_runs in {"merged": runs, "empty": runs[1:]}.items():
+        with uproot.recreate(tmp_path / f"{name}.root") as file:
+            file.mktree("Events", {"x": np.arange(3)})
+            file.mktree("Runs", {field: file_runs[field] for field in runs.fields})
+    view = livehist.run_local(lambda events: livehist.sum_runs(events, "scales", weight="weight"), tmp_path / "*.root")
+    assert view.outputs.tolist() == [10, 20]

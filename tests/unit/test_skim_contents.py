@@ -1,5 +1,6 @@
 """Skims of every column type, format and pattern of empty chunks, as livehist, coffea, ROOT and hadd read them."""
 
+import copy
 import itertools
 import json
 import shutil
@@ -200,3 +201,18 @@ def test_skim_of_nanoevents_is_read_like_its_source(source, write_skims, monkeyp
 def test_rows_that_would_be_misread_are_refused(write_skims, analysis, message):
     with pytest.raises(livehist.QueryFailedError, match=message):
         write_skims(analysis)
+
+
+def test_deep_copy_of_nanoevents_is_independent(source, monkeypatch):
+    monkeypatch.setattr(NanoAODSchema, "warn_missing_crossrefs", False)
+
+    def scale_copy(events):
+        copied, jets = copy.deepcopy(events), ak.copy(events.Jet)
+        copied["Muon", "pt"] = 2 * copied.Muon.pt
+        return {"pt": [events.Muon.pt.tolist(), copied.Muon.pt.tolist(), jets.matched_muons.pt.tolist()]}
+
+    view = livehist.run_local(ProcessorAnalysis(scale_copy), source)
+    events = open_with_coffea(source, NanoAODSchema)
+    assert view.outputs["pt"] == [
+        item.tolist() for item in (events.Muon.pt, 2 * events.Muon.pt, events.Jet.matched_muons.pt)
+    ]

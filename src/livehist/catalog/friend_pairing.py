@@ -27,8 +27,11 @@ class ListedFiles(NamedTuple):
         return [file.entry_count for file in self.files]
 
     def list_distinctive_tokens(self) -> list[Hashable]:
-        """Return the words and numbers of each name, without those that all names have equally often."""
-        token_lists = [_TOKEN.findall(file.name) for file in self.files]
+        """Return the words and numbers of each name, without those that all names share."""
+        token_lists = [list(map("".join, _TOKEN.findall(file.name))) for file in self.files]
+        for _ in ("prefix", "suffix"):
+            length = len(posixpath.commonprefix(token_lists))
+            token_lists = [tokens[length:][::-1] for tokens in token_lists]
         constant = dict(set.intersection(*(set(Counter(tokens).items()) for tokens in token_lists)))
         return [tuple(token for token in tokens if token not in constant) for tokens in token_lists]
 

@@ -115,6 +115,9 @@ def decode_lists(
     baskets: Baskets, dtype: str, item_shape: tuple[int, ...], header_size: int
 ) -> tuple[NDArray[np.int64], NDArray[Any]]:
     """Return (offsets, values). The list sizes are in the headers of a `std::vector`, and otherwise in the trailers."""
+    if isinstance(baskets.payloads, TranscodedRun) and baskets.payloads.list_sizes:
+        counts, data = baskets.payloads.decompress_vectors(baskets.keys.boundaries[-1] - baskets.keys.boundaries[0])
+        return compute_offsets(counts), _convert_values(data, dtype, item_shape)
     keys, payloads = baskets.keys, baskets.list_payloads()
     data = np.empty(sum(keys.data_sizes) + COPY_SIZE, np.uint8)
     first_entry, position = keys.boundaries[0], 0

@@ -14,7 +14,9 @@ from numpy.typing import NDArray
 from livehist.events.basket_keys import POSITION_DTYPE, parse_baskets
 from livehist.events.compression import DECOMPRESSION_ERRORS, decompress_into
 from livehist.events.index import extract_pages
+from livehist.events.root_framing import BYTE_COUNT_FLAG, VECTOR_HEADER, WORD
 from livehist.events.runs import BlockRun, split_content
+from livehist.events.schema import VECTOR_HEADER_SIZE
 from livehist.model.codec import Buffer
 
 # Part of every cache key. Raise it whenever `transcode_runs` gives other bytes.
@@ -34,6 +36,7 @@ class TranscodedRun(msgspec.Struct, frozen=True, array_like=True):
     """The decompressed blocks of a run, as two Blosc buffers: all values, and the baskets' delta-coded trailers.
 
     `checksums` are those of the stored blocks, so a run from before its file was hashed can be verified afterwards.
+    The entries of a `std::vector` are stored without their headers, and with `list_sizes` instead of trailers.
     """
 
     checksums: list[int]
@@ -43,6 +46,12 @@ class TranscodedRun(msgspec.Struct, frozen=True, array_like=True):
     data: memoryview
     trailers: memoryview
     padding: bytes = b""
+    list_sizes: memoryview = memoryview(b"")
+
+    def decompress_vectors(self, entry_count: int) -> tuple[NDArray[np.uint32], NDArray[np.uint8]]:
+        """Return the item count of each entry, and the bytes of all items."""
+        counts = _decompress(self.list_sizes, 4 * entry_count).view(np.uint32)
+        return counts, _decompress(self.data, sum(self.data_sizes) - VECTOR_HEADER_SIZE * entry_count)
 
     def decompress_data(self) -> NDArray[np.uint8]:
         return _decompress(self.data, sum(self.data_sizes))
@@ -113,13 +122,36 @@ def _decompress_run(run: BlockRun, stored: Buffer) -> _DecompressedRun:
     return _DecompressedRun(checksums, key_sizes, sizes, data_sizes, data[: sum(data_sizes)], trailers)
 
 
+def _split_vectors(run: BlockRun, content: _DecompressedRun) -> tuple[NDArray[np.uint32], NDArray[np.uint8]] | None:
+    """Return the item counts and the items' bytes, if every entry is a `std::vector` of the stream's numbers."""
+    entry_counts, trailers = np.diff(run.boundaries), np.frombuffer(content.trailers, POSITION_DTYPE)
+    trailer_lengths = np.subtract(content.uncompressed_sizes, content.data_sizes) // POSITION_DTYPE.itemsize
+    if run.stream.dtype == "uint8" or (trailer_lengths <= entry_counts).any():  # uint8 is also the type of objects.
+        return None
+    # A trailer has a count, and then the position of each entry from the start of its basket's key.
+    shifts = trailer_lengths.cumsum() - trailer_lengths + 1 - (entry_counts.cumsum() - entry_counts)
+    bases = np.cumsum(content.data_sizes) - content.data_sizes - content.key_sizes
+    starts = trailers[np.arange(entry_counts.sum()) + shifts.repeat(entry_counts)] + bases.repeat(entry_counts)
+    sizes = np.diff(starts, append=len(content.data))
+    if starts[:1].tolist() != [0] or sizes.min() < VECTOR_HEADER_SIZE:
+        return None
+    header_positions = (starts[:, None] + np.arange(VECTOR_HEADER_SIZE)).ravel()
+    headers = content.data[header_positions].view(VECTOR_HEADER)
+    item_bytes = headers["item_count"].astype(np.int64) * np.dtype(run.stream.dtype).itemsize
+    byte_counts = headers["byte_count"] ^ BYTE_COUNT_FLAG
+    if (item_bytes + VECTOR_HEADER_SIZE != sizes).any() or (byte_counts + WORD.size != sizes).any():
+        return None
+    return headers["item_count"].astype(np.uint32), np.delete(content.data, header_positions)
+
+
 def _encode_entry(run: BlockRun, decompressed: _DecompressedRun) -> bytes:
     checksums, key_sizes, sizes, data_sizes, data, trailers = decompressed
-    deltas = np.diff(np.frombuffer(trailers, POSITION_DTYPE), prepend=np.int32(0))
-    compressed_deltas = _compress(deltas, b"lz4", deltas.itemsize)
+    counts, data = _split_vectors(run, decompressed) or (np.empty(0, np.uint32), data)
+    deltas = np.diff(np.frombuffer(b"" if len(counts) else trailers, POSITION_DTYPE), prepend=np.int32(0))
+    compressed_deltas, list_sizes = (_compress(array, b"lz4", array.itemsize) for array in (deltas, counts))
     item_size = 1 if run.stream.is_split else np.dtype(run.stream.dtype).itemsize
-    compressed = _compress_values(data, item_size, run.byte_count - len(compressed_deltas))
-    transcoded = TranscodedRun(checksums, key_sizes, sizes, data_sizes, compressed, compressed_deltas)
+    compressed = _compress_values(data, item_size, run.byte_count - len(compressed_deltas) - len(list_sizes))
+    transcoded = TranscodedRun(checksums, key_sizes, sizes, data_sizes, compressed, compressed_deltas, b"", list_sizes)
     if is_transcoded(run, entry := msgspec.msgpack.encode(transcoded)):
         return entry
     return msgspec.msgpack.encode(msgspec.structs.replace(transcoded, padding=b"\0"))
@@ -127,7 +159,8 @@ def _encode_entry(run: BlockRun, decompressed: _DecompressedRun) -> bytes:
 
 def _measure_hit_seconds(entry: Buffer) -> float:
     start_time = time.thread_time()
-    msgspec.msgpack.decode(entry, type=TranscodedRun).decompress_data()
+    if data := msgspec.msgpack.decode(entry, type=TranscodedRun).data:
+        blosc.decompress(data)
     return time.thread_time() - start_time + len(entry) * TRANSFER_SECONDS_PER_BYTE
 
 

@@ -17,10 +17,10 @@ from livehist.events.conversions import parse_packing
 from livehist.events.formats.flat_tree import DTYPE_BY_LEAF_CLASS
 from livehist.events.formats.interface import UnsupportedTypeError
 from livehist.events.formats.streamers import PACKED_TYPE, ObjectVector
+from livehist.events.root_framing import VECTOR_HEADER
 from livehist.events.schema import VECTOR_HEADER_SIZE, Conversion
 
 _PACKED_TYPE_BY_LEAF_CLASS = {"TLeafF16": "Float16_t", "TLeafD32": "Double32_t"}
-_VECTOR_HEADER = np.dtype([("byte_count", ">u4"), ("version", ">u2"), ("item_count", ">u4")])
 _VECTOR_MODELS = uproot.containers.AsVector, uproot.containers.AsRVec
 _IS_MEMBERWISE = 0x4000
 _IS_REFERENCED = 0x10
@@ -128,7 +128,7 @@ def _adapt_to_vector_headers(interpretation: Any, branch: Any, parts: Sequence[S
         return interpretation
     for part in parts:
         assert part.offsets is not None
-        headers = part.data[part.offsets[:-1, None] + np.arange(VECTOR_HEADER_SIZE)].view(_VECTOR_HEADER).ravel()
+        headers = part.data[part.offsets[:-1, None] + np.arange(VECTOR_HEADER_SIZE)].view(VECTOR_HEADER).ravel()
         sizes = np.diff(part.offsets) - VECTOR_HEADER_SIZE
         if (headers["version"] & _IS_MEMBERWISE).any() or (
             is_strided and (headers["item_count"] * interpretation.content.itemsize != sizes).any()

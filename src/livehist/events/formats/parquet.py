@@ -1,6 +1,7 @@
 """Parquet tables, read by pyarrow. Row groups are the clusters."""
 
 import bisect
+import functools
 import itertools
 
 import awkward as ak
@@ -67,6 +68,34 @@ def _convert_column(table: pyarrow.Table, name: str) -> ak.Array:
     return ak.from_arrow(pyarrow.table([array], schema=schema), generate_bitmasks=True)[name]
 
 
+def _copy_numbers(array: pyarrow.Array, field: pyarrow.Field) -> ak.contents.Content | None:
+    """Convert numbers or lists of numbers without nulls, in a fraction of the time of `ak.from_arrow`."""
+    kind, types = array.type, pyarrow.types
+    if array.null_count:
+        return None
+    if types.is_integer(kind) or types.is_floating(kind):
+        layout = ak.contents.NumpyArray(np.from_dlpack(array).copy())
+    elif types.is_list(kind) or types.is_large_list(kind):
+        if (content := _copy_numbers(array.flatten(), kind.value_field)) is None:
+            return None
+        offsets = np.from_dlpack(array.offsets).astype(np.int64)
+        layout = ak.contents.ListOffsetArray(ak.index.Index64(offsets - offsets[0]), content)
+    else:
+        return None
+    if not field.nullable:
+        return layout
+    return ak.contents.ByteMaskedArray(ak.index.Index8(np.ones(len(array), np.int8)), layout, valid_when=True)
+
+
+def _copy_rows(table: pyarrow.Table, name: str, start: int, stop: int) -> ak.Array:
+    column = table.column(index := table.column_names.index(name))[start:stop]
+    array = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+    if (layout := _copy_numbers(array, table.field(index))) is not None:
+        return ak.Array(layout)
+    # `_convert_column` copies the rows. awkward's slice then replaces a mask of bits by one of bytes.
+    return _convert_column(table[start:stop], name)[: stop - start]
+
+
 def _locate_footer(file: SourceFile) -> ByteRange:
     file.seek(max(file.size - _TAIL_SIZE, 0))
     size = int.from_bytes(file.read(_TAIL_SIZE)[:-_MAGIC_SIZE], "little") + _TAIL_SIZE
@@ -127,5 +156,4 @@ class ParquetTable:
         first_group = bisect.bisect_right(self._boundaries, start) - 1
         groups = range(first_group, bisect.bisect_left(self._boundaries, stop))
         table = self._file.read_row_groups(groups, columns=[path], use_threads=False)
-        # `_convert_column` copies the rows. awkward's slice then replaces a mask of bits by one of bytes.
-        return lambda first, end: _convert_column(table[first:end], path)[: end - first]
+        return functools.partial(_copy_rows, table, path)

@@ -1,0 +1,67 @@
+"""The pairing of existing friend files, and the trees that ROOT would not join by entry number."""
+
+from pathlib import Path
+
+import pytest
+
+import livehist
+from livehist.catalog.friend_pairing import ListedFiles, pair_files
+from livehist.model.files import FilePattern, FileRecord
+
+ORDERS_PATH = Path(__file__).parents[1] / "root_files/entry_orders.root"
+
+
+def list_files(names, is_explicit=False, entry_counts=(5, 5, 5)):
+    files = [FileRecord(name, "T", 1, count, b"", ()) for name, count in zip(names.split(), entry_counts, strict=False)]
+    patterns = [FilePattern(f"/store/{name}", "T") for name in (names.split() if is_explicit else "*")]
+    return ListedFiles(patterns, sorted(files, key=lambda file: file.name))
+
+
+@pytest.mark.parametrize(
+    ("names", "friend_names", "options"),
+    [
+        ("tt.root tt_1.root tt_2.root", "f/tt_friend.root f/tt_1_friend.root f/tt_2_friend.root", {}),
+        ("2017/nano_2 2017/nano_10 2018/nano_2", "sf_v2/2017_02 sf_v2/2017_10 sf_v2/2018_02", {}),
+        ("a/1_2 b/2_1", "z/1_2 y/2_1", {}),
+        ("a b c", "z x y", {"entry_counts": (1, 2, 3)}),
+        ("a b c", "z x y", {"is_explicit": True}),
+    ],
+)
+def test_files_are_paired_by_evidence_or_explicit_order(names, friend_names, options):
+    main = list_files(names, **options)
+    pairs = zip(main.files, pair_files(main, "f", list_files(friend_names, **options)), strict=True)
+    assert {(file.name, other.name) for file, other in pairs} == set(
+        zip(names.split(), friend_names.split(), strict=True)
+    )
+
+
+@pytest.mark.parametrize(
+    ("friend_names", "is_explicit", "message"), [("f_1 f_2", False, "one by one"), ("f_1 f_0", True, "other pairs")]
+)
+def test_ambiguous_pairs_are_refused(friend_names, is_explicit, message):
+    with pytest.raises(livehist.RegistrationError, match=message):
+        pair_files(list_files("0 1", is_explicit), "f", list_files(friend_names, is_explicit))
+
+
+def read_friend_values(tree, friend_tree):
+    friends = {"F": f"{ORDERS_PATH}:{friend_tree}"} if friend_tree else {}
+    return livehist.run_local(lambda events: events.y[:2].tolist(), f"{ORDERS_PATH}:{tree}", friends=friends).outputs
+
+
+def test_indexed_friend_in_the_order_of_its_main_tree_is_read():
+    assert read_friend_values("Events", "Indexed") == [7, 8]
+
+
+@pytest.mark.parametrize(
+    ("tree", "friend_tree", "message"),
+    [
+        ("Shifted", "Indexed", "its branch 'key' differs"),
+        ("ReshuffledEvents", "Indexed", "lacks a branch of its TTreeIndex"),
+        ("Events", "Reshuffled", "kEntriesReshuffled"),
+        ("ReshuffledEvents", "Plain", "kEntriesReshuffled"),
+        ("WithStoredFriend", None, "kEntriesReshuffled"),
+    ],
+)
+def test_friend_that_root_would_not_join_by_entry_is_refused(tree, friend_tree, message):
+    with pytest.raises(livehist.QueryFailedError, match=message):
+        read_friend_values(tree, friend_tree)
