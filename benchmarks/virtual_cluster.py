@@ -40,6 +40,7 @@ LAN_LATENCY = 0.0005
 LINK_BYTES_PER_SECOND = 125e6
 DISK_BYTES_PER_SECOND = 200e6
 FILE_SERVICE_BYTES_PER_SECOND = 80e6  # A transfer occupies the cores of both its workers.
+FILE_SERVICE_CALL_SECONDS = 0.002
 REMOTE_ROUND_TRIP_COUNT = 6  # The basket index, then one vectored read in TCP slow start.
 PACKET_SECONDS = 0.001
 HANDOVER_SECONDS_PER_BYTE = 2e-9  # From the executor to its worker, and the merge there.
@@ -135,17 +136,18 @@ class Model:
         return (chunk.stop - chunk.start) * analysis.seconds_per_event * factor
 
     def start_read(self, reader, root, byte_count):
-        """Return the time at which the bytes arrive."""
+        """Return the time at which the bytes arrive. A read of none only checks a file whose columns are cached."""
         source = self.workers[root]
         time = self._occupy_resource(("disk", root), reader.process.time(), byte_count / self.disk_rates[root])
         if source is reader:
             return time
-        seconds = byte_count / FILE_SERVICE_BYTES_PER_SECOND
+        seconds = FILE_SERVICE_CALL_SECONDS + byte_count / FILE_SERVICE_BYTES_PER_SECOND
         self.transfer_seconds_by_worker.update({root: seconds, reader.name: seconds})
         time = self._occupy_resource(("file service", root), time, seconds)
         if is_cross_site := source.site != reader.site:
             time = self._occupy_resource(("link", source.site, reader.site), time, byte_count / LINK_BYTES_PER_SECOND)
-        return time + 2 * REMOTE_ROUND_TRIP_COUNT * (WAN_LATENCY if is_cross_site else LAN_LATENCY)
+        round_trip_count = REMOTE_ROUND_TRIP_COUNT if byte_count else 1
+        return time + 2 * round_trip_count * (WAN_LATENCY if is_cross_site else LAN_LATENCY)
 
     def _occupy_resource(self, key, time, seconds):
         """Return when a request that arrives at `time` has passed through a first-in, first-out resource."""
@@ -200,6 +202,7 @@ class ModelledExecutors(TimedExecutors):
         self._host = host
         self._started_job_ids = set()
         self._arrival_times = {}
+        self._cached_columns = set()  # Analyses have no columns in common.
 
     async def prefetch_chunk(self, job, chunk, servers):
         if job.id in self._started_job_ids:  # Otherwise the columns are unknown.
@@ -241,7 +244,11 @@ class ModelledExecutors(TimedExecutors):
     def _start_read(self, job, chunk):
         """Return the time until the bytes of `chunk` arrive."""
         if (key := (job.id, chunk.index, chunk.file.replicas[0])) not in self._arrival_times:
-            byte_count = (chunk.stop - chunk.start) * self._model.analysis_by_query[job.query_id].bytes_per_event
+            analysis = self._model.analysis_by_query[job.query_id]
+            columns = (analysis, chunk.file.name, chunk.start)
+            byte_count = 0 if columns in self._cached_columns else (chunk.stop - chunk.start) * analysis.bytes_per_event
+            if key[-1] != self._host.name:
+                self._cached_columns.add(columns)
             self._arrival_times[key] = self._model.start_read(self._host, key[-1], byte_count)
         return max(0.0, self._arrival_times[key] - self._host.process.time())
 

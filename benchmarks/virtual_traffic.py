@@ -47,11 +47,11 @@ def build_model(layout):
 
 
 async def run_single_queries(client: VirtualClient, arguments, datasets):
-    """Each analysis runs twice, the second time as an edit."""
+    """Each analysis runs three times, like a first version and two edits."""
     cells = []
     for name in ("scan", "medium", "variations", "combinatorics"):
-        runs = [await client.run_query(ANALYSES[name], "whole-0-1", user=name) for _ in range(2)]
-        cells.append(f"{name} {runs[0].seconds:.2f}, {runs[1].seconds:.2f} ({runs[0].ideal_seconds:.2f})")
+        runs = [await client.run_query(ANALYSES[name], "whole-0-1", user=name) for _ in range(3)]
+        cells.append(f"{name} {', '.join(f'{run.seconds:.2f}' for run in runs)} ({runs[0].ideal_seconds:.2f})")
     return "; ".join(cells)
 
 
@@ -118,7 +118,7 @@ def main():
     parser.add_argument("--processes", type=int, help="the default is one per core")
     arguments = parser.parse_args()
     cases = list(itertools.product(arguments.cases, arguments.seeds))
-    print("Seconds: first run, edit (CPU time per slot), or median/p95. Shares are multiples of an equal share.")
+    print("Seconds: first run, edits (CPU time per slot), or median/p95. Shares are multiples of an equal share.")
     with ProcessPoolExecutor(arguments.processes) as pool:
         futures = [pool.submit(simulate_case, arguments, *case) for case in cases]
         for (name, seed), future in zip(cases, futures, strict=True):
