@@ -89,6 +89,7 @@ class Cluster:
             network=network,
             file_service=self._build_file_service(host, network),
             create_executors=functools.partial(SimulatedExecutors, self._world, host, network, self._checker),
+            column_cache_bytes=10 << 30,
         )
 
 

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import lzma
 import shutil
+from pathlib import Path
 from unittest import mock
 
 import awkward as ak
@@ -112,7 +113,7 @@ def test_lzma_is_decompressed_once_even_across_a_restart(worker, monkeypatch, re
     worker.stop()
     worker.start()
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
-    assert worker.check_columns(file, "next") == 0
+    assert worker.check_columns(file, "next") == (file.replicas == ("remote",))
 
 
 @pytest.fixture
@@ -152,7 +153,7 @@ def test_unhashed_remote_file_is_transferred_again_but_decompressed_once(worker,
     worker.check_columns(file := scan_sample("remote", ScanDepth.INDEX))
     monkeypatch.delattr(lzma, "LZMADecompressor")
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
-    assert worker.check_columns(file, "next") == len(NAMES)
+    assert worker.check_columns(file, "next") == 1 + len(NAMES)
     assert worker.check_columns(scan_sample("remote", ScanDepth.CONTENT), "last") == 1  # For the hashed index.
 
 
@@ -236,8 +237,17 @@ def test_torn_corrupt_swapped_and_deleted_files_are_replaced(worker):
     deleted.replace(swapped)
     for expects_calls in (True, False):
         worker.start()
-        assert bool(worker.check_columns(file)) == expects_calls
+        assert (worker.check_columns(file) > 1) == expects_calls
         worker.stop()
+
+
+@pytest.mark.parametrize("replica", ["local", "remote"])
+@pytest.mark.parametrize("change_file", [Path.unlink, lambda path: write_lzma(path, build_columns(2))])
+def test_cached_file_that_is_deleted_or_changed_fails_the_next_job(worker, replica, change_file):
+    worker.check_columns(file := worker.add_file(write_lzma, replica))
+    change_file(worker.directory / file.name)
+    with pytest.raises(ReadError):
+        worker.check_columns(file, "next")
 
 
 @pytest.mark.parametrize("replica", ["local", "remote"])
@@ -324,7 +334,7 @@ def test_unwritable_directory_is_no_error(worker):
     (worker.directory / "columns").touch()
     file = worker.add_file(write_ttree, "remote")
     worker.check_columns(file)
-    assert worker.check_columns(file, "next") == 0
+    assert worker.check_columns(file, "next") == (file.replicas == ("remote",))
 
 
 def test_least_recently_used_entries_are_evicted(tmp_path, monkeypatch):

@@ -136,3 +136,16 @@ def test_idle_site_recalls_only_chunks_that_it_would_finish_sooner(chunk_seconds
     report_queue(source, now=0.1)
     report_queue(target, now=0.1, chunk_seconds=chunk_seconds)
     assert bool(take_recalled_chunks(machine, job, source, now=0.1)) == expects_recall
+
+
+@pytest.mark.parametrize(("read_bytes", "expected"), [(10, True), (1000, False)])
+def test_data_is_popular_from_its_second_query_if_it_fits_in_the_column_caches(read_bytes, expected):
+    machine, job, (site, _) = start_job(["a"])
+    site.uplink.set_capacity(replace(machine.children["a"].capacity, column_cache_bytes=1000))
+    report_queue(site, now=0.1, chunk_bytes=read_bytes)
+    site.send_report(JobReport(finished=site.assigned), now=0.2)
+    machine.end_job("job")
+    edit = ClusterJob(job.spec, BitMap(), Usage())
+    edit.set_plan(job.plan)
+    machine.start_job(edit, now=0.3)
+    assert (job.is_popular, edit.is_popular) == (False, expected)

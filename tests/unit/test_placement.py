@@ -3,7 +3,6 @@ from pyroaring import BitMap
 
 from livehist.model.control_messages import Backlog, Estimate, JobEvents, JobReport
 from livehist.model.queries import Usage
-from livehist.scheduling.cache_affinity import CacheAffinity
 from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
@@ -19,11 +18,17 @@ def create_job(replicas_by_file, chunk_seconds=1.0, transfer_seconds=0.01):
     return job, plan
 
 
-def plan_job(job, plan, names, planner=None):
+def plan_job(job, plan, names, planner=None, partners=None):
     """Return the duplicates. Each child stores the root of its name, and the root "*"."""
     chunks_by_root = plan.chunks_by_replica
     candidates = [
-        Candidate(name, 1, chunks_by_root.get(name, BitMap()) | chunks_by_root.get("*", BitMap())) for name in names
+        Candidate(
+            name,
+            1,
+            chunks_by_root.get(name, BitMap()) | chunks_by_root.get("*", BitMap()),
+            plan.all_chunks if name in (partners or names) else BitMap(),
+        )
+        for name in names
     ]
     overdue = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
     return (
@@ -57,18 +62,19 @@ def test_chunks_are_read_non_locally_only_if_that_saves_time(chunk_seconds, tran
     assert count_planned(job, "ab") == expected
 
 
-@pytest.mark.parametrize(("miss_seconds", "moved_count"), [(20.0, 0), (0.0, 4)])
-def test_rerun_moves_cached_chunks_only_if_a_miss_finishes_sooner(miss_seconds, moved_count):
-    affinity, (first_job, plan), (job, _) = CacheAffinity(), create_job("*" * 20), create_job("*" * 20)
-    affinity.add_chunks(first_job, plan.chunks)
-    affinity.record_packet(first_job, "a", plan.chunks[:15])
-    affinity.record_packet(first_job, "b", plan.chunks[15:])
-    affinity.record_events(first_job, JobEvents("job", usage=Usage(read_seconds=miss_seconds), weight=CHUNK_WEIGHT))
-    affinity.end_job(first_job)
-    affinity.add_chunks(job, plan.chunks)
-    plan_job(job, plan, "ab")
-    assert job.planned["b"] >= BitMap(range(15, 20))
-    assert count_planned(job, "ab") == [15 - moved_count, 5 + moved_count]
+@pytest.mark.parametrize(("transfer_seconds", "expected_names"), [(0.4, "ab"), (0.01, "abc")])
+def test_only_a_cpu_bound_job_moves_chunks_beyond_the_partners(transfer_seconds, expected_names):
+    job, plan = create_job("a" * 30, transfer_seconds=transfer_seconds)
+    plan_job(job, plan, "abc", partners="b")
+    assert "".join(name for name in "abc" if job.planned[name]) == expected_names
+
+
+@pytest.mark.parametrize(("is_popular", "expected"), [(False, [20, 0, 0]), (True, [11, 9, 0])])
+def test_scan_moves_to_a_partner_only_if_its_data_is_popular(is_popular, expected):
+    job, plan = create_job("a" * 20, transfer_seconds=1.0)
+    job.is_popular = is_popular
+    plan_job(job, plan, "abc", partners="b")
+    assert count_planned(job, "abc") == expected
 
 
 def test_child_with_local_chunks_of_another_job_reads_none_non_locally():

@@ -10,6 +10,7 @@ from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.scheduling import packets
+from livehist.scheduling.constants import PARTNER_COUNT
 from livehist.submaster.machine import SubmasterMachine
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_estimate, build_job, deliver_directives
 
@@ -142,3 +143,15 @@ def test_partial_in_a_report_counts_as_received_bytes():
     worker.send_report(JobReport(finished=BitMap([0])), now=0.1, partials={"job": content})
     assert job.ledger.received == BitMap([0])
     assert REGISTRY.get_sample_value("livehist_received_bytes_total") == byte_count + len(content)
+
+
+def test_partners_are_few_and_change_only_for_the_roots_of_a_lost_partner():
+    machine, workers = start_site(names := [f"worker{index}" for index in range(40)])
+    spec, plan = build_job([[name] for name in names] * 5)
+    job, locality = grant_chunks(machine, workers, spec, plan.chunks, now=0.0), machine.packetizer.locality
+    before = locality.compute_partner_chunks(job)
+    assert sum(map(len, before.values())) == PARTNER_COUNT * len(plan.chunks)
+    assert max(map(len, before.values())) <= 3 * PARTNER_COUNT * 5
+    locality.remove_worker(machine.packetizer.children[names[0]])
+    after = locality.compute_partner_chunks(job)
+    assert all(before[name] <= after[name] <= before[name] | before[names[0]] for name in names[1:])

@@ -143,6 +143,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         network=network,
         file_service=DerivedService(file_service, store, network, combine),
         create_executors=create_executors,
+        column_cache_bytes=config.column_cache_bytes,
     )
     (pool,) = pools
     resources.push_async_callback(pool.close)

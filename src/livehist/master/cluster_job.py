@@ -1,6 +1,7 @@
 """The master's scheduling state for one job."""
 
 import math
+from collections.abc import Hashable
 
 from pyroaring import BitMap
 
@@ -34,6 +35,11 @@ class ClusterJob(PlannedJob):
     @property
     def has_plan(self) -> bool:
         return self.plan is not _EMPTY_PLAN
+
+    @property
+    def input_key(self) -> Hashable:
+        """Equal for jobs that read the same chunks."""
+        return *self.spec.metadata_by_dataset, len(self.plan.all_chunks), self.plan.total_event_count
 
     def may_time_out(self, now: float) -> bool:
         return now - self.saved_at >= self.spec.options.unavailable_timeout

@@ -82,6 +82,8 @@ class MasterMachine(Parent[ClusterJob]):
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.get(job_id):
             self._planner.remove_job(job)
+            if job.usage.read_bytes and not job.unfinished_count:
+                self._history.read_bytes[job.input_key] = job.usage.read_bytes
             self._job_counts -= Counter([job.spec.user])
         super().end_job(job_id)
 
@@ -138,7 +140,7 @@ class MasterMachine(Parent[ClusterJob]):
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.estimator.add_sample(site.name, site.slot_count, events)
-            job.costs.update_costs(job.spec.id, job.estimator.estimate, events.cost_factors)
+            job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
         for failure in events.failures:
             if failure.kind is FailureKind.USER:
                 self._end_query(EndQuery(job, Status.FAILED, failure.message))
@@ -176,8 +178,13 @@ class MasterMachine(Parent[ClusterJob]):
     def _plan_job(self, job: ClusterJob, now: float) -> None:
         if not job.ledger.holders:
             job.priority = self._priorities.compute_priority(job, self.slot_count)
+        cache_bytes = sum(site.capacity.column_cache_bytes for site in self.children.values())
+        read_bytes = max(job.usage.read_bytes, self._history.read_bytes.get(job.input_key, math.inf))
+        job.is_popular = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes
         sites = [
-            build_candidate(self.children[name], local, now, job.deliveries.estimate_delay(name))
+            build_candidate(
+                self.children[name], local, job.availability.readable, now, job.deliveries.estimate_delay(name)
+            )
             for name, local in job.availability.local_by_site.items()
             if name not in job.startup_errors
         ]

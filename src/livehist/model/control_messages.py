@@ -24,6 +24,7 @@ class Capacity(Struct):
     site: str
     slots_by_worker: dict[str, int]
     servers_by_root: dict[str, list[str]]
+    column_cache_bytes: int = 0
 
 
 class Backlog(Struct, array_like=True):
@@ -156,6 +157,7 @@ class Estimate(Struct, frozen=True, array_like=True):
     seconds_per_weight: float
     transfer_seconds_per_weight: float
     is_measured: bool = False
+    partial_bytes: int = 0
 
 
 class Contribution(Struct, array_like=True):
@@ -185,6 +187,7 @@ class JobDirective(Struct, omit_defaults=True):
     recalled: BitMap | None = None
     has_credit: bool = False
     estimate: Estimate | None = None
+    is_popular: bool = False  # See `PlannedJob`. Valid only with `estimate`.
 
 
 class Directive(Message):

@@ -139,6 +139,10 @@ class Usage(Struct, array_like=True):
     site_bytes: int = 0
     remote_bytes: int = 0
 
+    @property
+    def read_bytes(self) -> int:
+        return self.node_bytes + self.site_bytes + self.remote_bytes
+
     def add(self, other: "Usage") -> None:
         for name in self.__struct_fields__:
             setattr(self, name, getattr(self, name) + getattr(other, name))

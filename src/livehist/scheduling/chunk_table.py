@@ -26,7 +26,7 @@ class ChunkTable:
     def set_event_counts(self, event_counts: NDArray[np.int64]) -> None:
         """Describe all chunks of a plan."""
         indexes = np.arange(len(event_counts))
-        self._set_rows(indexes, event_counts, 1.0, indexes)
+        self._set_rows(indexes, event_counts, 1.0, event_counts)  # Unlike an index, that key is equal in all plans.
         self.mean_weight = float(self.weights.sum()) / max(1, len(indexes))
 
     def add_chunks(self, chunks: Sequence[Chunk], cost_factors: Mapping[str, float]) -> None:
@@ -43,18 +43,18 @@ class ChunkTable:
         sample = _take_sample(chunks)
         return float(self.weights[sample].sum()) * len(chunks) / len(sample)
 
-    def find_max_weight(self, chunks: BitMap, min_weight: float) -> float:
-        return float(self.weights[_take_sample(chunks)].max(initial=min_weight))
-
     def sort_by_weight(self, chunks: BitMap, min_weight: float = 0.0) -> NDArray[np.uint32]:
         """Return the first `chunks` by descending weight. Those below `min_weight` follow in index order."""
         indexes = _take_sample(chunks)
         return indexes[np.argsort(-np.maximum(self.weights[indexes], min_weight), kind="stable")]
 
-    def sort_tail_by_weight(self, chunks: BitMap) -> NDArray[np.uint32]:
-        """Return the last `chunks` by descending weight and index. Their holder is least likely to have begun those."""
-        indexes = _take_sample(chunks[max(0, len(chunks) - MAX_EXAMINED_CHUNKS) :])
-        return indexes[np.argsort(self.weights[indexes], kind="stable")[::-1]]
+    def sort_for_move(self, chunks: BitMap, pending: BitMap, target: str) -> NDArray[np.uint32]:
+        """Return `chunks` by descending weight times affinity. Those in `pending` need no recall, and count double."""
+        samples = _take_sample(chunks & pending), _take_sample(chunks - pending)
+        indexes = np.concatenate(samples)
+        scores = self.weights[indexes] * (2 - self._hash_chunks(indexes, target) / 2**32)
+        scores[: len(samples[0])] *= 2
+        return indexes[np.argsort(-scores, kind="stable")]
 
     def take_prefix(self, indexes: NDArray[np.uint32], weight: float, min_count: int = 0) -> list[int]:
         """Return the shortest prefix of `indexes` that reaches `weight` and `min_count`."""
@@ -64,8 +64,10 @@ class ChunkTable:
     def select_affine(self, chunks: BitMap, child: str, weight: float) -> BitMap:
         """Return `chunks` of about `weight` by rendezvous hashing, so that a rerun finds its files cached."""
         indexes = np.asarray(chunks.to_array())
-        scores = (self._affinity_keys[indexes] * _HASH_MULTIPLIER ^ zlib.crc32(child.encode())) * _HASH_MULTIPLIER
-        return BitMap(self.take_prefix(indexes[np.argsort(scores, kind="stable")], weight))
+        return BitMap(self.take_prefix(indexes[np.argsort(self._hash_chunks(indexes, child), kind="stable")], weight))
+
+    def _hash_chunks(self, indexes: NDArray[np.uint32], child: str) -> NDArray[np.uint32]:
+        return hash_pairs(self._affinity_keys[indexes], child)
 
     def _set_rows(self, indexes: NDArray[Any], event_counts: ArrayLike, factors: ArrayLike, keys: ArrayLike) -> None:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self.weights)) > 0:
@@ -73,6 +75,11 @@ class ChunkTable:
             self.weights, self._affinity_keys = np.pad(self.weights, padding), np.pad(self._affinity_keys, padding)
         self.weights[indexes] = np.multiply(np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS), factors)
         self._affinity_keys[indexes] = keys
+
+
+def hash_pairs(keys: NDArray[np.uint32], name: str) -> NDArray[np.uint32]:
+    """Return the rendezvous hash of each of `keys` with `name`."""
+    return (keys * _HASH_MULTIPLIER ^ zlib.crc32(name.encode())) * _HASH_MULTIPLIER
 
 
 def _take_sample(chunks: BitMap) -> NDArray[np.uint32]:

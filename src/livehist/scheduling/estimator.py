@@ -66,7 +66,7 @@ class Estimator:
     def set_prior(self, prior: Estimate) -> None:
         self.prior = prior
         if not self._samples:
-            self.estimate = prior
+            self.estimate, self.partial_bytes = prior, self.partial_bytes or prior.partial_bytes
 
     def add_sample(self, child: str, slot_count: int, events: JobEvents) -> None:
         if not events.weight:
@@ -85,8 +85,7 @@ class Estimator:
         self._samples_by_child[child] = (previous, max(seconds, elapsed_seconds / 2) / events.weight)
         self._weight += events.weight
         self._service_seconds += seconds
-        byte_count = usage.node_bytes + usage.site_bytes + usage.remote_bytes
-        self._transfer_seconds += byte_count * constants.TRANSFER_SECONDS_PER_BYTE
+        self._transfer_seconds += usage.read_bytes * constants.TRANSFER_SECONDS_PER_BYTE
         self._transfer_seconds += usage.chunk_count * constants.TRANSFER_SECONDS_PER_CHUNK
         median = statistics.median_low(self._samples)
         # Every change is sent to all children, so small ones are ignored.

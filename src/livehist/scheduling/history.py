@@ -1,17 +1,19 @@
 """The costs that the leader remembers across a user's edits of an analysis."""
 
 import heapq
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 from operator import attrgetter, itemgetter
 
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Estimate
-from livehist.scheduling.estimator import DEFAULT_ESTIMATE
+from livehist.scheduling.estimator import DEFAULT_ESTIMATE, Estimator
 
 MAX_ANALYSIS_COUNT = 1000
+MAX_INPUT_COUNT = 100
 MAX_ESTIMATES_PER_ANALYSIS = 3
 MAX_FILES_PER_ANALYSIS = 1000
 
@@ -31,8 +33,8 @@ class AnalysisCosts:
         names = (chunk.file.name for chunk in chunks) if self.cost_factors else ()
         return {name: self.cost_factors[name] for name in names if name in self.cost_factors}
 
-    def update_costs(self, job_id: str, estimate: Estimate, cost_factors: Mapping[str, float]) -> None:
-        self.estimates[job_id] = replace(estimate, is_measured=False)
+    def update_costs(self, job_id: str, estimator: Estimator, cost_factors: Mapping[str, float]) -> None:
+        self.estimates[job_id] = replace(estimator.estimate, is_measured=False, partial_bytes=estimator.partial_bytes)
         if len(self.estimates) > MAX_ESTIMATES_PER_ANALYSIS:
             del self.estimates[next(iter(self.estimates))]
         self.cost_factors.update(cost_factors)
@@ -44,10 +46,8 @@ class CostHistory:
     """An edit changes the digest of the code, so an analysis is identified by its user and query name."""
 
     def __init__(self) -> None:
-        self._costs: dict[tuple[str, str], AnalysisCosts] = {}  # The least recently used first.
+        self._costs: LRUCache[tuple[str, str], AnalysisCosts] = LRUCache(MAX_ANALYSIS_COUNT)
+        self.read_bytes: LRUCache[Hashable, int] = LRUCache(MAX_INPUT_COUNT)  # Of the last job over each input.
 
     def get_costs(self, user: str, query_name: str) -> AnalysisCosts:
-        costs = self._costs[user, query_name] = self._costs.pop((user, query_name), AnalysisCosts())
-        if len(self._costs) > MAX_ANALYSIS_COUNT:
-            del self._costs[next(iter(self._costs))]
-        return costs
+        return self._costs.setdefault((user, query_name), AnalysisCosts())

@@ -17,8 +17,8 @@ class PlannedJob:
     """`planned` has the chunks that each child should run. It gets those that are pending.
 
     `recalled` has the chunks in each child's queue that are planned for another. `non_local` are the planned chunks
-    that their child reads from another node. `cached` has the chunks whose columns each child has probably cached; any
-    other child needs `miss_seconds_per_weight` more for them.
+    that their child reads from another node. The data of a job that `is_popular` was read recently and fits in the
+    column caches, so partners have probably cached it, or will use it again.
     """
 
     def __init__(self, spec: Job) -> None:
@@ -30,8 +30,7 @@ class PlannedJob:
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
-        self.cached: defaultdict[str, BitMap] = defaultdict(BitMap)
-        self.miss_seconds_per_weight = 0.0
+        self.is_popular = False
 
     @property
     def unfinished_count(self) -> int:
@@ -65,6 +64,6 @@ class PlannedJob:
 
     def complete_job_directive(self, child: str, job_directive: JobDirective) -> None:
         if self.is_working(child):
-            job_directive.estimate = self.estimator.reference
+            job_directive.estimate, job_directive.is_popular = self.estimator.reference, self.is_popular
             if child in self.recalled:
                 job_directive.recalled = self.recalled[child] & self.compute_queued(child) or None

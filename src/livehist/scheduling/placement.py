@@ -31,6 +31,7 @@ _get_finish_seconds = attrgetter("finish_seconds")
 class Candidate:
     """A child that can run a job. It reads the chunks in `local` without another child's help.
 
+    It is a partner of the children that store the chunks in `nearby`.
     `delay_seconds` is added to its finish time, for a slow link or for the time since it stopped responding.
     `Placement` sets the later fields. `load` counts the other jobs that keep it busy, and `contention` those with
     which this job would share its slots.
@@ -39,6 +40,7 @@ class Candidate:
     name: str
     slot_count: int
     local: BitMap
+    nearby: BitMap
     delay_seconds: float = 0.0
     is_responsive: bool = True
     load: float = 0.0
@@ -74,16 +76,20 @@ class Placement:
         ledger, estimate = job.ledger, job.estimator.estimate
         self._queued = {name: job.compute_queued(name) for name in ledger.holders}
         begun = ledger.received.union(*(holder.held - self._queued[name] for name, holder in ledger.holders.items()))
-        self._cached = BitMap().union(*job.cached.values())
         self._unstarted, self._readable = ledger.owned - begun, readable
         for candidate in candidates:
             candidate.slowdown = job.estimator.estimate_slowdown(candidate.name)
             if candidate.name in self._queued:
                 candidate.started = job.compute_unfinished(candidate.name) - self._queued[candidate.name]
         self._seconds_per_weight = estimate.seconds_per_weight
-        self._transfer_seconds_per_weight = estimate.transfer_seconds_per_weight
-        wait_seconds = job.estimator.cross_site_wait_seconds * len(self._unstarted) if is_cross_site else 0.0
-        self._wait_seconds_per_weight = wait_seconds and wait_seconds / job.table.sum_weights(self._unstarted)
+        self._link_seconds_per_weight = self._transfer_seconds_per_weight = estimate.transfer_seconds_per_weight
+        chunks_per_weight = len(self._unstarted) / max(1.0, job.table.sum_weights(self._unstarted))
+        self._expects_hits = job.is_popular and not is_cross_site
+        if self._expects_hits:  # A partner only checks that the file is unchanged. A miss pays for later queries.
+            self._transfer_seconds_per_weight = constants.TRANSFER_SECONDS_PER_CHUNK * chunks_per_weight
+        self._read_seconds_per_weight = self._transfer_seconds_per_weight  # At the reader; the former at the source.
+        if is_cross_site:
+            self._read_seconds_per_weight += job.estimator.cross_site_wait_seconds * chunks_per_weight
         if not estimate.is_measured:
             self._seconds_per_weight = max(self._seconds_per_weight, self._estimate_from_started_chunks())
 
@@ -151,9 +157,6 @@ class Placement:
             if choices := (shared & candidate.local) | orphaned:
                 options[candidate] = choices
         shared |= orphaned
-        if options and self._job.cached:
-            shared -= self._place_cached_chunks(options, shared)
-            options = {candidate: choices & shared for candidate, choices in options.items()}
 
         def estimate_max_finish(item: Candidate) -> tuple[float, str]:
             return item.finish_seconds + self._estimate_slot_seconds(item, options[item]) / item.slot_share, item.name
@@ -172,23 +175,8 @@ class Placement:
                 self._add_chunks(candidate, self._job.table.select_affine(optional, candidate.name, weight))
                 shared -= candidate.planned
 
-    def _place_cached_chunks(self, options: Mapping[Candidate, BitMap], chunks: BitMap) -> BitMap:
-        """Give candidates their cached `chunks`, until a miss elsewhere would finish sooner. Return those placed."""
-        job, placed = self._job, BitMap()
-        finish_times = np.array([item.finish_seconds for item in options])
-        speeds = np.array([self._compute_speed(item) for item in options])
-        weight = job.table.sum_weights(chunks)
-        miss_seconds = job.miss_seconds_per_weight * weight / len(chunks)
-        level = self._add_tolerance(_compute_level(finish_times, speeds, weight)) + miss_seconds
-        for (candidate, choices), speed in zip(options.items(), speeds, strict=True):
-            if cached := choices & job.cached[candidate.name]:
-                cached = job.table.select_affine(cached, candidate.name, (level - candidate.finish_seconds) * speed)
-                self._add_chunks(candidate, cached)
-                placed |= cached
-        return placed
-
     def _balance_candidates(self, max_step_count: int) -> None:
-        """Move chunks away from the candidate that finishes last, preferably to one that stores them."""
+        """Move chunks away from the candidate that finishes last, until no move gains time."""
         sources = [candidate for candidate in self._candidates if candidate.planned]
         if not sources or not self._targets or len(self._candidates) == 1:
             return
@@ -201,34 +189,40 @@ class Placement:
             source, earliest = max(sources, key=_get_finish_seconds), min(self._targets, key=self._rank_target)
             if source.finish_seconds < self._add_tolerance(earliest.finish_seconds):
                 return
-            replicas = [item for item in self._targets if item is not source and item.local.intersect(source.planned)]
-            replica = min(replicas, key=self._rank_target, default=None)
-            if replica is not None and self._move_chunks(source, replica, source.planned & replica.local, level):
-                continue
-            if earliest is source or not self._move_chunks(source, earliest, source.planned, level):
+            if not any(self._move_chunks(source, *move, level) for move in self._iter_moves(source, earliest)):
                 sources.remove(source)
                 if not sources:
                     return
+
+    def _iter_moves(self, source: Candidate, earliest: Candidate) -> Iterator[tuple[Candidate, BitMap]]:
+        """Yield (target, chunks) in order of preference: a replica, a partner, and `earliest` as a last resort."""
+        for get_chunks in (attrgetter("local"), attrgetter("nearby")):
+            targets = [
+                item for item in self._targets if item is not source and get_chunks(item).intersect(source.planned)
+            ]
+            if target := min(targets, key=self._rank_target, default=None):
+                yield target, source.planned & get_chunks(target)
+        is_cpu_bound = self._seconds_per_weight > constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight
+        if earliest is not source and (self._is_impaired(source) or (is_cpu_bound and earliest.contention < 1)):
+            yield earliest, source.planned
 
     def _move_chunks(self, source: Candidate, target: Candidate, chunks: BitMap, level: float) -> bool:
         """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""
         job, is_local = self._job, chunks.issubset(target.local)
         source_rate, target_rate = (self._seconds_per_weight * item.slowdown for item in (source, target))
         if is_local and not chunks.intersect(source.local):
-            source_rate += self._compute_read_overhead(source)
-        if is_local and self._cached:
-            chunks = chunks - self._find_misses(target, chunks) or chunks
-            source_rate += job.miss_seconds_per_weight * (self._find_misses(source, chunks) == chunks)
-            target_rate += job.miss_seconds_per_weight * (self._find_misses(target, chunks) == chunks)
-        saved_rate, penalty, max_count = source_rate, 1.0, len(chunks)
+            source_rate += self._read_seconds_per_weight
+        saved_rate, link_rate, penalty, max_count = source_rate, 0.0, 1.0, len(chunks)
         if not is_local:
             # A non-local read uses the CPUs at both ends, which a busy target can spend on other jobs' local chunks.
-            target_rate += self._compute_read_overhead(target)
+            target_rate += self._read_seconds_per_weight
             saved_rate -= self._transfer_seconds_per_weight
-            penalty += min(1.0, target.contention)
+            link_rate = self._link_seconds_per_weight
+            penalty += 0.0 if self._expects_hits else min(1.0, target.contention)
             max_count = self._count_allowed_reads(source, target)
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
-        indexes = job.table.sort_tail_by_weight(chunks)
+        link_weight = job.table.sum_weights(target.planned - target.local)  # All slots of `target` share one link.
+        indexes = job.table.sort_for_move(chunks, job.ledger.pending, target.name)
         weights = job.table.weights[indexes].astype(np.float64)
 
         def compute_gains(weights: Floats, moved_weights: Floats) -> Floats:
@@ -236,12 +230,14 @@ class Placement:
             source_times = source.finish_seconds - (moved_weights * saved_rate) / source.slot_share
             source_times += weights * source_rate * (1 - 1 / source.slot_count)
             target_times = target.finish_seconds + (moved_weights + weights) * target_rate / target.slot_share
+            target_times = np.maximum(target_times, (link_weight + moved_weights + weights) * link_rate)
             target_times += weights * target_rate * (1 - 1 / target.slot_count) + entry_seconds
             return source_times - self._add_tolerance(penalty * target_times)
 
         is_movable = compute_gains(weights, np.zeros_like(weights)) > 0
         indexes, weights = indexes[is_movable][:max_count], weights[is_movable][:max_count]
         moved_weights = weights.cumsum() - weights
+        level = max(level, (source.finish_seconds + 2 * target.finish_seconds) / 3)  # Its partners may all be full.
         is_below_level = moved_weights <= max(0.0, level - target.finish_seconds) * target.slot_share / target_rate
         moved = BitMap(indexes[is_below_level & (compute_gains(weights, moved_weights) > 0)].tolist())
         source.planned -= moved
@@ -249,11 +245,14 @@ class Placement:
         self._add_chunks(target, moved)
         return bool(moved)
 
+    def _is_impaired(self, source: Candidate) -> bool:
+        is_stalled = bool(source.started) and source.started.issubset(self._job.get_backlog(source.name).overdue)
+        return is_stalled or source.is_slow or not source.is_responsive
+
     def _count_allowed_reads(self, source: Candidate, target: Candidate) -> int:
         """Return how many more chunks `target` may read from `source`."""
         job = self._job
-        is_stalled = bool(source.started) and source.started.issubset(job.get_backlog(source.name).overdue)
-        if is_stalled or source.is_slow or not source.is_responsive:
+        if self._is_impaired(source):
             served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
             return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
         # A source that has other jobs serves only chunks that cost it much more to process.
@@ -261,7 +260,7 @@ class Placement:
         is_saturated = target.load > max(constants.SATURATED_JOB_COUNT, source.load / 2)
         if is_saturated or source.slowdown * self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
             return 0
-        if job.estimator.estimate.is_measured:
+        if job.estimator.estimate.is_measured or self._expects_hits:
             return MAX_EXAMINED_CHUNKS
         return max(0, target.slot_count - len(target.planned) - len(target.started))
 
@@ -275,19 +274,7 @@ class Placement:
     def _estimate_slot_seconds(self, candidate: Candidate, chunks: BitMap) -> float:
         table = self._job.table
         seconds = table.sum_weights(chunks) * self._seconds_per_weight * candidate.slowdown
-        if self._cached:
-            seconds += table.sum_weights(self._find_misses(candidate, chunks)) * self._job.miss_seconds_per_weight
-        return seconds + table.sum_weights(chunks - candidate.local) * self._compute_read_overhead(candidate)
-
-    def _find_misses(self, candidate: Candidate, chunks: BitMap) -> BitMap:
-        """Return the local `chunks` that only another child has cached. A non-local read uses its server's cache."""
-        return (chunks & self._cached & candidate.local) - self._job.cached[candidate.name]
-
-    def _compute_read_overhead(self, candidate: Candidate) -> float:
-        """Return the extra slot seconds per weight of a non-local chunk. All slots of `candidate` share one link."""
-        link_seconds = candidate.slot_count * self._transfer_seconds_per_weight
-        slot_seconds = self._transfer_seconds_per_weight + self._wait_seconds_per_weight
-        return max(slot_seconds, link_seconds - self._seconds_per_weight)
+        return seconds + table.sum_weights(chunks - candidate.local) * self._read_seconds_per_weight
 
     def _compute_speed(self, candidate: Candidate) -> float:
         """Return the weight that `candidate` processes per second."""

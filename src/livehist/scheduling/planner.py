@@ -29,10 +29,10 @@ class Stragglers(NamedTuple):
     duplicates: list[tuple[str, BitMap]]
 
 
-def build_candidate(child: Child, local: BitMap, now: float, delay_seconds: float = 0.0) -> Candidate:
+def build_candidate(child: Child, local: BitMap, nearby: BitMap, now: float, delay_seconds: float = 0.0) -> Candidate:
     is_responsive = child.is_responsive(now)
     silent_seconds = 0.0 if is_responsive else now - child.last_received_at
-    return Candidate(child.name, child.slot_count, local, delay_seconds + silent_seconds, is_responsive)
+    return Candidate(child.name, child.slot_count, local, nearby, delay_seconds + silent_seconds, is_responsive)
 
 
 class Planner(Generic[J]):

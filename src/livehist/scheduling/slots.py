@@ -169,7 +169,7 @@ class SlotScheduler:
 
         first, max_priority = min(queues, key=rank_queue), max(queue.priority for queue in queues)
         if not self.has_free_slot:
-            runs = [run for run in self.active_runs if _is_preemptible(run, max_priority, now)]
+            runs = [run for run in self.active_runs if _is_preemptible(run, first, max_priority, now)]
             last = max(reversed(runs), key=lambda run: rank_queue(run.queue), default=None)
             if last is None or rank_queue(last.queue) <= rank_queue(first):
                 return False
@@ -207,11 +207,15 @@ class SlotScheduler:
             self._queues.remove(queue)
 
 
-def _is_preemptible(run: Run, waiting_priority: float, now: float) -> bool:
+def _is_preemptible(run: Run, successor: ChunkQueue, waiting_priority: float, now: float) -> bool:
     """Return whether a much shorter job has arrived, or the time slice of `run` has ended.
 
-    A suspended run occupies memory, so the slice is long unless the waiting job has a higher priority.
+    A suspended run occupies memory. So a slice is long unless a shorter job waits, and a user's jobs of similar length
+    wait for each other's runs.
     """
-    slice_seconds = constants.MAX_RUN_SECONDS * min(1.0, run.queue.priority / waiting_priority)
-    has_slice_ended = now - run.selected_at > max(slice_seconds, 2 * constants.RUN_SECONDS)
-    return has_slice_ended or waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority
+    if waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority:
+        return True
+    ratio = waiting_priority / run.queue.priority
+    if ratio < constants.PREEMPTION_RATIO and successor.spec.user == run.queue.spec.user and not successor.runs:
+        return False
+    return now - run.selected_at > max(2 * constants.RUN_SECONDS, constants.MAX_RUN_SECONDS / max(1.0, ratio))

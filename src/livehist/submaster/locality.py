@@ -1,13 +1,18 @@
 """The chunks that each worker of a site can read, and the replica from which it reads them."""
 
+import zlib
+from collections import defaultdict
 from collections.abc import Iterable
 
+import numpy as np
 from pyroaring import BitMap
 
 from livehist.control.parent import Child
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment, Capacity
 from livehist.model.files import is_url
+from livehist.scheduling import constants
+from livehist.scheduling.chunk_table import hash_pairs
 from livehist.submaster.site_job import SiteJob
 
 
@@ -17,12 +22,18 @@ class Locality:
     def __init__(self, own_capacity: Capacity) -> None:
         self.workers_by_root: dict[str, dict[str, Child]] = {}
         self._own_capacity = own_capacity
+        self._worker_keys: dict[str, int] = {}  # By name, for rendezvous hashing.
+        self._rankings: dict[str, list[str]] = {}  # By storage root: all workers, its partners first.
 
     def add_worker(self, worker: Child) -> None:
+        if worker.slot_count:
+            self._worker_keys[worker.name] = zlib.crc32(worker.name.encode())
         for root in worker.capacity.servers_by_root:
             self.workers_by_root.setdefault(root, {})[worker.name] = worker
 
     def remove_worker(self, worker: Child) -> None:
+        self._worker_keys.pop(worker.name, None)
+        self._rankings.clear()
         for root in worker.capacity.servers_by_root:
             del self.workers_by_root[root][worker.name]
             if not self.workers_by_root[root]:
@@ -30,15 +41,26 @@ class Locality:
 
     def compute_common_chunks(self, job: SiteJob) -> BitMap:
         """Return the chunks that every worker reads without another worker's help."""
-        return job.unplaced | _unite_roots(
+        return (job.unplaced - job.cross_site) | _unite_roots(
             job, filter(self._is_served_by_submaster, self._own_capacity.servers_by_root)
         )
 
     def compute_stored_chunks(self, job: SiteJob, worker: Child) -> BitMap:
         return _unite_roots(job, worker.capacity.servers_by_root)
 
+    def compute_partner_chunks(self, job: SiteJob) -> defaultdict[str, BitMap]:
+        """Return, by worker, the chunks on the storage roots of which it is a partner."""
+        chunks_by_worker: defaultdict[str, BitMap] = defaultdict(BitMap)
+        workers_per_chunk = len(self._worker_keys) / max(1, job.granted_counts.total())
+        for root, chunk_count in job.granted_counts.items():
+            if chunks := job.chunks_by_root.get(root) or job.remote_chunks_by_root[root] & job.cross_site:
+                partner_count = max(constants.PARTNER_COUNT, round(2 * chunk_count * workers_per_chunk))
+                for name in self._rank_workers(root)[: min(partner_count, constants.PARTNER_COUNT * chunk_count)]:
+                    chunks_by_worker[name] |= chunks
+        return chunks_by_worker
+
     def compute_readable_chunks(self, job: SiteJob) -> BitMap:
-        return self.compute_common_chunks(job) | _unite_roots(job, self.workers_by_root)
+        return self.compute_common_chunks(job) | job.cross_site | _unite_roots(job, self.workers_by_root)
 
     def compute_healthy_chunks(self, job: SiteJob, now: float) -> BitMap:
         """Return the chunks with a replica that is not known to be slow or unresponsive."""
@@ -47,7 +69,7 @@ class Locality:
             for root, workers in self.workers_by_root.items()
             if root not in job.slow_roots and any(worker.is_responsive(now) for worker in workers.values())
         ]
-        return self.compute_common_chunks(job) | _unite_roots(job, roots)
+        return self.compute_common_chunks(job) | job.cross_site | _unite_roots(job, roots)
 
     def find_stalled_roots(self, job: SiteJob, overdue_by_worker: dict[str, BitMap]) -> list[str]:
         """Return the roots that delay most of their own workers, and at least two. A slow CPU delays only one."""
@@ -68,6 +90,13 @@ class Locality:
                 if chunk.file.name in job.cost_factors:
                     assignment.cost_factors[chunk.file.name] = job.cost_factors[chunk.file.name]
         return assignment
+
+    def _rank_workers(self, root: str) -> list[str]:
+        if root not in self._rankings:
+            names, keys = list(self._worker_keys), np.fromiter(self._worker_keys.values(), np.uint32)
+            ranking = (names[index] for index in np.argsort(hash_pairs(keys, root), kind="stable").tolist())
+            self._rankings[root] = [name for name in ranking if name not in self.workers_by_root.get(root, ())]
+        return self._rankings[root]
 
     def _select_replica(self, job: SiteJob, worker: Child, chunk: Chunk, assignment: Assignment) -> str | None:
         """Return the nearest replica, and add its file service to `assignment` if it needs one."""

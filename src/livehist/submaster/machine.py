@@ -4,7 +4,6 @@ import itertools
 import math
 from dataclasses import dataclass
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist import metrics
@@ -269,7 +268,8 @@ class SubmasterMachine:
             self._capacity_version = self.packetizer.capacity_version
             slots = {name: worker.slot_count for name, worker in self.packetizer.children.items()}
             servers = {root: items[:MAX_SERVERS_PER_ROOT] for root, items in self.list_servers_by_root().items()}
-            self.uplink.set_capacity(replace(self._own_capacity, slots_by_worker=slots, servers_by_root=servers))
+            cache_bytes = sum(worker.capacity.column_cache_bytes for worker in self.packetizer.children.values())
+            self.uplink.set_capacity(Capacity(self._own_capacity.site, slots, servers, cache_bytes))
         job_reports = {}
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id])

@@ -11,8 +11,8 @@ from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.parent import Child
 from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport
 from livehist.scheduling import constants
-from livehist.scheduling.cache_affinity import CacheAffinity
 from livehist.scheduling.packets import PacketScheduler
+from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
@@ -28,7 +28,6 @@ class Packetizer(OutputCollector):
         self._packets: PacketScheduler[SiteJob] = PacketScheduler()
         self._planner: Planner[SiteJob] = Planner(is_cross_site=False)
         self._priority_by_job_id: dict[str, float] = {}
-        self._affinity = CacheAffinity()
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
 
@@ -47,13 +46,14 @@ class Packetizer(OutputCollector):
         job.priority = self._priority_by_job_id.get(job_id, job.priority)
         if job_directive.estimate is not None:
             job.estimator.set_prior(job_directive.estimate)
+            job.is_popular = job_directive.is_popular
         if job_directive.recalled:
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
             self._plan_exclusive_roots(job, job.add_grant(grant))
-            self._affinity.add_chunks(job, grant.chunks)
         if job_directive.assignments:
             is_planned = job.ledger.pending.issubset(BitMap().union(*job.planned.values()))
+            is_planned &= bool(job.ledger.holders) or not job.is_popular  # Balancing first saves the recalls.
             if not (is_planned and job.ledger.holders):
                 self._planner.request_plan(job, now, is_optional=is_planned)
             if not is_planned and self._planner.may_borrow:
@@ -65,7 +65,6 @@ class Packetizer(OutputCollector):
         if job := self.jobs.get(job_id):
             self._packets.remove_job(job)
             self._planner.remove_job(job)
-            self._affinity.end_job(job)
         super().end_job(job_id)
 
     def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
@@ -95,7 +94,6 @@ class Packetizer(OutputCollector):
         for events in job_events:
             job = self.jobs[events.job_id]
             job.estimator.add_sample(child.name, child.slot_count, events)
-            self._affinity.record_events(job, events)
             if events.startup_error:
                 job.startup_failures.record_failure(child.name, events.startup_error, now)
                 job.planned.pop(child.name, None)
@@ -159,12 +157,7 @@ class Packetizer(OutputCollector):
         job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
         for root in self.locality.find_stalled_roots(job, overdue_by_worker):
             self._classify_root(job, root, True, now)
-        common = self.locality.compute_common_chunks(job)
-        candidates = [
-            build_candidate(worker, common | self.locality.compute_stored_chunks(job, worker), now)
-            for name, worker in self.children.items()
-            if worker.slot_count and not job.startup_failures.is_in_backoff(name, now)
-        ]
+        candidates = self._build_candidates(job, now)
         readable = job.ledger.owned - job.returning
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         for name, chunks in duplicates:
@@ -177,6 +170,15 @@ class Packetizer(OutputCollector):
         for name in job.recalled:
             self._notify_child(name, job.spec.id)
         self._offer_job(job, now)
+
+    def _build_candidates(self, job: SiteJob, now: float) -> list[Candidate]:
+        common, nearby = self.locality.compute_common_chunks(job), self.locality.compute_partner_chunks(job)
+        candidates = []
+        for name, worker in self.children.items():
+            if worker.slot_count and not job.startup_failures.is_in_backoff(name, now):
+                local = common.union(self.locality.compute_stored_chunks(job, worker), nearby[name] & job.cross_site)
+                candidates.append(build_candidate(worker, local, nearby[name], now))
+        return candidates
 
     def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:
         """Return the chunks of a slow root that have other replicas. The master grants them without it."""
@@ -223,7 +225,5 @@ class Packetizer(OutputCollector):
         assignment.is_speculative = is_speculative
         if chunks := BitMap([chunk.index for chunk in assignment.chunks]):
             self._assign(worker, job, chunks, assignment)
-            if not is_speculative:  # A duplicate may be cancelled before it has read anything.
-                self._affinity.record_packet(job, worker.name, assignment.chunks)
             self._packets.update_queue(job, worker.name)
         self._return_chunks(job, BitMap(indexes) - chunks)

@@ -1,6 +1,6 @@
 """A sub-master's state for one job."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from pyroaring import BitMap
 
@@ -13,13 +13,15 @@ from livehist.submaster.startup_failures import StartupFailures
 
 
 class SiteJob(PlannedJob):
-    """`unplaced` chunks are read from a URL or another site, so they suit every worker equally."""
+    """`unplaced` chunks are read from a URL or another site."""
 
     def __init__(self, spec: Job) -> None:
         super().__init__(spec)
         self.startup_failures = StartupFailures(spec.options.unavailable_timeout)
         self.chunks: dict[int, Chunk] = {}
         self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self.remote_chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self.granted_counts: Counter[str] = Counter()  # By storage root.
         self.cost_factors: dict[str, float] = {}
         self.unplaced = BitMap()
         self.cross_site = BitMap()  # A subset of `unplaced`.
@@ -68,6 +70,10 @@ class SiteJob(PlannedJob):
             for replica in chunk.file.replicas:
                 indexes_by_root[replica].append(chunk.index)
         for replica in list(indexes_by_root):
+            if not is_url(replica):
+                self.granted_counts[replica] += len(indexes_by_root[replica])
+            if grant.is_cross_site:
+                self.remote_chunks_by_root[replica].update(indexes_by_root[replica])
             if grant.is_cross_site or is_url(replica):
                 self.unplaced.update(indexes_by_root.pop(replica))
             else:

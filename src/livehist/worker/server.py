@@ -55,8 +55,11 @@ class WorkerServer:
         network: Network,
         file_service: FileServer,
         create_executors: Callable[[FetchArtifacts], Executors],
+        column_cache_bytes: int = 0,
     ) -> None:
-        capacity = Capacity(site, {name: slot_count}, {root: [address] for root in file_service.root_names})
+        capacity = Capacity(
+            site, {name: slot_count}, {root: [address] for root in file_service.root_names}, column_cache_bytes
+        )
         self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
         self._name = name
         self._profile = profile

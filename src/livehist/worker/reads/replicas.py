@@ -16,6 +16,7 @@ from livehist.worker.reads.reader_pool import ReaderPool
 
 @dataclass
 class ServedReplica:
+    job_id: str
     file: FileRecord
     network: Network
     address: str

@@ -93,6 +93,7 @@ class ReadService:
         self._scheduled_transcodings: TTLCache[tuple[str, int], None] = TTLCache(
             _REMEMBERED_TRANSCODING_COUNT, _TRANSCODING_RETRY_SECONDS
         )
+        self._checked_files: LRUCache[tuple[str, str], None] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # (job ID, key)
         self._index_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     def start(self) -> None:
@@ -197,7 +198,7 @@ class ReadService:
                 OpenFile(job.id, location, chunk.file), self._readers, self._fetch_artifacts, request_index, cached_file
             )
         assert self._network is not None
-        return ServedReplica(chunk.file, self._network, servers[chunk.file.replicas[0]], cached_file)
+        return ServedReplica(job.id, chunk.file, self._network, servers[chunk.file.replicas[0]], cached_file)
 
     def _start_prefetch(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
@@ -241,6 +242,9 @@ class ReadService:
         key = _compute_index_key(replica)
         async with self._index_locks.setdefault(key, asyncio.Lock()):
             if (index := await self._load_cached_index(replica)) is not None:
+                if isinstance(replica, ServedReplica) and (replica.job_id, key) not in self._checked_files:
+                    await replica.read_ranges([])  # Raises if the file is changed, deleted or no longer readable.
+                    self._checked_files[replica.job_id, key] = None
                 return index, False
             index, *entries = await replica.read_index(prediction)
             runs = plan_prefetch(decode_record(index, FileIndex), prediction) if entries else []
@@ -251,6 +255,7 @@ class ReadService:
                 self._cache.keep_in_memory(key, index)
             elif index:
                 self._cache.save_entries({key: index})
+                self._checked_files[replica.job_id, key] = None
             return index, bool(entries)
 
     async def _serve_runs(self, replica: Replica, request: RunRequest) -> list[Buffer]:
