@@ -33,6 +33,7 @@ class FakeCluster:
     def __init__(self, worker_count=4):
         self._workers = [SlotScheduler(str(index), 1) for index in range(worker_count)]
         self._priorities = Priorities()
+        self._priorities.slot_count = worker_count
         self._job_by_queue = {}
         self._job_ids = map(str, itertools.count())
         self._now = 0.0
@@ -50,15 +51,13 @@ class FakeCluster:
         """Return each job's fraction of the runs in the next `seconds`."""
         counts = Counter()
         for _ in range(round(seconds / RUN_SECONDS)):
-            self._priorities.update_priorities(
-                dict.fromkeys(self._job_by_queue.values()), len(self._workers), self._now
-            )
+            self._priorities.update_priorities(dict.fromkeys(self._job_by_queue.values()), self._now)
             priorities = {job.spec.id: job.priority for job in self._job_by_queue.values()}
             for worker in self._workers:
                 worker.set_priorities(priorities)
                 [start] = worker.take_commands(True, self._now)
                 counts[job := self._job_by_queue[start.run.queue]] += 1
-                self._priorities.charge_user(job.spec.user, RUN_SECONDS)
+                self._priorities.charge_user(job, RUN_SECONDS)
                 worker.charge_queues(self._now + RUN_SECONDS)
                 worker.remove_run(start.run)
                 worker.add_packet(start.run.queue, Assignment(start.run.chunks), self._now + RUN_SECONDS)
@@ -98,6 +97,15 @@ def test_short_job_of_any_user_precedes_long_ones(user):
     cluster.measure_shares(25)
     short = cluster.add_job(user, cluster_seconds=0.1)
     assert cluster.measure_shares(1)[short] == 1
+
+
+def test_user_who_has_exceeded_a_share_with_long_jobs_still_gets_a_trial_first():
+    cluster = FakeCluster()
+    cluster.add_job("alice")
+    cluster.add_job("bob", worker_count=1).unfinished_count = 10_000
+    cluster.measure_shares(60)
+    trial = cluster.add_job("alice", cluster_seconds=0.01)
+    assert cluster.measure_shares(1)[trial] == 1
 
 
 def test_stream_of_short_jobs_gets_no_larger_share():

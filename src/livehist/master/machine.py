@@ -98,7 +98,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
         if now >= self._adoption_deadline:
             self._sites_without_report.clear()
-        self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), self.slot_count, now)
+        self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
         self._send_credits(self.credits.grant_periodic(PERIODIC_BYTES_PER_SECOND, now))
@@ -111,6 +111,7 @@ class MasterMachine(Parent[ClusterJob]):
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
         super()._set_capacity(child, capacity)
         self.topology_version += 1
+        self._priorities.slot_count = max(1, self.slot_count)
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         self._sites_without_report.discard(child.name)
@@ -136,7 +137,7 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _apply_events(self, job: ClusterJob, site: Child, events: JobEvents, now: float) -> None:
         job.usage.add(events.usage)
-        self._priorities.charge_user(job.spec.user, events.active_seconds)
+        self._priorities.charge_user(job, events.active_seconds)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.estimator.add_sample(site.name, site.slot_count, events)
@@ -177,7 +178,7 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _plan_job(self, job: ClusterJob, now: float) -> None:
         if not job.ledger.holders:
-            job.priority = self._priorities.compute_priority(job, self.slot_count)
+            job.priority = self._priorities.compute_priority(job)
         cache_bytes = sum(site.capacity.column_cache_bytes for site in self.children.values())
         read_bytes = max(job.usage.read_bytes, self._history.read_bytes.get(job.input_key, math.inf))
         job.is_popular = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes

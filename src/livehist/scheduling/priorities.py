@@ -1,52 +1,66 @@
 """The priority of each job, which the leader computes. Every worker divides its slot time in proportion to them."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
 
 from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
+LENGTH_CLASS_COUNT = 7  # Each spans a factor of 4 in a job's remaining time.
+
 
 class Priorities:
-    """A job's priority falls with its remaining time, and exponentially with its user's lead.
+    """A job's priority falls with its remaining time, and steeply with its user's lead.
 
     The lead is the slot time that a user has received beyond an equal share, in seconds of that share. It grows until
-    it offsets the advantage of short jobs, so busy users get equal shares whatever they submit.
+    it offsets the advantage of short jobs, so busy users get equal shares whatever they submit. It is kept per length
+    class and omits the time of longer jobs, so a user's long jobs never delay that user's short ones.
     """
 
     def __init__(self) -> None:
-        self._leads: dict[str, float] = {}
-        self._slot_seconds: defaultdict[str, float] = defaultdict(float)  # By user, since the last update.
+        self.slot_count = 1
+        self._equal_share = 1.0  # In slots.
+        self._leads: defaultdict[str, NDArray[np.float64]] = defaultdict(lambda: np.zeros(LENGTH_CLASS_COUNT))
         self._updated_at = 0.0
 
-    def charge_user(self, user: str, slot_seconds: float) -> None:
-        self._slot_seconds[user] += slot_seconds
+    def charge_user(self, job: PlannedJob, slot_seconds: float) -> None:
+        self._leads[job.spec.user][_classify_length(self._estimate_length(job)) :] += slot_seconds / self._equal_share
 
-    def update_priorities(self, jobs: Iterable[PlannedJob], slot_count: int, now: float) -> None:
+    def update_priorities(self, jobs: Iterable[PlannedJob], now: float) -> None:
+        for user, leads in list(self._leads.items()):
+            if not np.maximum(leads - (now - self._updated_at), 0.0, out=leads)[-1]:
+                del self._leads[user]
+            np.minimum(leads, constants.MAX_LEAD_SECONDS, out=leads)
+        self._updated_at = now
         jobs_by_user: defaultdict[str, list[PlannedJob]] = defaultdict(list)
         for job in jobs:
             if job.unfinished_count:
                 jobs_by_user[job.spec.user].append(job)
         demands = [sum(job.unfinished_count for job in items) for items in jobs_by_user.values()]
-        self._update_leads(_compute_equal_share(demands, max(1, slot_count)), now)
+        self._equal_share = _compute_equal_share(demands, self.slot_count)
         for items in jobs_by_user.values():
-            priorities = [self.compute_priority(job, slot_count) for job in items]
-            total = sum(priorities)
+            total = sum(priorities := list(map(self.compute_priority, items)))
             for job, priority in zip(items, priorities, strict=True):
                 job.priority = priority * priority / total  # Together, a user's jobs count as one.
 
-    def compute_priority(self, job: PlannedJob, slot_count: int) -> float:
+    def compute_priority(self, job: PlannedJob) -> float:
         """Return the priority that `job` has if it is its user's only job."""
-        seconds = constants.MIN_REMAINING_SECONDS + job.estimate_remaining_seconds() / max(1, slot_count)
-        halving_count = (self._leads.get(job.spec.user, 0.0) / constants.HALVING_LEAD_SECONDS) ** 2
-        return float(0.5**halving_count / seconds**constants.PRIORITY_EXPONENT)
+        seconds = self._estimate_length(job)
+        lead = float(self._leads[job.spec.user][_classify_length(seconds)])
+        return math.pow(0.5, (lead / constants.HALVING_LEAD_SECONDS) ** 2) / math.pow(
+            seconds, constants.PRIORITY_EXPONENT
+        )
 
-    def _update_leads(self, equal_share: float, now: float) -> None:
-        seconds, self._updated_at = now - self._updated_at, now
-        for user in self._leads | self._slot_seconds:
-            lead = self._leads.pop(user, 0.0) + self._slot_seconds.pop(user, 0.0) / equal_share - seconds
-            if lead > 0:
-                self._leads[user] = min(lead, constants.MAX_LEAD_SECONDS)
+    def _estimate_length(self, job: PlannedJob) -> float:
+        return constants.MIN_REMAINING_SECONDS + job.estimate_remaining_seconds() / self.slot_count
+
+
+def _classify_length(seconds: float) -> int:
+    return min(int(math.log(seconds / constants.MIN_REMAINING_SECONDS, 4)), LENGTH_CLASS_COUNT - 1)
 
 
 def _compute_equal_share(demands: list[int], slot_count: int) -> float:
