@@ -1,5 +1,11 @@
-"""asyncio plumbing for threads and groups of tasks."""
+"""asyncio plumbing for threads and groups of tasks.
 
+In every group, the caller's cancellation takes precedence over a task's exception. `asyncio.TaskGroup` would discard
+the cancellation, so a caller that retries after the exception would never end.
+"""
+
+from collections import deque
+from collections.abc import Awaitable
 import asyncio
 import functools
 import os
@@ -9,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
 P = ParamSpec("P")
+S = TypeVar("S")
 T = TypeVar("T")
 
 MAX_INLINE_BYTES = 64 * 1024
@@ -47,27 +54,58 @@ async def _run_in_executor(executor: ThreadPoolExecutor, function: Callable[[], 
 
 
 async def run_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
-    """Run `coroutines` concurrently. The first exception cancels the others and is raised as it is.
-
-    The caller's cancellation takes precedence over an exception. `asyncio.TaskGroup` would discard the cancellation,
-    so a caller that retries after the exception would never end.
-    """
+    """Run `coroutines` concurrently. The first exception cancels the others and is raised as it is."""
     tasks: list[asyncio.Task[T]] = []
     try:
         tasks.extend(map(asyncio.create_task, coroutines))
         if tasks:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
-        for task in tasks:
-            if task.done() and not task.cancelled() and (error := task.exception()):
-                raise error
+        _raise_first_error(tasks)
         return [task.result() for task in tasks]
     finally:
-        if cancelled_tasks := [task for task in tasks if task.cancel()]:
-            await asyncio.shield(asyncio.gather(*cancelled_tasks, return_exceptions=True))
+        await cancel_tasks(tasks)
+
+
+async def map_bounded(function: Callable[[S], Awaitable[T]], items: Iterable[S], max_concurrency: int) -> list[T]:
+    """Like `run_all(map(function, items))`, but with at most `max_concurrency` calls in progress."""
+    queue = deque(enumerate(items))
+    results: dict[int, T] = {}
+
+    async def consume_queue() -> None:
+        while queue:
+            index, item = queue.popleft()
+            results[index] = await function(item)
+
+    await run_all(consume_queue() for _ in range(min(max_concurrency, len(queue))))
+    return [results[index] for index in range(len(results))]
+
+
+async def run_with_background(coroutine: Coroutine[Any, Any, T], *background: Coroutine[Any, Any, Any]) -> T:
+    """Like `run_all`, but return the result of `coroutine` as soon as it has one, and cancel `background`."""
+    tasks = [foreground := asyncio.create_task(coroutine), *map(asyncio.create_task, background)]
+    try:
+        while not foreground.done():
+            await asyncio.wait([task for task in tasks if not task.done()], return_when=asyncio.FIRST_COMPLETED)
+            _raise_first_error(tasks)
+        return foreground.result()
+    finally:
+        await cancel_tasks(tasks)
+
+
+async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    """Cancel `tasks`, and wait until they have ended."""
+    if cancelled_tasks := [task for task in tasks if task.cancel()]:
+        await asyncio.shield(asyncio.gather(*cancelled_tasks, return_exceptions=True))
+
+
+def _raise_first_error(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        if task.done() and not task.cancelled() and (error := task.exception()):
+            raise error
 
 
 class TaskSet:
-    """Background tasks that callbacks can add to at any time, which `asyncio.TaskGroup` does not allow."""
+    """Background tasks that callbacks can add to at any time."""
 
     def __init__(self) -> None:
         self._tasks: dict[asyncio.Task[Any], None] = {}

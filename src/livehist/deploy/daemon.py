@@ -1,5 +1,6 @@
 """The process of one node: its settings, its event loop and its shutdown."""
 
+from livehist.tasks import run_all
 import asyncio
 import contextlib
 import faulthandler
@@ -76,10 +77,8 @@ async def _serve_node(config: NodeConfig) -> None:
         resources.push_async_callback(network.close)
         await network.listen(config.get_listen_address(), assembly.handler)
         logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
-        async with asyncio.TaskGroup() as group:
-            for service in (*assembly.services, trim_heap_periodically):
-                group.create_task(service())
-            group.create_task(_monitor_node_certificates(config))
+        services = [service() for service in assembly.services]
+        await run_all([*services, trim_heap_periodically(), _monitor_node_certificates(config)])
 
 
 async def _monitor_node_certificates(config: NodeConfig) -> None:

@@ -1,5 +1,6 @@
 """A node's built environments: for each lock, a virtual environment that falls back on the node's installation."""
 
+from livehist.tasks import run_with_background
 import asyncio
 import fcntl
 import hashlib
@@ -107,17 +108,20 @@ class EnvironmentStore:
         async with self._create_staging_directory() as staging:
             prefix = staging / "prefix"
             try:
-                async with asyncio.timeout(BUILD_TIMEOUT_SECONDS), asyncio.TaskGroup() as group:
-                    installation = group.create_task(self._install_wheels(lock, prefix))
-                    while (await asyncio.wait([installation], timeout=SIZE_CHECK_INTERVAL_SECONDS))[1]:
-                        await self._check_size(staging)
+                async with asyncio.timeout(BUILD_TIMEOUT_SECONDS):
+                    await run_with_background(self._install_wheels(lock, prefix), self._monitor_size(staging))
                 (prefix / _SIZE_FILE).write_text(str(await self._check_size(prefix)))
                 await asyncio.to_thread(sync_tree, prefix)
                 if not path.exists():  # Another process may have built it too.
                     prefix.rename(path)
-            except* (RequirementsError, OSError) as errors:
-                reason = str(errors.exceptions[0]) or f"it took more than {BUILD_TIMEOUT_SECONDS:g} s"
+            except (RequirementsError, OSError) as error:
+                reason = str(error) or f"it took more than {BUILD_TIMEOUT_SECONDS:g} s"
                 raise UnavailableError(f"cannot build the environment: {reason}") from None
+
+    async def _monitor_size(self, directory: Path) -> None:
+        while True:
+            await asyncio.sleep(SIZE_CHECK_INTERVAL_SECONDS)
+            await self._check_size(directory)
 
     async def _check_size(self, directory: Path) -> int:
         if (byte_count := await asyncio.to_thread(measure_disk_usage, directory, os.getpid())) > self._limit_bytes:

@@ -97,7 +97,8 @@ class ScannerPool:
             scanner = await self._acquire_scanner()
             try:
                 scanner.writer.write(encode_line(task))
-                line = await asyncio.wait_for(scanner.reader.readuntil(b"\n"), timeout)
+                async with asyncio.timeout(timeout):
+                    line = await scanner.reader.readuntil(b"\n")
                 result = msgspec.json.decode(line, type=TaskResult)
                 if not result.has_process_ended:
                     loop = asyncio.get_running_loop()
@@ -111,7 +112,8 @@ class ScannerPool:
                 return TaskResult(error="the scanner process ended while it wrote its result")
             except (asyncio.IncompleteReadError, ConnectionError):
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(scanner.fork_server.wait(), _EXIT_CODE_TIMEOUT)
+                    async with asyncio.timeout(_EXIT_CODE_TIMEOUT):
+                        await scanner.fork_server.wait()
                 return build_exit_result(scanner.fork_server.returncode)
             finally:
                 if scanner not in self._idle_timers:

@@ -125,7 +125,8 @@ class UrlScanner:
         results = []
         try:
             for _ in tasks:
-                line = await asyncio.wait_for(lines.readuntil(b"\n"), DESCRIBE_TIMEOUT)
+                async with asyncio.timeout(DESCRIBE_TIMEOUT):
+                    line = await lines.readuntil(b"\n")
                 results.append(msgspec.json.decode(line, type=TaskResult))
                 if results[-1].has_process_ended:
                     break

@@ -1,5 +1,6 @@
 """Garbage collection and repair of replicated blobs, run by the leader."""
 
+from livehist.tasks import run_with_background
 import asyncio
 import heapq
 import itertools
@@ -71,18 +72,12 @@ class BlobMaintenance:
 
     async def run(self) -> None:
         """Run until cancelled, or until the term ends."""
-        tasks = [asyncio.create_task(self._fenced.wait_until_ended()), asyncio.create_task(self._collect_garbage())]
-        for replica in self._store.replicas:
-            tasks.append(asyncio.create_task(self._monitor_replica(replica)))
-            tasks.append(asyncio.create_task(self._repair_replica(replica)))
-        try:
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            for task in tasks:
-                if task.done():
-                    task.result()
-        finally:
-            for task in tasks:
-                task.cancel()
+        await run_with_background(
+            self._fenced.wait_until_ended(),
+            self._collect_garbage(),
+            *map(self._monitor_replica, self._store.replicas),
+            *map(self._repair_replica, self._store.replicas),
+        )
 
     async def _collect_garbage(self) -> None:
         while True:

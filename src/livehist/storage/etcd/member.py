@@ -1,5 +1,6 @@
 """Starts and supervises the etcd member of one master."""
 
+from livehist.tasks import run_with_background
 import asyncio
 import contextlib
 import logging
@@ -93,13 +94,11 @@ class EtcdMember:
                 await self._reconcile_phase()
             if self._state_file.is_copy:
                 self._log_position = await asyncio.to_thread(read_log_position, self._configuration.data_directory)
-            async with asyncio.TaskGroup() as tasks:
-                for gateway in self._peer_gateways:
-                    tasks.create_task(send_announcements(gateway, self._build_announcement))
-                tasks.create_task(self._supervise_process())
-                tasks.create_task(
-                    colocate_leaders(self._member.name, self._store, self._local_gateway, self._peer_gateways)
-                )
+            await run_with_background(
+                self._supervise_process(),
+                colocate_leaders(self._member.name, self._store, self._local_gateway, self._peer_gateways),
+                *(send_announcements(gateway, self._build_announcement) for gateway in self._peer_gateways),
+            )
         finally:
             await self._store.close()
             for gateway in (self._local_gateway, *self._peer_gateways):
@@ -272,18 +271,14 @@ class EtcdMember:
         if await asyncio.to_thread(has_corrupt_frame, self._configuration.data_directory):
             logger.error("the log of etcd member %s has a frame with a wrong size", self._member.name)
             return 1
-        async with run_etcd(self._configuration.program.path, arguments) as process, asyncio.TaskGroup() as tasks:
-            monitor = tasks.create_task(self._monitor_process(process))
-            promotion = tasks.create_task(self._promote_member())
-            try:
-                async with asyncio.timeout(_MIN_HEALTHY_UPTIME_SECONDS):
-                    await process.wait()
-            except TimeoutError:
-                self._crash_count = 0
-            exit_code = await process.wait()
-            monitor.cancel()
-            promotion.cancel()
-        return exit_code
+        async with run_etcd(self._configuration.program.path, arguments) as process:
+            return await run_with_background(
+                process.wait(), self._monitor_process(process), self._promote_member(), self._reset_crash_count()
+            )
+
+    async def _reset_crash_count(self) -> None:
+        await asyncio.sleep(_MIN_HEALTHY_UPTIME_SECONDS)
+        self._crash_count = 0
 
     async def _run_process(self, arguments: list[str]) -> None:
         exit_code = await self._wait_for_exit(arguments)

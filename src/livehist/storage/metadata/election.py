@@ -1,5 +1,6 @@
 """Leader election on a `MetadataStore`. Timeouts decide only when a term ends; `FencedStore` provides the safety."""
 
+from livehist.tasks import run_with_background, run_all, TaskSet
 import asyncio
 import contextlib
 import logging
@@ -106,12 +107,8 @@ class Election:
     async def hold(self, fenced: FencedStore) -> None:
         """Renew the lease until the term ends. Cancellation ends the term."""
         try:
-            async with asyncio.TaskGroup() as tasks:
-                renewal = tasks.create_task(
-                    self._poll_fence(fenced) if self._is_sole_master else self._send_renewals(fenced)
-                )
-                await fenced.wait_until_ended()
-                renewal.cancel()
+            renewal = self._poll_fence(fenced) if self._is_sole_master else self._send_renewals(fenced)
+            await run_with_background(fenced.wait_until_ended(), renewal)
             logger.warning("term %d of %s has ended: %s", fenced.term, self._name, fenced.end_reason)
         finally:
             fenced.end_term("the master stopped renewing its lease")
@@ -189,12 +186,16 @@ class Election:
         """Renewals overlap, because etcd does not answer a request that it forwarded to a failed etcd leader."""
         loop = asyncio.get_running_loop()
         first_deadline = loop.time() + LEASE_SECONDS  # The lease of the takeover may have expired already.
-        async with asyncio.TaskGroup() as renewals:
+        renewals = TaskSet()
+
+        async def start_renewals() -> None:
             while True:
-                renewals.create_task(self._renew_lease(fenced))
+                renewals.spawn(self._renew_lease(fenced))
                 await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
                 if loop.time() >= max(first_deadline, self._lease_expiry_time):
                     fenced.end_term(f"the lease was not renewed for {LEASE_SECONDS:g} s")
+
+        await run_all([renewals.supervise(), start_renewals()])
 
     async def _renew_lease(self, fenced: FencedStore) -> None:
         sent_at = asyncio.get_running_loop().time()

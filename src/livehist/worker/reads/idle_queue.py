@@ -1,5 +1,6 @@
 """Optional work that a daemon does on the cores of its idle slots."""
 
+from livehist.tasks import cancel_tasks
 import asyncio
 import logging
 import time
@@ -59,7 +60,7 @@ class IdleQueue:
         await self.wait_until_empty()
 
     async def _dispatch_tasks(self) -> None:
-        async with asyncio.TaskGroup() as group:
+        try:
             while self._queued or self._running:
                 self._peak_slot_count = self._busy_slot_count
                 await asyncio.sleep(POLL_SECONDS)
@@ -69,14 +70,17 @@ class IdleQueue:
                     if self._budget_seconds >= self._task_seconds:
                         self._budget_seconds, allowed_count = 0.0, 1
                 while self._queued and len(self._running) < allowed_count:
-                    self._running.add(task := group.create_task(self._run_task(self._queued.popleft())))
+                    self._running.add(task := asyncio.create_task(self._run_task(self._queued.popleft())))
                     task.add_done_callback(self._running.remove)
+        finally:
+            await cancel_tasks(self._running)
 
     async def _run_task(self, task: Callable[[], Awaitable[None]]) -> None:
         start_time = time.monotonic()
         try:
             with suppress(LivehistError, TimeoutError):  # A query that needs the file reports these.
-                await asyncio.wait_for(task(), TASK_TIMEOUT_SECONDS)
+                async with asyncio.timeout(TASK_TIMEOUT_SECONDS):
+                    await task()
         except Exception:
             logger.exception("a background task failed")
         self._task_seconds = time.monotonic() - start_time
