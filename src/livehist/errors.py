@@ -36,6 +36,10 @@ class NotLeaderError(UnavailableError):
     """This master does not lead. `GetLeader` names the one that does."""
 
 
+class DiskFullError(UnavailableError):
+    """A disk refuses a write, or the write would exceed the user's share of it."""
+
+
 class ProtocolError(LivehistError):
     """Received or stored bytes are malformed, oversized or of an unsupported version."""
 

@@ -20,6 +20,7 @@ class Disk:
     def __init__(self, world, host, checker):
         self.blobs = {}
         self.synced_names = set()
+        self.has_been_full = False
         self._world = world
         self._host = host
         self._checker = checker
@@ -40,6 +41,9 @@ class Disk:
 
     async def list_names(self):
         return await self._perform(self._host.process, 0, lambda: list(self.blobs))
+
+    async def measure_available_bytes(self):
+        return 0 if self._check_full() else 10**12
 
     def lose_power(self):
         """A deletion is durable only after the next fsync of the directory."""
@@ -64,8 +68,13 @@ class Disk:
         world.loop.call_later(seconds, complete_operation)
         return future
 
+    def _check_full(self):
+        is_full = self._world.has_condition("full disk", self._host)
+        self.has_been_full |= is_full
+        return is_full
+
     def _sync_blob(self, process, name, data):
-        if self._world.has_condition("full disk", self._host):
+        if self._check_full():
             return OSError(errno.ENOSPC, "No space left on device")
         self.blobs[name] = data
         self.synced_names.add(name)

@@ -87,6 +87,7 @@ class MemoryBlobStore:
     def __init__(self):
         self.blobs = {}
         self.is_full = False
+        self.available_bytes = 10**12
         self.write_seconds = 0.001
         self.read_seconds = 0.0
         self.listing_seconds = 0.0
@@ -106,6 +107,9 @@ class MemoryBlobStore:
     async def delete(self, names):
         for name in names:
             self.blobs.pop(name, None)
+
+    async def measure_available_bytes(self):
+        return self.available_bytes
 
     async def list_names(self):
         names = list(self.blobs)

@@ -8,7 +8,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import ParamSpec, TypeVar
 
 from livehist.client.settings import ClientSettings, parse_url
-from livehist.errors import LivehistError, UnavailableError
+from livehist.errors import DiskFullError, LivehistError, UnavailableError
 from livehist.model.client_messages import GetLeader, Leader
 from livehist.model.codec import Buffer
 from livehist.model.message import Message
@@ -22,6 +22,7 @@ PROBE_INTERVAL = 0.25
 PROBE_TIMEOUT = 3.0
 # A call on which no byte moves for this long is repeated, with twice the timeout, even if the leader is the same.
 INITIAL_CALL_TIMEOUT = 10.0
+DISK_FULL_TIMEOUT = 5.0  # The space of a result that was just deleted is free by then.
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -86,7 +87,7 @@ class LeaderConnection:
         Raises `TimeoutError` at `deadline` on the monotonic clock.
         """
         timeout = wait_seconds + INITIAL_CALL_TIMEOUT
-        reconnect_deadline = math.inf
+        first_error_at = math.inf
         while True:
             self._check_active(deadline)
             address, started_at = self._leader, time.monotonic()
@@ -95,8 +96,10 @@ class LeaderConnection:
                 return self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
             except UnavailableError as error:
                 now = time.monotonic()
-                reconnect_deadline = min(reconnect_deadline, now + self._reconnect_timeout)
-                if now >= reconnect_deadline:
+                first_error_at = min(first_error_at, now)
+                if isinstance(error, DiskFullError) and now - first_error_at >= DISK_FULL_TIMEOUT:
+                    raise
+                if now - first_error_at >= self._reconnect_timeout:
                     raise UnavailableError(
                         f"{self._url} was unavailable for reconnect_timeout={self._reconnect_timeout:g} s: {error}"
                     ) from error

@@ -25,6 +25,7 @@ from livehist.model.files import FileRecord, StorageRoot
 from livehist.storage.blobs.directory import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
+from livehist.system.disk_reserve import maintain_ballast
 from livehist.transport.interface import Handler, Network
 from livehist.worker.derived.combination import combine_parts
 from livehist.worker.derived.packet_files import DerivedStorage
@@ -73,7 +74,7 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
     )
     if len(config.master_addresses) > 1:
         services.append(blobs.scrub_blobs)
-    return Assembly(server, [*services, server.run])
+    return Assembly(server, [*services, server.run, lambda: maintain_ballast(directory / "ballast")])
 
 
 def _assemble_submaster(config: SubmasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:

@@ -47,15 +47,22 @@ class Availability:
         self._messages: dict[int, str] = {}
         self._topology_version: int | None = None
         self._retry_at = math.inf
-        self._retry_seconds = FIRST_RETRY_SECONDS
+        self._backoff_seconds = FIRST_RETRY_SECONDS
+        self._backoff_started_at = -math.inf  # The last retry, or the last time that a chunk first failed on a replica.
         self._reachable_replicas: set[str] = set()
         self._final_retry: tuple[float, int] | None = None  # `blocked_since` and the unsaved chunk count at its start.
+
+    @property
+    def _retry_seconds(self) -> float:
+        return min(self._backoff_seconds, MAX_RETRY_SECONDS)
 
     def record_failure(self, failure: ChunkFailure, now: float) -> None:
         index = failure.chunk_index
         self._messages[index] = failure.message[:MAX_REASON_LENGTH]
         self._topology_version = None
         if failure.kind is FailureKind.READ:
+            if index not in self._failed_by_replica[failure.replica]:
+                self._backoff_started_at = now
             self._failed_by_replica[failure.replica].add(index)
             self._excluded_by_replica[failure.replica].add(index)
             self._retry_at = min(self._retry_at, now + self._retry_seconds)
@@ -70,8 +77,8 @@ class Availability:
             self._topology_version = None
 
     def refresh(self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float) -> None:
-        if now >= self._retry_at and not self._is_in_final_retry(remaining):
-            self._start_retry()
+        if self._is_retry_due(remaining, now):
+            self._start_retry(now)
         if topology_version == self._topology_version:
             return
         self._topology_version = topology_version
@@ -96,7 +103,7 @@ class Availability:
         if self._is_in_final_retry(remaining):
             return not remaining.intersect(self.readable)
         self._final_retry = (self.blocked_since, len(remaining))
-        self._start_retry()
+        self._start_retry(now)
         return False
 
     def list_usable_chunks(self, indexes: BitMap) -> list[Chunk]:
@@ -127,8 +134,14 @@ class Availability:
     def _is_in_final_retry(self, remaining: BitMap) -> bool:
         return self._final_retry == (self.blocked_since, len(remaining))
 
-    def _start_retry(self) -> None:
-        self._retry_at, self._retry_seconds = math.inf, min(2 * self._retry_seconds, MAX_RETRY_SECONDS)
+    def _is_retry_due(self, remaining: BitMap, now: float) -> bool:
+        """While some chunks have not failed, the backoff has no maximum, so that retries cannot starve those chunks."""
+        if now < self._retry_at or self._is_in_final_retry(remaining):
+            return False
+        return remaining.issubset(self.blocked) or now >= self._backoff_started_at + self._backoff_seconds
+
+    def _start_retry(self, now: float) -> None:
+        self._retry_at, self._backoff_started_at, self._backoff_seconds = math.inf, now, 2 * self._backoff_seconds
         self._topology_version = None
         for excluded in self._excluded_by_replica.values():
             excluded.difference_update(self.blocked)

@@ -1,7 +1,9 @@
 """Answers the requests of clients during one term."""
 
+import asyncio
 import functools
 import time
+from collections import defaultdict
 
 from msgspec.structs import replace
 
@@ -27,6 +29,7 @@ from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 
+MAX_CONCURRENT_SUBMISSIONS_PER_USER = 32
 _PUBLIC_FIELDS = ("id", "user", "status", "submitted_at", "committed_at", "event_count", "total_event_count")
 
 
@@ -52,6 +55,9 @@ class ClientService:
         self._runner = runner
         self._machine = machine
         self._stores = stores
+        self._submission_permits: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_SUBMISSIONS_PER_USER)
+        )
         self._views = ViewPublisher()
         self._resolver = Resolver(settings.package_index)
 
@@ -60,7 +66,8 @@ class ClientService:
             return await self._catalog.handle_request(request)
         match message := request.message:
             case messages.Submit():
-                return await self._submit_query(message, request.payload, user)
+                async with self._submission_permits[user]:
+                    return await self._submit_query(message, request.payload, user)
             case messages.GetView(query_id):
                 query = await self._table.get_query(query_id, user)
                 reply = await self._views.get_view(query, message)

@@ -31,7 +31,7 @@ from livehist.outputs.partial import Partial
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import RequestLog
-from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
+from livehist.tasks import TaskSet, get_time, map_bounded, run_in_thread_if_large
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
@@ -39,6 +39,7 @@ MAX_EXPIRY_INTERVAL_SECONDS = 60.0
 QUOTA_CHECK_INTERVAL_SECONDS = 1.0
 PRELOAD_INTERVAL_SECONDS = 1.0
 MAX_PRELOADED_ARTIFACT_BYTES = 128 * 1024  # Directives wait behind them.
+MAX_CONCURRENT_ARTIFACT_READS = 8  # Per request.
 ARCHIVE_LOAD_SECONDS = 5.0
 
 
@@ -98,6 +99,7 @@ class Leader:
             self.receive_report(self._early_reports.popitem()[1])
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         self.tasks.spawn(call_periodically(self._runner.enforce_quotas, QUOTA_CHECK_INTERVAL_SECONDS))
+        self.tasks.spawn(call_periodically(self._runner.unload_idle_results, MAX_EXPIRY_INTERVAL_SECONDS))
         self.tasks.spawn(call_periodically(self._send_plan_keys, PRELOAD_INTERVAL_SECONDS))
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
@@ -131,7 +133,7 @@ class Leader:
             case LocateRoots(roots):
                 return Reply(RootServers(self._stores.locate_roots(roots)))
             case GetArtifacts(digests):
-                artifacts = await asyncio.gather(*map(self._get_artifact, digests))
+                artifacts = await map_bounded(self._get_artifact, digests, MAX_CONCURRENT_ARTIFACT_READS)
                 return Reply(payload=[encode(dict(zip(digests, artifacts, strict=True)))])
         raise InvalidRequestError(f"a master does not serve {type(request.message).__name__} to nodes")
 
@@ -165,7 +167,7 @@ class Leader:
         busy_slot_count = sum(site.report.busy_slot_count for site in sites)
         metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, machine.credits.in_flight_bytes)
         metrics.QUERIES.labels(Status.RUNNING).set(len(self._runner.committers))
-        metrics.QUERIES.labels(Status.QUEUED).set(len(self._runner.list_queued()))
+        metrics.QUERIES.labels(Status.QUEUED).set(self._runner.count_queued())
 
     def _execute_commands(self) -> None:
         for command in self._machine.take_commands(get_time()):

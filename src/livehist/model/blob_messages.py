@@ -31,3 +31,4 @@ class CountBlobs(Message):
 
 class BlobCount(Message):
     count: int
+    available_bytes: int

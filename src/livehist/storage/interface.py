@@ -33,3 +33,6 @@ class BlobStore(Protocol):
     async def delete(self, names: Sequence[str]) -> None: ...
 
     async def list_names(self) -> list[str]: ...
+
+    async def measure_available_bytes(self) -> int:
+        """Return the free space beyond the daemons' reserve."""

@@ -17,7 +17,9 @@ from pathlib import Path
 
 import numpy as np
 
+from livehist.errors import DiskFullError
 from livehist.model.codec import Buffer
+from livehist.system.disk_reserve import measure_available_bytes
 from livehist.system.linux import HUGE_PAGE_BYTES
 
 MAX_IDLE_BYTES = 1 << 30
@@ -47,6 +49,8 @@ class _SpoolFile:
         self.free_offsets = list(reversed(range(0, _MIN_FILE_BYTES, slot_bytes)))
         self.freed_at = 0.0
         size = slot_bytes * len(self.free_offsets)
+        if size > measure_available_bytes(directory):
+            raise DiskFullError(f"{size} bytes would take the reserve of the disk of {directory}")
         with contextlib.ExitStack() as on_error:
             self.file = on_error.enter_context(tempfile.TemporaryFile(dir=directory, buffering=0))
             os.posix_fallocate(self.file.fileno(), 0, size)  # Otherwise a full disk would cause SIGBUS.

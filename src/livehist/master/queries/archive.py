@@ -21,6 +21,7 @@ from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.client_messages import DeletedQueries, Queries
 from livehist.model.codec import decode, encode
 from livehist.model.queries import QueryInfo
+from livehist.storage.blobs.names import ARCHIVE_OWNER
 from livehist.storage.metadata.fenced import Entries
 from livehist.tasks import get_time
 
@@ -81,7 +82,7 @@ class QueryArchive:
         try:
             for value in ({query.id: query.encode_records() for query in queries}, names):
                 content = await asyncio.to_thread(zstandard.compress, encode(value))
-                segment_blobs.append(await self._blobs.put("archive", [content]))
+                segment_blobs.append(await self._blobs.put(ARCHIVE_OWNER, [content]))
             records_blob, names_blob = segment_blobs
             segment = ArchiveSegment.from_infos([query.info for query in queries], records_blob, names_blob)
             key = ARCHIVE_PREFIX + records_blob

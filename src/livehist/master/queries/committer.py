@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import math
 from collections import Counter
+from collections.abc import Callable
 
 from livehist import metrics
-from livehist.errors import OutputError, ProtocolError, UnavailableError
+from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import EndQuery, MasterMachine
@@ -14,6 +15,7 @@ from livehist.master.queries.commit_draft import CommitDraft
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.chunks import ChunkPlan
+from livehist.model.codec import count_bytes
 from livehist.model.queries import Status
 from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
@@ -37,6 +39,7 @@ class Committer:
         queue: CommitQueue,
         publisher: Publisher,
         tasks: TaskSet,
+        check_disk_share: Callable[[str, int], None],
     ) -> None:
         self.query = query
         self.job = job
@@ -46,6 +49,7 @@ class Committer:
         self._queue = queue
         self._publisher = publisher
         self._tasks = tasks
+        self._check_disk_share = check_disk_share
         self._batches: list[Partial] = []
         self._merge_lock = asyncio.Lock()  # Held to change or remove items of `_batches`, but not to append one.
         self._event_count_by_site: Counter[str] = Counter()
@@ -190,17 +194,38 @@ class Committer:
             with metrics.COMMIT_SECONDS.time():
                 draft = await self.query.create_draft()
                 byte_count = await self._fill_draft(draft)
-                saved_from = get_time()
-                await self.query.commit_draft(draft, self.job.plan.all_chunks)
+                await self._save_draft(draft)
             self._publisher.record_targets(self.query)
         except OutputError as error:
             await self.query.commit_status(Status.FAILED, str(error))
             return
-        self._save_seconds = get_time() - saved_from
+        except DiskFullError as error:
+            missing = {str(error): self.job.plan.all_chunks}
+            await self._commit_end(self._end_command or EndQuery(self.job, Status.INCOMPLETE, None, missing))
+            return
         self.backlog_bytes -= byte_count
         self._machine.remove_chunks(self.job.spec.id, draft.total.coverage - draft.previous.coverage)
         if is_first:
             self.query.record_event("first view")
+
+    async def _save_draft(self, draft: CommitDraft) -> None:
+        """Wait for disk space for up to `unavailable_timeout`, unless the query is ending."""
+        deadline = math.inf
+        while True:
+            saved_from = get_time()
+            try:
+                self._check_disk_share(self.query.user, count_bytes(draft.content))
+                await self.query.commit_draft(draft, self.job.plan.all_chunks)
+                self._save_seconds = get_time() - saved_from
+                return
+            except DiskFullError as error:
+                if deadline == math.inf:
+                    deadline = get_time() + self.job.spec.options.unavailable_timeout
+                    self.query.record_event(f"waiting for disk space: {error}")
+                if self._end_command is not None or get_time() >= deadline:
+                    raise
+            self._queue.release(self._wakeup)
+            await asyncio.sleep(LOAD_RETRY_SECONDS)
 
     async def _commit_end(self, command: EndQuery) -> None:
         # A late batch may have saved some of the missing chunks since the decision.

@@ -3,10 +3,10 @@
 import asyncio
 import functools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
-from cachetools import LRUCache
+from cachetools import TTLCache
 from pyroaring import BitMap
 
 from livehist.environment.profile import check_profile
@@ -16,6 +16,7 @@ from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
+from livehist.master.queries.shares import compute_free_bytes, is_within_share
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
 from livehist.model.client_messages import Submit
@@ -25,23 +26,31 @@ from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import TaskSet, get_time
 
 MAX_ACTIVE_QUERIES_PER_USER = 2000
+MAX_RUNNING_QUERIES_PER_USER = 64  # Every job costs time on each event loop of the cluster.
 RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, in multiples of the encoded result.
 PLAN_BYTES_PER_CHUNK = 300
 MIN_RESULT_BYTES = 512 * 1024
 FINISHED_MEMORY_FRACTION = 0.1
+FINISHED_IDLE_SECONDS = 60.0  # An unread result is then loaded from disk again.
 
 
-class _LoadedResults(LRUCache[str, StoredQuery]):
+class _LoadedResults(TTLCache[str, StoredQuery]):
     """Finished queries whose totals are in memory."""
 
     def __init__(self, max_bytes: int) -> None:
-        super().__init__(max_bytes, getsizeof=lambda query: min(max_bytes, _estimate_result_bytes(query)))
+        super().__init__(
+            max_bytes, FINISHED_IDLE_SECONDS, get_time, lambda query: min(max_bytes, _estimate_result_bytes(query))
+        )
 
     def popitem(self) -> tuple[str, StoredQuery]:
         query_id, query = super().popitem()
-        if query.status.is_final:
-            query.unload()
+        query.unload_if_finished()
         return query_id, query
+
+    def expire(self, time: float | None = None) -> list[tuple[str, StoredQuery]]:
+        for _, query in (items := super().expire(time)):
+            query.unload_if_finished()
+        return items
 
 
 class QueryRunner:
@@ -70,8 +79,8 @@ class QueryRunner:
         self._memory_limit_bytes = memory_limit_bytes
         self._on_change = on_change
         self._send_artifacts = send_artifacts
-        self._queued: dict[str, StoredQuery] = {}
-        self._starting_count = 0
+        self._queued_by_user: defaultdict[str, dict[str, StoredQuery]] = defaultdict(dict)
+        self._starting_counts: Counter[str] = Counter()  # By user.
         self._commit_queue = CommitQueue()
         self._finished = _LoadedResults(int(memory_limit_bytes * FINISHED_MEMORY_FRACTION))
         self._wakeup = asyncio.Event()
@@ -79,10 +88,11 @@ class QueryRunner:
 
     async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str, commit: Commit) -> None:
         """The job runs while the submission is being saved. Only its commits have to wait for that."""
-        if sum(query.user == user for query in self.list_active()) >= MAX_ACTIVE_QUERIES_PER_USER:
+        queued = self._queued_by_user[user]
+        if len(queued) + self._count_running()[user] >= MAX_ACTIVE_QUERIES_PER_USER:
             raise InvalidRequestError(f"user {user!r} already has {MAX_ACTIVE_QUERIES_PER_USER} unfinished queries")
-        is_admitted = not self._queued and self._has_capacity()
-        self._starting_count += is_admitted
+        is_admitted = not queued and self._select_user([user]) is not None
+        self._starting_counts[user] += is_admitted
         try:
             status = Status.RUNNING if is_admitted else Status.QUEUED
             async with self._table.open_submission(request, artifacts, user, status) as submission:
@@ -92,7 +102,7 @@ class QueryRunner:
                     await self._table.save_submission(submission, commit)
                     self._enqueue(submission.query)
         finally:
-            self._starting_count -= is_admitted
+            self._starting_counts[user] -= is_admitted
             self._wakeup.set()
 
     async def add_query(self, query: StoredQuery) -> None:
@@ -119,7 +129,7 @@ class QueryRunner:
     ) -> None:
         async with query.lock:
             if not query.status.is_final and query.id not in self.committers:
-                self._queued.pop(query.id, None)
+                self._queued_by_user[query.user].pop(query.id, None)
                 await query.commit_status(status, error, commit=commit)
         if committer := self.committers.get(query.id):
             committer.request_end(EndQuery(committer.job, status, error), commit)
@@ -136,13 +146,14 @@ class QueryRunner:
                 committer.request_end(EndQuery(job, Status.INCOMPLETE, missing_chunks_by_reason=missing))
 
     def list_active(self) -> list[StoredQuery]:
+        """Return the running queries, then the queued ones: users with fewer running queries first, oldest first."""
         saved = (item.query for query_id, item in self.committers.items() if query_id in self._table.queries)
-        return [*saved, *self.list_queued()]
+        counts = self._count_running()
+        queued = (query for queries in self._queued_by_user.values() for query in queries.values())
+        return [*saved, *sorted(queued, key=lambda query: (counts[query.user], query.state.info.committed_at))]
 
-    def list_queued(self) -> list[StoredQuery]:
-        """Return the queued queries in admission order: users with fewer running queries first, then oldest first."""
-        running_counts = Counter(committer.job.spec.user for committer in self.committers.values())
-        return sorted(self._queued.values(), key=lambda query: running_counts[query.state.info.user])
+    def count_queued(self) -> int:
+        return sum(map(len, self._queued_by_user.values()))
 
     def list_plan_keys(self) -> list[PlanKey]:
         return list(dict.fromkeys(_build_plan_key(committer.query) for committer in self.committers.values()))
@@ -151,31 +162,58 @@ class QueryRunner:
         """Keep the total of a finished query in memory, and unload the least recently used ones."""
         self._finished[query.id] = query
 
+    def unload_idle_results(self) -> None:
+        self._finished.expire()
+
     async def admit_queries(self) -> None:
         while True:
             await self._wakeup.wait()
             self._wakeup.clear()
-            while self._queued and self._has_capacity():
-                self._starting_count += 1
-                self._tasks.spawn(self._admit_query(self._queued.pop(self.list_queued()[0].id)))
+            while (user := self._select_user(self._list_waiting_users())) is not None:
+                queued = self._queued_by_user[user]
+                self._starting_counts[user] += 1
+                self._tasks.spawn(self._admit_query(queued.pop(next(iter(queued)))))
 
     def _enqueue(self, query: StoredQuery) -> None:
-        self._queued[query.id] = query
+        self._queued_by_user[query.user][query.id] = query
         self._wakeup.set()
 
-    def _has_capacity(self) -> bool:
-        committers = self.committers.values()
-        result_bytes = sum(max(MIN_RESULT_BYTES, item.query.heap_bytes) for item in committers)
-        result_bytes += self._starting_count * MIN_RESULT_BYTES
-        chunk_count = sum(len(plan.all_chunks) for plan in {item.job.plan for item in committers})
-        return RESULT_COPY_COUNT * result_bytes + PLAN_BYTES_PER_CHUNK * chunk_count < self._memory_limit_bytes
+    def _list_waiting_users(self) -> list[str]:
+        """Return the users who have queued queries, the one who has waited longest first."""
+        heads = (next(iter(queries.values())) for queries in self._queued_by_user.values() if queries)
+        return [query.user for query in sorted(heads, key=lambda query: query.state.info.committed_at)]
+
+    def _count_running(self) -> Counter[str]:
+        return Counter(committer.job.spec.user for committer in self.committers.values()) + self._starting_counts
+
+    def _select_user(self, users: list[str]) -> str | None:
+        """Among those of `users` who may start a query, return the first that has the fewest running ones."""
+        counts, bytes_by_user = self._count_running(), self._estimate_memory()
+        free_bytes = compute_free_bytes(self._memory_limit_bytes, bytes_by_user)
+        candidates = (
+            user
+            for user in users
+            if counts[user] < MAX_RUNNING_QUERIES_PER_USER and is_within_share(bytes_by_user[user], free_bytes)
+        )
+        return min(candidates, key=counts.__getitem__, default=None)
+
+    def _estimate_memory(self) -> Counter[str]:
+        """Return the bytes that each user's running and starting queries need. A shared plan counts once."""
+        bytes_by_user: Counter[str] = Counter()
+        for user, count in (+self._starting_counts).items():
+            bytes_by_user[user] += RESULT_COPY_COUNT * MIN_RESULT_BYTES * count
+        for item in self.committers.values():
+            bytes_by_user[item.job.spec.user] += RESULT_COPY_COUNT * max(MIN_RESULT_BYTES, item.query.heap_bytes)
+        for plan, user in {item.job.plan: item.job.spec.user for item in self.committers.values()}.items():
+            bytes_by_user[user] += PLAN_BYTES_PER_CHUNK * len(plan.all_chunks)
+        return bytes_by_user
 
     async def _admit_query(self, query: StoredQuery) -> None:
         async with query.lock:
             if query.status is Status.QUEUED:
                 await query.commit_status(Status.RUNNING)
                 await self._start_job(query)
-        self._starting_count -= 1
+        self._starting_counts[query.user] -= 1
         self._wakeup.set()
 
     async def _start_submission(self, submission: Submission, commit: Commit) -> None:
@@ -211,7 +249,7 @@ class QueryRunner:
         job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
         job.saved_at = saved_at
         committer = self.committers[query.id] = Committer(
-            query, job, self._machine, self._commit_queue, self._publisher, self._tasks
+            query, job, self._machine, self._commit_queue, self._publisher, self._tasks, self._table.check_disk_share
         )
         if plan := self._table.plans.find_plan(_build_plan_key(query)):
             committer.set_plan(plan)

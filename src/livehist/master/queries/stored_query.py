@@ -111,11 +111,15 @@ class StoredQuery:
         return [replace(item, metadata=metadata[item.name]) for item in self.definition.datasets]
 
     @functools.cached_property
-    def stored_byte_count(self) -> int:
-        """The size of its outputs, its unpublished derived files, and the code that no earlier query had stored."""
+    def blob_byte_count(self) -> int:
+        """The size of its outputs, and of the code that no earlier query had stored."""
         blobs = (parse_blob_name(name) for name in self.list_blobs() if name.startswith(self.id))
-        derived_byte_count = self.state.info.derived_byte_count * self.holds_derived_files
-        return derived_byte_count + sum(blob.byte_count for blob in blobs if blob is not None)
+        return sum(blob.byte_count for blob in blobs if blob is not None)
+
+    @functools.cached_property
+    def stored_byte_count(self) -> int:
+        """`blob_byte_count` plus the size of its unpublished derived files."""
+        return self.blob_byte_count + self.state.info.derived_byte_count * self.holds_derived_files
 
     @property
     def holds_derived_files(self) -> bool:
@@ -163,9 +167,10 @@ class StoredQuery:
             self.total = total
         return self.total
 
-    def unload(self) -> None:
-        self.total = None
-        self.logs = deque(self.state.logs, maxlen=MAX_LOG_RECORDS)
+    def unload_if_finished(self) -> None:
+        if self.status.is_final:
+            self.total = None
+            self.logs = deque(self.state.logs, maxlen=MAX_LOG_RECORDS)
 
     def invalidate(self) -> None:
         """Make the requests that still hold this object look the query up again."""
@@ -269,7 +274,8 @@ class StoredQuery:
         state = replace(state, format_version=RECORD_FORMAT_VERSION)
         await (commit or self._store.commit)({STATE_PREFIX + self.id: encode(state)})
         self.state = state
-        vars(self).pop("stored_byte_count", None)
+        for name in ("blob_byte_count", "stored_byte_count"):
+            vars(self).pop(name, None)
 
     def check_valid(self) -> None:
         if not self._is_valid:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
-from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, UnavailableError
+from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, NotFoundError, UnavailableError
 from livehist.master.derived.inputs import InputResolver
 from livehist.master.queries.archive import QueryArchive
 from livehist.master.queries.plans import PlanCache
@@ -28,6 +28,7 @@ from livehist.master.queries.records import (
     QueryState,
     StorageUsage,
 )
+from livehist.master.queries.shares import is_within_share
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit
@@ -35,14 +36,15 @@ from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, Status
+from livehist.storage.blobs.replication import MAX_WRITES_PER_OWNER
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import run_in_thread_if_large
+from livehist.tasks import map_bounded, run_in_thread_if_large
 
 MAX_SUBMISSION_BYTES = 1024**2
 SEGMENT_BYTES = 2 * 1024**2  # Of records, before compression.
 MAX_RETAINED_QUERIES = 1_000_000  # The leader holds the names of their blobs in memory.
 MAX_RETAINED_QUERIES_PER_USER = 250_000
-MAX_CONCURRENT_ARTIFACT_WRITES = 32  # Each needs a connection to every other master.
+MAX_CONCURRENT_DELETIONS = 500  # They share one transaction.
 
 
 class Submission(NamedTuple):
@@ -68,7 +70,6 @@ class QueryTable:
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
         self._submissions: dict[str, Submission] = {}  # By query ID.
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._artifact_write_permits = asyncio.Semaphore(MAX_CONCURRENT_ARTIFACT_WRITES)
 
     async def load(self) -> None:
         entries = await self._store.get_prefix("queries/")
@@ -122,6 +123,18 @@ class QueryTable:
         advice = ", and derived data with `livehist dataset delete`" if dataset_byte_count else ""
         return f"user {user!r} {excess}; delete results with query.delete() or `livehist query delete`{advice}"
 
+    def check_disk_share(self, user: str, added_bytes: int) -> None:
+        """Raise `DiskFullError` unless `user` may store `added_bytes` more on the masters."""
+        used_bytes = sum(query.blob_byte_count for query in self._queries_by_user[user].values())
+        used_bytes += sum(usage.byte_count for usage in self.archive.list_usages(user))
+        available_bytes = self._blobs.available_bytes
+        if not is_within_share(used_bytes + added_bytes, available_bytes - added_bytes):
+            raise DiskFullError(
+                f"the masters' disks have no space for {added_bytes:,} more bytes of user {user!r}, who stores "
+                f"{used_bytes:,} while {available_bytes:,.0f} are available; delete results with query.delete() or "
+                "`livehist query delete`"
+            )
+
     async def list_queries(self, user: str, limit: int) -> Queries:
         infos = [query.info for query in self.queries.values() if user in (query.state.info.user, ADMIN_USER)]
         return await self.archive.list_queries(user, limit, infos)
@@ -160,6 +173,7 @@ class QueryTable:
         async with self.inputs.open_inputs(request, artifacts, user) as datasets:
             query = await self._build_query(request, datasets, user, status)
             self._check_limits(query.id, user)
+            self.check_disk_share(user, sum(map(len, artifacts.values())))
             submission = self._submissions[query.id] = Submission(query, {})
             try:
                 for digest in request.code.digests:
@@ -175,7 +189,9 @@ class QueryTable:
 
     async def save_submission(self, submission: Submission, commit: Commit) -> None:
         query = submission.query
-        await asyncio.gather(*(self._store_artifact(query, *item) for item in submission.artifacts.items()))
+        await map_bounded(
+            lambda item: self._store_artifact(query, *item), submission.artifacts.items(), MAX_WRITES_PER_OWNER
+        )
         await commit(query.encode_entries())
         self._add_query(query)
         query.record_event("submission saved")
@@ -224,7 +240,7 @@ class QueryTable:
                 self._remove_query(query)
                 return True
 
-        return sum(await asyncio.gather(*map(delete_query, filter(is_deleted, self.queries.values()))))
+        return sum(await map_bounded(delete_query, filter(is_deleted, self.queries.values()), MAX_CONCURRENT_DELETIONS))
 
     async def compact_archive(self) -> None:
         for key in self.archive.list_uncompacted_keys():
@@ -312,8 +328,7 @@ class QueryTable:
         # Concurrent submissions often have modules in common.
         async with self._artifact_locks.setdefault(digest, asyncio.Lock()):
             if (blob := self._find_artifact_blob(digest)) is None:
-                async with self._artifact_write_permits:
-                    blob = await self._blobs.put(query.id, [artifact])
+                blob = await self._blobs.put(query.id, [artifact])
                 self._blobs.release(blob)
             query.definition.blobs_by_digest[digest] = blob
 

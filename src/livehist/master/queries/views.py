@@ -6,7 +6,7 @@ from contextlib import nullcontext
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from cachetools import LRUCache
+from cachetools import TTLCache
 from pyroaring import BitMap
 
 from livehist.master.queries.stored_query import PendingView, StoredQuery
@@ -23,6 +23,7 @@ MIN_COMMIT_WAIT_SECONDS = 1.0  # A client that waits less would probably discard
 MAX_COMMIT_WAIT_SECONDS = 600.0
 MAX_LARGE_BUILDS = 4  # Leaves threads for merges.
 CACHE_BYTES = 256 * 1024**2
+CACHE_SECONDS = 10.0  # The clients that watch one query ask for a view at nearly the same time.
 # After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
 MIN_PACED_BYTES = 100_000_000
 MAX_COMMIT_DELAY_SECONDS = 10.0
@@ -48,7 +49,9 @@ def _count_entry_bytes(view: _CachedView) -> int:
 
 class ViewPublisher:
     def __init__(self) -> None:
-        self._latest: LRUCache[_ViewKey, _CachedView] = LRUCache(CACHE_BYTES, _count_entry_bytes)
+        self._latest: TTLCache[_ViewKey, _CachedView] = TTLCache(
+            CACHE_BYTES, CACHE_SECONDS, get_time, _count_entry_bytes
+        )
         self._large_build_permits = asyncio.Semaphore(MAX_LARGE_BUILDS)
         self._build_locks: WeakValueDictionary[_ViewKey, asyncio.Lock] = WeakValueDictionary()
 

@@ -17,6 +17,7 @@ from pathlib import Path
 from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
 from livehist.model.codec import Buffer, check_format_version, count_bytes
 from livehist.system.checksum import compute_checksum
+from livehist.system.disk_reserve import measure_available_bytes
 from livehist.system.durable_files import create_directory, delete_temporary_files, write_file
 from livehist.system.spool import allocate_buffer, iter_slices
 
@@ -59,6 +60,9 @@ class DirectoryBlobStore:
 
     async def list_names(self) -> list[str]:
         return await asyncio.wrap_future(self._executor.submit(self._list_names))
+
+    async def measure_available_bytes(self) -> int:
+        return await asyncio.wrap_future(self._executor.submit(measure_available_bytes, self._directory))
 
     async def scrub_blobs(self) -> None:
         """Verify every blob, again and again. A corrupt one leaves the listing, so the leader replaces it."""

@@ -1,6 +1,5 @@
 """Garbage collection and repair of replicated blobs, run by the leader."""
 
-from livehist.tasks import run_with_background
 import asyncio
 import heapq
 import itertools
@@ -8,10 +7,12 @@ import logging
 from collections.abc import AsyncIterator, Callable, Collection
 from typing import Protocol
 
+from livehist.errors import UnavailableError
 from livehist.model.codec import Buffer, encode
 from livehist.storage.blobs.names import parse_blob_name
 from livehist.storage.blobs.replica import REPLICA_ERRORS, Replica
 from livehist.storage.metadata.fenced import FencedStore
+from livehist.tasks import run_with_background
 
 logger = logging.getLogger(__name__)
 
@@ -166,7 +167,7 @@ class BlobMaintenance:
             else:
                 delay = _INTERVAL_SECONDS
 
-    async def _copy_missing_blobs(self, replica: Replica) -> str | None:
+    async def _copy_missing_blobs(self, replica: Replica) -> UnavailableError | None:
         """Return the reason if a write to `replica` fails."""
         loop = asyncio.get_running_loop()
         async for names in self._iter_copy_groups(replica):
@@ -202,7 +203,7 @@ class BlobMaintenance:
         if group:
             yield group
 
-    async def _copy_blob(self, name: str, replica: Replica) -> str | None:
+    async def _copy_blob(self, name: str, replica: Replica) -> UnavailableError | None:
         if not self._is_referenced(name):
             replica.missing_names.discard(name)
         if name not in replica.missing_names:

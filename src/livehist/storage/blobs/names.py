@@ -10,6 +10,7 @@ from livehist.system.checksum import compute_checksum
 
 # A blob up to this size is hashed inline and transferred to or from every master at once: 2 ms of a 1 Gbit/s link.
 SMALL_BLOB_BYTES = 256 << 10
+ARCHIVE_OWNER = "archive"  # Its blobs may use a disk's reserve, since deleting queries rewrites them.
 _NAME_PATTERN = re.compile(r"[\w-]+\.(\d+)\.\d+\.(\d+)\.([0-9a-f]{16})", re.ASCII)
 
 

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
-from livehist.errors import UnavailableError
+from livehist.errors import DiskFullError, UnavailableError
 from livehist.model.codec import Buffer, count_bytes
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.blobs.replica import Replica
@@ -14,7 +14,7 @@ _MIN_HEDGE_DELAY_SECONDS = 0.3
 _INITIAL_SECONDS_PER_BYTE = 1 / 100e6
 _SMOOTHING_FACTOR = 0.3
 
-_WriteTask = asyncio.Task[str | None]
+_WriteTask = asyncio.Task[UnavailableError | None]
 
 
 class QuorumWriter:
@@ -61,7 +61,10 @@ class QuorumWriter:
             if len(holders) >= self.quorum_size:
                 break
             if len(replicas) - len(failures) < self.quorum_size:
-                raise UnavailableError(f"cannot store blob {name} on {self.quorum_size} masters: {'; '.join(failures)}")
+                is_full = any(isinstance(failure, DiskFullError) for failure in failures)
+                raise (DiskFullError if is_full else UnavailableError)(
+                    f"cannot store blob {name} on {self.quorum_size} masters: {'; '.join(map(str, failures))}"
+                )
             peak_bytes_in_flight = max(peak_bytes_in_flight, self._bytes_in_flight)
             hedge_time = start_time + _MIN_HEDGE_DELAY_SECONDS + 2 * peak_bytes_in_flight * self._seconds_per_byte
             is_late = loop.time() >= hedge_time or not all(replica.is_reachable for replica in writes)

@@ -1,11 +1,12 @@
 """The blob store of one master, as the leader sees it."""
 
+import math
 from collections.abc import Sequence
 
-from livehist.errors import LivehistError, NotFoundError
+from livehist.errors import DiskFullError, LivehistError, NotFoundError, UnavailableError
 from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes, decode
-from livehist.storage.blobs.names import SMALL_BLOB_BYTES, parse_blob_name
+from livehist.storage.blobs.names import ARCHIVE_OWNER, SMALL_BLOB_BYTES, parse_blob_name
 from livehist.storage.interface import BlobStore
 from livehist.transport.interface import Network
 
@@ -18,7 +19,7 @@ _MIN_DISK_BYTES_PER_SECOND = 5e6
 
 
 class RemoteBlobStore:
-    """Implements `BlobStore` with calls to the master at `address`."""
+    """The `BlobStore` of the master at `address`."""
 
     def __init__(self, network: Network, address: str) -> None:
         self._network = network
@@ -40,9 +41,23 @@ class RemoteBlobStore:
         response = await self._network.call(self._address, ListBlobs(), timeout=_CALL_TIMEOUT_SECONDS)
         return decode(response.payload, list[str])
 
-    async def count_blobs(self) -> int:
+    async def count_blobs(self) -> BlobCount:
         response = await self._network.call(self._address, CountBlobs(), timeout=_PROBE_TIMEOUT_SECONDS)
-        return response.get_message(BlobCount).count
+        return response.get_message(BlobCount)
+
+
+async def count_local_blobs(store: BlobStore) -> BlobCount:
+    return BlobCount(len(await store.list_names()), await store.measure_available_bytes())
+
+
+async def write_to_store(store: BlobStore | RemoteBlobStore, name: str, content: Sequence[Buffer]) -> None:
+    """Raise `DiskFullError` for any refusal by the disk: a quota or a read-only mount has the effect of ENOSPC."""
+    try:
+        await store.write(name, content)
+    except LivehistError:
+        raise
+    except OSError as error:
+        raise DiskFullError(str(error)) from error
 
 
 def _compute_timeout(byte_count: int) -> float:
@@ -52,26 +67,33 @@ def _compute_timeout(byte_count: int) -> float:
 class Replica:
     """A store and its inventory. The inventory may be stale: it directs repairs, and never proves durability."""
 
-    def __init__(self, address: str, store: BlobStore) -> None:
+    def __init__(self, address: str, store: BlobStore | RemoteBlobStore) -> None:
         self.address = address
         self.store = store
         self.is_reachable = True
         self.is_listed = False
+        self.available_bytes = math.inf  # as last measured, less the later writes
         self.large_write_count = 0  # in progress
         self.stored_names: set[str] = set()
         self.missing_names: set[str] = set()
         self.tombstoned_names: list[str] = []
 
-    async def write_blob(self, name: str, content: Sequence[Buffer]) -> str | None:
-        """Return None once the blob is durable, or else the reason for the failure."""
-        is_large = count_bytes(content) > SMALL_BLOB_BYTES
+    async def write_blob(self, name: str, content: Sequence[Buffer]) -> UnavailableError | None:
+        """Return None once the blob is durable, or else the failure."""
+        byte_count = count_bytes(content)
+        if byte_count > self.available_bytes and not name.startswith(ARCHIVE_OWNER):
+            return DiskFullError(f"{self.address}: the disk has no space for {byte_count:,} bytes")
+        is_large = byte_count > SMALL_BLOB_BYTES
         self.large_write_count += is_large
         try:
-            await self.store.write(name, content)
-        except REPLICA_ERRORS as error:
-            return f"{self.address}: {error}"
+            await write_to_store(self.store, name, content)
+        except DiskFullError as error:
+            return DiskFullError(f"{self.address}: {error}")
+        except LivehistError as error:
+            return UnavailableError(f"{self.address}: {error}")
         finally:
             self.large_write_count -= is_large
+        self.available_bytes -= byte_count
         self.stored_names.add(name)
         self.missing_names.discard(name)
         return None
@@ -86,6 +108,8 @@ class Replica:
             raise
 
     async def count_blobs(self) -> int:
-        if isinstance(self.store, RemoteBlobStore):
-            return await self.store.count_blobs()
-        return len(await self.store.list_names())
+        """Also updates `available_bytes`."""
+        store = self.store
+        answer = await (store.count_blobs() if isinstance(store, RemoteBlobStore) else count_local_blobs(store))
+        self.available_bytes = answer.available_bytes
+        return answer.count

@@ -4,21 +4,23 @@ import asyncio
 import itertools
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
-from contextlib import nullcontext
+from weakref import WeakValueDictionary
 
-from livehist.errors import AuthenticationError, InvalidRequestError, UnavailableError
-from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
+from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, UnavailableError
+from livehist.model.blob_messages import CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes, encode
 from livehist.storage.blobs.maintenance import BlobMaintenance
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES, BlobProperties, format_blob_name, hash_content
 from livehist.storage.blobs.quorum_writer import QuorumWriter
-from livehist.storage.blobs.replica import RemoteBlobStore, Replica
+from livehist.storage.blobs.replica import RemoteBlobStore, Replica, count_local_blobs, write_to_store
 from livehist.storage.blobs.replica_reads import read_from_any_replica
 from livehist.storage.interface import BlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.transport.interface import Network, Reply, Request
 
 MAX_LARGE_WRITES_PER_PEER = 2  # More would only fill the link's queue, in which commits and views also wait.
+MAX_SMALL_WRITES = 64  # Each needs a connection to every other master.
+MAX_WRITES_PER_OWNER = 16
 REQUEST_TYPES = (WriteBlob, ReadBlob, DeleteBlobs, ListBlobs, CountBlobs)
 
 
@@ -29,7 +31,7 @@ async def handle_blob_request(local: BlobStore, request: Request) -> Reply:
     try:
         match request.message:
             case WriteBlob(name):
-                await local.write(name, [request.payload])
+                await write_to_store(local, name, [request.payload])
                 return Reply()
             case ReadBlob(name):
                 return Reply(payload=[await local.read(name)])
@@ -39,7 +41,9 @@ async def handle_blob_request(local: BlobStore, request: Request) -> Reply:
             case ListBlobs():
                 return Reply(payload=[encode(await local.list_names())])
             case CountBlobs():
-                return Reply(BlobCount(len(await local.list_names())))
+                return Reply(await count_local_blobs(local))
+    except DiskFullError:
+        raise
     except OSError as error:
         raise UnavailableError(f"the blob store failed: {error}") from error
     raise InvalidRequestError(f"{type(request.message).__name__} is not a blob request")
@@ -58,6 +62,9 @@ class ReplicatedBlobStore:
         ]
         self._writer = QuorumWriter(self._local, self._peers)
         self._large_write_permits = asyncio.Semaphore(MAX_LARGE_WRITES_PER_PEER * max(1, len(self._peers)))
+        self._small_write_permits = asyncio.Semaphore(MAX_SMALL_WRITES)
+        self._permits_by_owner: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
+        self._unwritten_bytes = 0
         self._indices = itertools.count()
         self._unreleased_names: set[str] = set()
         self._released_names: set[str] = set()
@@ -65,16 +72,32 @@ class ReplicatedBlobStore:
         self.replicas = [self._local, *self._peers]
         self.quorum_size = self._writer.quorum_size
 
+    @property
+    def available_bytes(self) -> float:
+        """The space that a majority of the masters has beyond its reserve, once the current writes have ended."""
+        byte_counts = sorted(replica.available_bytes for replica in self.replicas)
+        return max(0, byte_counts[-self.quorum_size] - self._unwritten_bytes)
+
     async def put(self, owner: str, content: Sequence[Buffer]) -> str:
         """Store the concatenation of `content` on a majority and return its name, or raise `UnavailableError`.
 
         The caller must not mutate `content` afterwards. The blob is not collected before `release`.
         """
+        byte_count = count_bytes(content)
+        self._unwritten_bytes += byte_count
+        try:
+            async with self._permits_by_owner.setdefault(owner, asyncio.Semaphore(MAX_WRITES_PER_OWNER)):
+                return await self._write_blob(owner, content)
+        finally:
+            self._unwritten_bytes -= byte_count
+
+    async def _write_blob(self, owner: str, content: Sequence[Buffer]) -> str:
         properties = BlobProperties(self._term, count_bytes(content), await hash_content(content))
         name = format_blob_name(owner, next(self._indices), properties)
         self._unreleased_names.add(name)
+        is_large = properties.byte_count > SMALL_BLOB_BYTES
         try:
-            async with self._large_write_permits if properties.byte_count > SMALL_BLOB_BYTES else nullcontext():
+            async with self._large_write_permits if is_large else self._small_write_permits:
                 await self._writer.write_blob(name, content)
         except BaseException:
             self.release(name)
