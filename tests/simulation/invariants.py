@@ -68,8 +68,8 @@ def _list_resources(host):
         resources["credits"] = [*credits._queues, *credits._urgent, *credits.backlog_bytes]
     if host.role == "master" and parent:
         leader = get_leader(host)
-        resources["queries"] = [*leader._runner.committers, *leader._runner.count_queued()]
-        resources["admissions"] = leader._runner._starting_count
+        resources["queries"] = [*leader._runner.committers, *(query.id for query in leader._runner.list_active())]
+        resources["admissions"] = leader._runner._starting_counts.total()
         resources["protected blobs"] = sorted(leader._blobs.get_protected_names())
     elif host.role == "submaster":
         resources["outboxes"] = list(server._machine._outboxes)

@@ -55,6 +55,7 @@ def server(request):
 
 def shorten_timeouts(monkeypatch):
     monkeypatch.setattr(retries, "POLICY", retries.RetryPolicy(base_timeout_seconds=1, backoff_seconds=0.01))
+    monkeypatch.setattr(retries, "_outage_deadlines", {})
 
 
 def publish_file(server, write_file=write_ttree):
@@ -205,7 +206,7 @@ def test_https_waits_as_long_as_the_server_asks(https_server, monkeypatch, statu
     _, url = publish_file(https_server)
     responses, delays = [(status, {"Retry-After": 20}, b"")] * 4, []
     https_server.edit_response = lambda *response: responses.pop() if responses else response
-    monkeypatch.setattr(retries, "time", types.SimpleNamespace(sleep=delays.append))
+    monkeypatch.setattr(retries, "time", types.SimpleNamespace(monotonic=retries.time.monotonic, sleep=delays.append))
     assert register_file(url).entry_count == len(COLUMNS)
     assert len(delays) == 4 and min(delays) >= 20
     responses.append((status, {"Retry-After": 3600}, b""))

@@ -37,6 +37,7 @@ from livehist.transport.interface import Network, Reply, Request
 TICK_SECONDS = 0.05
 MAX_EXPIRY_INTERVAL_SECONDS = 60.0
 QUOTA_CHECK_INTERVAL_SECONDS = 1.0
+UNLOAD_INTERVAL_SECONDS = 5.0
 PRELOAD_INTERVAL_SECONDS = 1.0
 MAX_PRELOADED_ARTIFACT_BYTES = 128 * 1024  # Directives wait behind them.
 MAX_CONCURRENT_ARTIFACT_READS = 8  # Per request.
@@ -99,7 +100,7 @@ class Leader:
             self.receive_report(self._early_reports.popitem()[1])
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         self.tasks.spawn(call_periodically(self._runner.enforce_quotas, QUOTA_CHECK_INTERVAL_SECONDS))
-        self.tasks.spawn(call_periodically(self._runner.unload_idle_results, MAX_EXPIRY_INTERVAL_SECONDS))
+        self.tasks.spawn(call_periodically(self._runner.unload_idle_results, UNLOAD_INTERVAL_SECONDS))
         self.tasks.spawn(call_periodically(self._send_plan_keys, PRELOAD_INTERVAL_SECONDS))
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())

@@ -27,6 +27,7 @@ MAX_IDLE_SECONDS = 15.0  # The kernel writes dirty pages to disk after 30 s.
 _EXPIRY_INTERVAL_SECONDS = 1.0
 _MIN_FILE_BYTES = 32 << 20  # Smaller buffers share a file, which takes two descriptors.
 _SIZE_CLASS_BITS = 3  # A new slot is up to a quarter larger than its buffer, so that it fits similar ones.
+_MAX_DISK_FRACTION = 0.25  # Of the available space, per file. Saved data needs the rest.
 _MAX_SLOT_SIZE_RATIO = 1.5
 
 
@@ -49,8 +50,8 @@ class _SpoolFile:
         self.free_offsets = list(reversed(range(0, _MIN_FILE_BYTES, slot_bytes)))
         self.freed_at = 0.0
         size = slot_bytes * len(self.free_offsets)
-        if size > measure_available_bytes(directory):
-            raise DiskFullError(f"{size} bytes would take the reserve of the disk of {directory}")
+        if size > _MAX_DISK_FRACTION * measure_available_bytes(directory):
+            raise DiskFullError(f"the disk of {directory} has too little space for {size} bytes")
         with contextlib.ExitStack() as on_error:
             self.file = on_error.enter_context(tempfile.TemporaryFile(dir=directory, buffering=0))
             os.posix_fallocate(self.file.fileno(), 0, size)  # Otherwise a full disk would cause SIGBUS.

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import TypeVar
+from urllib.parse import urlsplit
 
 from livehist.errors import ReadError
 from livehist.model.urls import redact_message, strip_credentials
@@ -36,10 +37,16 @@ class RetryPolicy:
 
 
 POLICY = RetryPolicy()
+# A circuit breaker: after a server has exhausted POLICY, each request gets one short attempt, until any succeeds.
+# Otherwise an outage would cost all retries once per chunk.
+OUTAGE_POLICY = RetryPolicy(attempt_count=1, base_timeout_seconds=1.0, max_throttled_seconds=0.0)
+OUTAGE_SECONDS = 30.0  # After the last failure.
+_outage_deadlines: dict[str, float] = {}  # By server.
 
 
-def compute_timeout(byte_count: int = 0) -> float:
-    return POLICY.base_timeout_seconds + byte_count / POLICY.min_bytes_per_second
+def compute_timeout(byte_count: int = 0, policy: RetryPolicy | None = None) -> float:
+    policy = policy or POLICY
+    return policy.base_timeout_seconds + byte_count / policy.min_bytes_per_second
 
 
 def start_call(function: Callable[[], T]) -> Future[T]:
@@ -61,22 +68,31 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
 
     An attempt that misses its deadline is abandoned in its thread, so the deadline holds wherever a library blocks.
     """
-    timeout, failure_count, throttled_seconds = compute_timeout(byte_count), 0, 0.0
+    server = urlsplit(url).netloc
+    policy = OUTAGE_POLICY if time.monotonic() < _outage_deadlines.get(server, 0.0) else POLICY
+
+    def attempt_request() -> T:
+        result = request()
+        _outage_deadlines.pop(server, None)  # Also after the deadline, since the server may merely be slow.
+        return result
+
+    timeout, failure_count, throttled_seconds = compute_timeout(byte_count, policy), 0, 0.0
     while True:
         try:
-            return start_call(request).result(timeout)
+            return start_call(attempt_request).result(timeout)
         except ThrottledError as error:
             # The jitter separates the executors that were throttled together, whose global generators are seeded.
-            backoff_seconds = (POLICY.backoff_seconds + throttled_seconds / 4) * random.SystemRandom().uniform(1, 2)
+            backoff_seconds = (policy.backoff_seconds + throttled_seconds / 4) * random.SystemRandom().uniform(1, 2)
             delay_seconds = max(error.delay_seconds, backoff_seconds)
-            if (throttled_seconds := throttled_seconds + delay_seconds) > POLICY.max_throttled_seconds:
-                problem = f"within {POLICY.max_throttled_seconds:g} s: {error}"
+            if (throttled_seconds := throttled_seconds + delay_seconds) > policy.max_throttled_seconds:
+                problem = f"within {policy.max_throttled_seconds:g} s: {error}"
                 break
         except (TimeoutError, TransientError) as error:
-            if (failure_count := failure_count + 1) == POLICY.attempt_count:
+            if (failure_count := failure_count + 1) == policy.attempt_count:
                 reason = str(error) if isinstance(error, TransientError) else f"timed out after {timeout:.1f} s"
                 problem = f"in {failure_count} attempts: {reason}"
                 break
-            delay_seconds = POLICY.backoff_seconds * (2**failure_count - 1)
+            delay_seconds = policy.backoff_seconds * (2**failure_count - 1)
         time.sleep(delay_seconds)
+    _outage_deadlines[server] = time.monotonic() + OUTAGE_SECONDS
     raise ReadError(f"cannot read {strip_credentials(url)} {redact_message(problem, url)}")

@@ -31,7 +31,7 @@ RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, 
 PLAN_BYTES_PER_CHUNK = 300
 MIN_RESULT_BYTES = 512 * 1024
 FINISHED_MEMORY_FRACTION = 0.1
-FINISHED_IDLE_SECONDS = 60.0  # An unread result is then loaded from disk again.
+FINISHED_IDLE_SECONDS = 15.0  # An unread result is then loaded from disk again.
 
 
 class _LoadedResults(TTLCache[str, StoredQuery]):
@@ -44,12 +44,12 @@ class _LoadedResults(TTLCache[str, StoredQuery]):
 
     def popitem(self) -> tuple[str, StoredQuery]:
         query_id, query = super().popitem()
-        query.unload_if_finished()
+        query.unload()
         return query_id, query
 
     def expire(self, time: float | None = None) -> list[tuple[str, StoredQuery]]:
         for _, query in (items := super().expire(time)):
-            query.unload_if_finished()
+            query.unload()
         return items
 
 

@@ -167,7 +167,8 @@ class StoredQuery:
             self.total = total
         return self.total
 
-    def unload_if_finished(self) -> None:
+    def unload(self) -> None:
+        """Free the total and the logs, unless the query has been resumed."""
         if self.status.is_final:
             self.total = None
             self.logs = deque(self.state.logs, maxlen=MAX_LOG_RECORDS)
