@@ -4,13 +4,12 @@ In every group, the caller's cancellation takes precedence over a task's excepti
 the cancellation, so a caller that retries after the exception would never end.
 """
 
-from collections import deque
-from collections.abc import Awaitable
 import asyncio
 import functools
 import os
 import sys
-from collections.abc import Callable, Coroutine, Iterable
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 

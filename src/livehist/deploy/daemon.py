@@ -1,6 +1,5 @@
 """The process of one node: its settings, its event loop and its shutdown."""
 
-from livehist.tasks import run_all
 import asyncio
 import contextlib
 import faulthandler
@@ -22,6 +21,7 @@ from livehist.errors import LivehistError
 from livehist.metrics import CERTIFICATE_EXPIRY
 from livehist.outputs.partial import warm_up
 from livehist.system.spool import configure_spool
+from livehist.tasks import run_all
 from livehist.transport.certificate_expiry import monitor_certificates, read_expiry_times
 from livehist.transport.credentials import Credentials, load_node_credentials
 from livehist.transport.tcp import TcpNetwork

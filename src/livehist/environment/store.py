@@ -1,6 +1,5 @@
 """A node's built environments: for each lock, a virtual environment that falls back on the node's installation."""
 
-from livehist.tasks import run_with_background
 import asyncio
 import fcntl
 import hashlib
@@ -21,6 +20,7 @@ from livehist.errors import RequirementsError, UnavailableError
 from livehist.model.queries import Lock
 from livehist.system.disk_usage import measure_disk_usage
 from livehist.system.durable_files import sync_tree
+from livehist.tasks import run_with_background
 
 FORMAT_VERSION = 1  # Part of each digest, so environments of another version are only evicted.
 DEFAULT_ENVIRONMENT_CACHE_BYTES = 30 << 30

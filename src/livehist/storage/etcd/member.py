@@ -1,6 +1,5 @@
 """Starts and supervises the etcd member of one master."""
 
-from livehist.tasks import run_with_background
 import asyncio
 import contextlib
 import logging
@@ -19,6 +18,7 @@ from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFi
 from livehist.storage.etcd.state_file import MemberStateFile
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore
 from livehist.system.durable_files import sync_path, write_file
+from livehist.tasks import run_with_background
 
 __all__ = ["FORCE_FILE_NAME", "EtcdMember", "EtcdPeer", "EtcdTlsFiles"]
 

@@ -1,6 +1,5 @@
 """Leader election on a `MetadataStore`. Timeouts decide only when a term ends; `FencedStore` provides the safety."""
 
-from livehist.tasks import run_with_background, run_all, TaskSet
 import asyncio
 import contextlib
 import logging
@@ -12,6 +11,7 @@ from livehist.errors import UnavailableError
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.interface import MetadataStore
 from livehist.storage.metadata.fenced import FENCE_KEY, FencedStore, encode_fence
+from livehist.tasks import TaskSet, run_all, run_with_background
 
 logger = logging.getLogger(__name__)
 

@@ -1,6 +1,5 @@
 """Optional work that a daemon does on the cores of its idle slots."""
 
-from livehist.tasks import cancel_tasks
 import asyncio
 import logging
 import time
@@ -9,6 +8,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from livehist.errors import LivehistError
+from livehist.tasks import cancel_tasks
 
 MAX_TASK_COUNT = 4096
 MAX_CONCURRENT_TASK_COUNT = 4  # Each holds up to two requests' bytes in the daemon.
