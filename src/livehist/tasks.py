@@ -10,7 +10,7 @@ import os
 import sys
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
 P = ParamSpec("P")
@@ -50,6 +50,25 @@ async def run_gil_bound(function: Callable[P, T], *args: P.args, **kwargs: P.kwa
 
 async def _run_in_executor(executor: ThreadPoolExecutor, function: Callable[[], T]) -> T:
     return await asyncio.get_running_loop().run_in_executor(executor, function)
+
+
+async def run_in_own_loop(function: Callable[[], Coroutine[Any, Any, T]]) -> T:
+    """Run `function` on a new event loop in a new thread, so that no callback of the caller's loop delays it."""
+    cancellation: Future[None] = Future()
+
+    async def run_function() -> T:
+        task = asyncio.create_task(function())
+        asyncio.wrap_future(cancellation).add_done_callback(lambda _: task.cancel())
+        return await task
+
+    executor = ThreadPoolExecutor(1, "event-loop")
+    try:
+        return await _run_in_executor(executor, lambda: asyncio.run(run_function()))
+    except asyncio.CancelledError:
+        cancellation.set_result(None)
+        raise
+    finally:
+        executor.shutdown(wait=False)
 
 
 async def run_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:

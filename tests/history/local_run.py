@@ -16,7 +16,7 @@ SINGLE_ROUND_METADATA_BYTES = 400_000  # Of each query, so that a short run also
 
 
 def _record_history(cluster, root_by_worker, history_directory, seed, round_count):
-    connect = functools.partial(livehist.connect, cluster.url, token=cluster.token)
+    connect = functools.partial(livehist.connect, cluster.url, token=cluster.token, ca_file=cluster.ca_file)
     workload = build_small_workload(SMALL_FILES_PER_WORKER * len(root_by_worker))
     metadata_bytes = max(METADATA_BYTES, SINGLE_ROUND_METADATA_BYTES // max(1, round_count))
     with closing(HistoryWriter(history_directory / "local.jsonl")) as writer:
@@ -33,7 +33,7 @@ def _record_history(cluster, root_by_worker, history_directory, seed, round_coun
     record_audit(cluster.connect(), history_directory)
 
 
-def run_fault_test(output_directory, seed, round_count, site_count):
+def run_fault_test(output_directory, seed, round_count, site_count, tls=True):
     """Return the checker's report. The history, the files and the nodes' logs stay in `output_directory`."""
     data_directory, history_directory = output_directory / "data", output_directory / "history"
     roots_by_site = {
@@ -52,6 +52,7 @@ def run_fault_test(output_directory, seed, round_count, site_count):
         master_count=3,
         worker_roots=roots_by_site,
         execution_log=True,
+        tls=tls,
     ) as cluster:
         _record_history(cluster, root_by_worker, history_directory, seed, round_count)
     records = iter_records([history_directory, cluster.execution_log_directory])

@@ -1,11 +1,14 @@
+import pytest
+
 from tests.history.driver import FAULT_SEQUENCES, REBOOT_COUNTS
 from tests.history.local_run import run_fault_test
 
 
-def test_promises_hold_under_every_kind_of_fault(tmp_path, require_program):
+@pytest.mark.parametrize("tls", [False, True], ids=["plaintext", "tls"])
+def test_promises_hold_under_every_kind_of_fault(tmp_path, require_program, tls):
     require_program("etcd")
 
-    report = run_fault_test(tmp_path, seed=1, round_count=1, site_count=3)
+    report = run_fault_test(tmp_path, seed=1, round_count=1, site_count=3, tls=tls)
 
     assert not report.violations, str(report)
     assert report.statistics["faults"] == sum(map(len, FAULT_SEQUENCES)) + sum(REBOOT_COUNTS)

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 import typer
 
 from livehist.cli.options import pass_client
-from livehist.cli.terminal import print_line
+from livehist.cli.terminal import format_duration, format_quantity, print_line, print_table
 
 if TYPE_CHECKING:
     from livehist.client.client import Client
@@ -33,3 +33,26 @@ def forget_storage_root(client: "Client", name: str) -> None:
     """Let registrations proceed without a decommissioned storage root."""
     client.forget_storage_root(name)
     print_line(f"Registrations no longer need storage root {name}")
+
+
+@pass_client
+def drain_worker(client: "Client", node: str) -> None:
+    """Let the worker NODE finish its chunks, flush its outputs and move its derived files."""
+    client.drain_worker(node)
+    print_line(f"{node} is drained and can be stopped. It takes chunks again after a restart.")
+
+
+@pass_client
+def show_usage(client: "Client") -> None:
+    """Show each user's slot time, unfinished queries and stored bytes. Other users than admin see only their own."""
+    rows = [
+        (
+            usage.user,
+            format_duration(usage.slot_seconds),
+            usage.running_query_count,
+            usage.queued_query_count,
+            format_quantity(usage.stored_byte_count, "B"),
+        )
+        for usage in client.get_cluster_usage()
+    ]
+    print_table(["User", ">Slot time", ">Running", ">Queued", ">Stored"], rows)

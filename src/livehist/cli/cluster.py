@@ -209,3 +209,8 @@ def _print_status(status: "ClusterStatus") -> None:
         for site in status.sites
     ]
     print_table(["Site", "State", ">Workers", ">Slots", ">Busy slots", ">Storage roots"], rows)
+    for site in status.sites:
+        draining_workers = [name for name, slot_count in site.slots_by_worker.items() if not slot_count]
+        for state, names in (("Lost", site.lost_workers), ("Draining", draining_workers)):
+            if names:
+                print_line(f"{state} workers at {site.name}: {', '.join(names)}")

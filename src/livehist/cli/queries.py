@@ -27,12 +27,13 @@ def _print_status(info: "QueryInfo") -> None:
 @query_app.command("list")
 @pass_client
 def list_queries(client: "Client", limit: Annotated[int, Option(min=1, help="Queries to list.")] = 20) -> None:
-    """List your queries, newest first."""
+    """List your queries, or all for the administrator, newest first."""
     infos = client.list_queries(limit)
     rows = [
         (
             info.id,
             info.name,
+            info.user,
             ", ".join(dataset.name for dataset in info.datasets),
             f"{info.status} {format_percentage(info.event_count, info.total_event_count)}",
             format_time(info.submitted_at),
@@ -41,7 +42,7 @@ def list_queries(client: "Client", limit: Annotated[int, Option(min=1, help="Que
         )
         for info in infos
     ]
-    headers = ["ID", "Name", "Data sets", "Status", "Submitted", ">Size"]
+    headers = ["ID", "Name", "Owner", "Data sets", "Status", "Submitted", ">Size"]
     if any(info.expires_at for info in infos):
         headers.append("Expires")
     print_table(headers, [row[: len(headers)] for row in rows])

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from livehist.catalog.file_lists import DatasetSpec, add_local_path, check_metadata, parse_dataset, parse_fileset
 from livehist.catalog.friends import parse_friend_patterns
 from livehist.catalog.selections import parse_entries, parse_friend_names
-from livehist.client.connection import LeaderConnection
+from livehist.client.connection import PROBE_INTERVAL, LeaderConnection
 from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
@@ -298,6 +298,15 @@ class Client:
 
     def get_cluster_status(self) -> messages.ClusterStatus:
         return self._connection.call(messages.GetClusterStatus()).get_message(messages.ClusterStatus)
+
+    def get_cluster_usage(self) -> list[messages.UserUsage]:
+        """Return your slot time, unfinished queries and stored bytes; for the administrator, those of every user."""
+        return self._connection.call(messages.GetClusterUsage()).get_message(messages.ClusterUsage).users
+
+    def drain_worker(self, name: str) -> None:
+        """Administrator only: return once the worker `name` holds no chunks, outputs or derived files."""
+        while not self._connection.call(messages.DrainWorker(name)).get_message(messages.DrainProgress).is_drained:
+            time.sleep(PROBE_INTERVAL)
 
     def create_token(self, user: str) -> str:
         """Administrator only: return a new token that authenticates as `user`."""

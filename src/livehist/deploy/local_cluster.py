@@ -48,6 +48,7 @@ class LocalCluster:
         worker_roots: For each site, the node-local directories of its first, second, ... worker.
         execution_log: Whether each worker records the chunks that it runs in `execution_log_directory`.
         node_settings: For each role, values that replace those in its nodes' configuration.
+        tls: Whether connections use TLS, as between machines. Clients then need `ca_file`.
     """
 
     def __init__(
@@ -63,6 +64,7 @@ class LocalCluster:
         worker_roots: Mapping[str, Sequence[Location | None]] | None = None,
         execution_log: bool = False,
         node_settings: Mapping[str, Mapping[str, Any]] | None = None,
+        tls: bool = False,
     ) -> None:
         _check_arguments(sites, slots_per_worker, master_count, node_settings or {})
         _check_link(wan_rtt_ms=wan_rtt_ms, wan_mbit_s=wan_mbit_s)
@@ -74,6 +76,7 @@ class LocalCluster:
             wan_mbit_s = DEFAULT_WAN_MBIT_S if len(sites) > 1 else 0
         self._slots_per_worker = slots_per_worker
         self._node_settings = node_settings or {}
+        self._uses_tls = tls
         self._is_closed = False
         with contextlib.ExitStack() as resources:
             self._open_resources(state_directory, resources)
@@ -103,6 +106,10 @@ class LocalCluster:
         return self._settings.token
 
     @property
+    def ca_file(self) -> str | None:
+        return self._settings.ca_file
+
+    @property
     def nodes(self) -> list[Node]:
         """Every node, including those that are down."""
         return list(self._group.nodes)
@@ -117,9 +124,9 @@ class LocalCluster:
         self._check_open()
         token = self.token
         if user != "admin":
-            with closing(connect(self.url, token=token)) as admin_client:
+            with closing(connect(self.url, token, self.ca_file)) as admin_client:
                 token = admin_client.create_token(user)
-        return self._resources.enter_context(closing(connect(self.url, token=token)))
+        return self._resources.enter_context(closing(connect(self.url, token, self.ca_file)))
 
     def kill_node(self, name: str) -> None:
         """Send SIGKILL to the node, and return once it and its child processes are gone."""
@@ -187,7 +194,7 @@ class LocalCluster:
         self._wan = resources.enter_context(closing(ServiceProcess("livehist.testing.wan", log_directory / "wan.log")))
         self._group = resources.enter_context(closing(NodeGroup(log_directory)))
         self._planner = LocalPlanner(
-            self._location_by_site, self.state_directory, self._config_directory, ports, self._wan
+            self._location_by_site, self.state_directory, self._config_directory, ports, self._wan, self._uses_tls
         )
 
     def _start_nodes(self, master_count: int, workers: Sequence[tuple[str, str | None]]) -> None:

@@ -15,7 +15,7 @@ from livehist.deploy.config import (
     SubmasterConfig,
     WorkerConfig,
 )
-from livehist.deploy.config_directory import ETCD_TLS_FILES, ConfigDirectory
+from livehist.deploy.config_directory import ETCD_TLS_FILES, NODE_TLS_FILES, ConfigDirectory
 from livehist.deploy.files import get_index_directory, get_node_state_directory, list_private_directories
 from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
@@ -34,6 +34,7 @@ class LocalPlanner:
         config_directory: ConfigDirectory,
         ports: PortReservations,
         wan: ServiceProcess,
+        uses_tls: bool,
     ) -> None:
         self._location_by_site = location_by_site
         self._state_directory = state_directory
@@ -41,6 +42,7 @@ class LocalPlanner:
         self._hidden_paths = [str(config_directory.path), *list_private_directories(state_directory)]
         self._ports = ports
         self._wan = wan
+        self._uses_tls = uses_tls
         self._master_addresses: list[str] = []
         self._submaster_address_by_site: dict[str, str] = {}
         self._routes_by_site: dict[str, dict[str, str]] = {site: {} for site in [*location_by_site, CONTROL_SITE]}
@@ -109,7 +111,8 @@ class LocalPlanner:
             "site": site,
             "address": self._ports.reserve_address(name),
             "state_directory": state_directory,
-            "cluster_secret": self._config_directory.load_secret("cluster_secret"),
+            "tls": NODE_TLS_FILES if self._uses_tls else None,
+            "cluster_secret": None if self._uses_tls else self._config_directory.load_secret("cluster_secret"),
             "routes": self._routes_by_site[site],
         }
 

@@ -3,42 +3,68 @@
 The etcd modules are imported on use, so that other nodes start without aiohttp.
 """
 
+import functools
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from msgspec.structs import asdict
 
 from livehist.deploy.config import EtcdConfig, ExternalEtcdConfig, MasterConfig
 from livehist.errors import InvalidRequestError
 from livehist.storage.interface import MetadataStore
+from livehist.storage.metadata.election import RenewalRunner, SendRenewals
 from livehist.storage.metadata.sqlite import SqliteStore
+from livehist.tasks import run_in_own_loop
 
 if TYPE_CHECKING:
     from livehist.storage.etcd.external import ExternalEtcdStore
     from livehist.storage.etcd.member import EtcdMember
+    from livehist.storage.etcd.store import EtcdStore
 
 # What each kind of store keeps in the state directory.
 _SQLITE_NAME, _ETCD_NAME, _EXTERNAL_ETCD_NAME = _STORE_NAMES = ("metadata.sqlite", "etcd", "external-etcd-id")
 
 
-async def open_metadata_store(
-    config: MasterConfig, resources: AsyncExitStack
-) -> tuple[MetadataStore, list[Callable[[], Coroutine[Any, Any, None]]]]:
-    """Return the store, which `resources` closes, and the services that it needs."""
+class OpenedStore(NamedTuple):
+    """The node must run each of `services` for as long as it uses `store`."""
+
+    store: MetadataStore
+    services: list[Callable[[], Coroutine[Any, Any, None]]]
+    run_renewals: RenewalRunner | None = None
+
+
+async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -> OpenedStore:
+    """`resources` closes the store."""
     name = _ETCD_NAME if config.etcd else _EXTERNAL_ETCD_NAME if config.external_etcd else _SQLITE_NAME
     _check_state_directory(path := Path(config.state_directory, name))
     if config.etcd:
         member = _create_etcd_member(config.name, config.etcd, path)
         resources.push_async_callback((member_store := member.create_store()).close)
-        return member_store, [member.run]
+        return OpenedStore(member_store, [member.run], functools.partial(run_renewals_in_thread, member.create_store))
     if config.external_etcd:
-        resources.push_async_callback((external_store := _create_external_store(config.external_etcd, path)).close)
+        create_store = functools.partial(_create_external_store, config.external_etcd, path)
+        resources.push_async_callback((external_store := create_store()).close)
         await external_store.open(config.master_addresses)
-        return external_store, []
+        return OpenedStore(external_store, [], functools.partial(run_renewals_in_thread, create_store))
     resources.push_async_callback((sqlite_store := SqliteStore(path)).close)
-    return sqlite_store, []
+    return OpenedStore(sqlite_store, [])
+
+
+async def run_renewals_in_thread(
+    create_store: Callable[[], "EtcdStore | ExternalEtcdStore"], send_renewals: SendRenewals
+) -> str:
+    """Give the lease its own event loop and connections, so that users' work cannot delay its renewal."""
+
+    async def connect_and_send() -> str:
+        store = create_store()
+        try:
+            return await send_renewals(store)
+        finally:
+            await store.close()
+
+    return await run_in_own_loop(connect_and_send)
 
 
 def _check_state_directory(store_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Loopback ports that no other cluster on this machine can take, even while their node is down."""
 
+import contextlib
 import secrets
 import socket
 from pathlib import Path
@@ -54,12 +55,19 @@ class PortReservations:
 
     def _bind_address(self, name: str, address: str) -> str:
         host, port = split_address(address)
-        reservation = socket.socket()
-        self._sockets.append(reservation)
-        # Binding without SO_REUSEADDR detects another cluster's reservation, but also fails on a TIME_WAIT socket.
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, host == self._saved.private_host)
-        reservation.bind((host, port))
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
-        address = self._saved.address_by_name[name] = join_address(*reservation.getsockname())
+        with contextlib.ExitStack() as on_error:
+            reservation, lock = (
+                on_error.enter_context(socket.socket(family)) for family in (socket.AF_INET, socket.AF_UNIX)
+            )
+            # SO_REUSEADDR ignores the TIME_WAIT sockets of the previous run, but also another cluster's reservation.
+            # Only `lock`, an abstract Unix socket, detects that.
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, port != 0)
+            reservation.bind((host, port))
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+            address = join_address(*reservation.getsockname())
+            lock.bind(f"\0livehist-{address}")
+            on_error.pop_all()
+        self._sockets += reservation, lock
+        self._saved.address_by_name[name] = address
         write_private_file(self._path, msgspec.toml.encode(self._saved))
         return address

@@ -19,6 +19,7 @@ from livehist.master.queries.table import QueryTable
 from livehist.master.queries.views import ViewPublisher
 from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
+from livehist.master.workers import WorkerTable
 from livehist.model import client_messages as messages
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
@@ -38,6 +39,7 @@ class ClientService:
         self,
         settings: LeaderSettings,
         term: int,
+        workers: WorkerTable,
         requests: RequestLog,
         tokens: TokenTable,
         datasets: catalog.Catalog,
@@ -48,6 +50,7 @@ class ClientService:
     ) -> None:
         self._settings = settings
         self._term = term
+        self._workers = workers
         self._requests = requests
         self._tokens = tokens
         self._catalog = datasets
@@ -98,6 +101,15 @@ class ClientService:
                 return Reply(payload=[await self._stores.download_block(message)])
             case messages.GetClusterStatus():
                 return Reply(self._describe_cluster(user))
+            case messages.GetClusterUsage():
+                users = (
+                    self._table.list_users() | set(self._tokens.list_users()) if user == catalog.ADMIN_USER else {user}
+                )
+                return Reply(messages.ClusterUsage(list(map(self._table.measure_usage, sorted(users)))))
+            case messages.DrainWorker(name):
+                if user != catalog.ADMIN_USER:
+                    raise AuthenticationError("only the administrator may drain a worker")
+                return Reply(messages.DrainProgress(await self._workers.drain_worker(name)))
             case messages.Mutation():
                 handler = functools.partial(self._apply_mutation, message, user)
                 response = await self._requests.execute_once(user, message, handler)
@@ -192,6 +204,8 @@ class ClientService:
             sites[name] = messages.SiteStatus(
                 name, True, site.capacity.slots_by_worker, site.report.busy_slot_count, roots
             )
+        for status in sites.values():
+            status.lost_workers = self._workers.list_lost_workers(status.name)
         infos = [_redact_info(query.info, user) for query in self._runner.list_active()]
         return messages.ClusterStatus(self._settings.name, self._term, list(sites.values()), infos)
 

@@ -22,6 +22,7 @@ from livehist.master.queries.stored_query import QueryStorage
 from livehist.master.queries.table import QueryTable
 from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
+from livehist.master.workers import WorkerTable
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Report
 from livehist.model.derived_messages import LocateRoots, RootServers
@@ -76,9 +77,11 @@ class Leader:
             self._execute_commands,
             self._send_artifacts,
         )
+        self._workers = WorkerTable(store, network, self._machine.children)
         self._clients = ClientService(
             settings,
             store.term,
+            self._workers,
             self._requests,
             self.tokens,
             self.catalog,
@@ -92,7 +95,9 @@ class Leader:
 
     async def start(self) -> None:
         """Load every committed record, and only then serve: a job that this leader does not know counts as ended."""
-        await asyncio.gather(self.tokens.load(), self.catalog.load(), self._table.load(), self._requests.load())
+        await asyncio.gather(
+            self.tokens.load(), self.catalog.load(), self._table.load(), self._requests.load(), self._workers.load()
+        )
         queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
         await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
         self.is_loaded = True
@@ -104,6 +109,7 @@ class Leader:
         self.tasks.spawn(call_periodically(self._send_plan_keys, PRELOAD_INTERVAL_SECONDS))
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
+        self.tasks.spawn(self._workers.run())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
         self.tasks.spawn(run_background_scans(self.catalog))

@@ -16,7 +16,7 @@ from livehist.model.node_messages import PreloadPlans
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
-from livehist.storage.metadata.election import Election
+from livehist.storage.metadata.election import Election, RenewalRunner
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Network, Reply, Request
@@ -45,6 +45,7 @@ class MasterServer:
         retention_seconds: float | None,
         user_quota_bytes: int,
         package_index: str | None = None,
+        run_renewals: RenewalRunner | None = None,
     ) -> None:
         self._settings = LeaderSettings(
             name,
@@ -60,7 +61,7 @@ class MasterServer:
         self._master_addresses = master_addresses
         self._network = network
         self._blobs = blobs
-        self._election = Election(metadata, name, address, is_sole_master=len(master_addresses) == 1)
+        self._election = Election(metadata, name, address, len(master_addresses) == 1, run_renewals)
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None

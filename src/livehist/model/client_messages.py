@@ -228,6 +228,7 @@ class SiteStatus(Struct):
     slots_by_worker: dict[str, int]
     busy_slot_count: int
     storage_roots: list[str]
+    lost_workers: list[str] = []  # Last attached to this site, and not drained.
 
 
 class ClusterStatus(Message):
@@ -240,6 +241,37 @@ class ClusterStatus(Message):
     term: int
     sites: list[SiteStatus]
     queries: list[QueryInfo]
+
+
+class GetClusterUsage(Message):
+    """Answered with `ClusterUsage`: that of the caller, or of every user for the administrator."""
+
+
+class UserUsage(Struct):
+    """`slot_seconds` and `stored_byte_count` cover the retained queries; the latter also covers derived data sets."""
+
+    user: str
+    slot_seconds: float
+    running_query_count: int
+    queued_query_count: int
+    stored_byte_count: int
+
+
+class ClusterUsage(Message):
+    users: list[UserUsage]
+
+
+class DrainWorker(Message):
+    """Administrator only: the worker `name` takes no more chunks until it restarts. Answered with `DrainProgress`.
+
+    The leader passes it on to the worker's sub-master, and that to the worker.
+    """
+
+    name: str
+
+
+class DrainProgress(Message):
+    is_drained: bool
 
 
 class ForgetStorageRoot(Mutation):

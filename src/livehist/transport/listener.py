@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import hmac
 import logging
+import resource
 import socket
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, field
 from typing import Any
 
-from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, ProtocolError
+from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, ProtocolError, UnavailableError
 from livehist.model import codec
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
@@ -25,6 +27,8 @@ logger = logging.getLogger(__name__)
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 TRANSFER_TIMEOUT_SECONDS = 60.0
 MAX_UNAUTHENTICATED_CONNECTIONS = 2048
+MAX_CONNECTIONS_PER_USER = 4096  # Two for each unfinished query.
+_MAX_DESCRIPTOR_FRACTION_PER_USER = 1 / 4
 _MAX_ACCEPTS_PER_ITERATION = 128
 _ACCEPT_RETRY_SECONDS = 0.1
 
@@ -33,6 +37,7 @@ _ACCEPT_RETRY_SECONDS = 0.1
 class _Session:
     connection: Connection
     token: str | None = None  # None for a node.
+    user_streams: set[Stream] = field(default_factory=set)  # All streams of its user.
     transfer_id: bytes = b""  # The last striped payload that used this connection.
 
 
@@ -49,6 +54,7 @@ class Listener:
         self._threads = create_transfer_threads()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._unauthenticated_streams: dict[Stream, None] = {}  # Oldest first.
+        self._streams_by_user: defaultdict[str, set[Stream]] = defaultdict(set)
         self._striped_payloads: dict[bytes, _StripedPayload] = {}
 
     async def start(self, address: str) -> str:
@@ -107,6 +113,7 @@ class Listener:
             self._tasks.discard(task)
             self._unauthenticated_streams.pop(stream, None)
             self._striped_payloads.pop(session.transfer_id, None)
+            session.user_streams.discard(stream)
             stream.close()
 
         task = asyncio.create_task(self._serve_session(session))
@@ -116,7 +123,7 @@ class Listener:
     async def _serve_session(self, session: _Session) -> None:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                session.token = await self._authenticate(session.connection)
+                session.token = await self._authenticate(session)
             self._unauthenticated_streams.pop(session.connection.stream, None)
             while True:
                 await self._serve_frame(session)
@@ -126,19 +133,28 @@ class Listener:
                 with contextlib.suppress(OSError):
                     await _send_error(session.connection, error, closes_connection=True)
 
-    async def _authenticate(self, connection: Connection) -> str | None:
+    async def _authenticate(self, session: _Session) -> str | None:
         """Return the token of a client, or None for a node."""
+        connection = session.connection
         if self._credentials.server_context is not None:
             await connection.stream.start_tls(self._credentials.server_context, None, HANDSHAKE_TIMEOUT_SECONDS)
         hello = await connection.receive_frame(HANDSHAKE_TIMEOUT_SECONDS, frames.MAX_HELLO_BYTES)
         if not isinstance(hello, Hello):
             raise ProtocolError(f"expected Hello, received {type(hello).__name__}")
         if hello.token is not None:
-            await self._handler.authenticate_user(hello.token)
+            self._admit_user(session, await self._handler.authenticate_user(hello.token))
         elif not connection.stream.has_peer_certificate and not self._is_cluster_secret(hello.cluster_secret):
             raise AuthenticationError("the caller has no token, node certificate or valid cluster_secret")
         await connection.send_frame(Accepted(), HANDSHAKE_TIMEOUT_SECONDS)
         return hello.token
+
+    def _admit_user(self, session: _Session, user: str) -> None:
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        max_count = min(MAX_CONNECTIONS_PER_USER, int(_MAX_DESCRIPTOR_FRACTION_PER_USER * descriptor_limit))
+        session.user_streams = self._streams_by_user[user]
+        if len(session.user_streams) >= max_count:
+            raise UnavailableError(f"user {user!r} already has {max_count} connections to this master, the limit")
+        session.user_streams.add(session.connection.stream)
 
     def _is_cluster_secret(self, candidate: str | None) -> bool:
         expected = self._credentials.cluster_secret

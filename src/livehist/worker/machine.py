@@ -80,6 +80,14 @@ class WorkerMachine:
             self.uplink.set_capacity(replace(self._capacity, slots_by_worker={self.uplink.name: 0}))
             self._is_report_due = True
 
+    def drain_chunks(self) -> bool:
+        """Offer no slots from now on. Return whether the sub-master knows that, and has all outputs."""
+        if self._capacity.slots_by_worker[self.uplink.name]:
+            self._capacity = replace(self._capacity, slots_by_worker={self.uplink.name: 0})
+            self.uplink.set_capacity(self._capacity)
+            self._is_report_due = True
+        return self.uplink.is_acknowledged and not (self.uplink.needs_snapshot or self._has_chunks())
+
     def finish_run(self, run: Run, partial: Partial | None, events: JobEvents, now: float) -> None:
         """The sub-master issues the chunks of `run` again that are neither in `partial` nor have failed."""
         queue, job_id, is_complete = run.queue, run.queue.spec.id, False

@@ -49,6 +49,12 @@ class QueryArchive:
     def list_usages(self, user: str) -> list[StorageUsage]:
         return [segment.usage_by_user.get(user, StorageUsage()) for segment in self._segments.values()]
 
+    def list_users(self) -> set[str]:
+        return {user for segment in self._segments.values() for user in segment.users}
+
+    def sum_slot_seconds(self, user: str) -> float:
+        return sum(segment.slot_seconds_by_user.get(user, 0.0) for segment in self._segments.values())
+
     def add_segment(self, key: str, value: bytes) -> None:
         self._segments[key] = decode(value, ArchiveSegment)
         check_record_version(key, self._segments[key].format_version)

@@ -83,11 +83,14 @@ class ArchiveSegment(Struct, frozen=True):
     names_blob: str
     usage_by_user: dict[str, StorageUsage] = {}
     is_compact: bool = False
+    slot_seconds_by_user: dict[str, float] = {}
 
     @classmethod
     def from_infos(cls, infos: list[QueryInfo], records_blob: str, names_blob: str) -> Self:
         usages: dict[str, StorageUsage] = {}
+        slot_seconds: dict[str, float] = {}
         for info in infos:
+            slot_seconds[info.user] = slot_seconds.get(info.user, 0.0) + info.usage.slot_seconds
             usages[info.user] = usages.get(info.user, StorageUsage()).add(StorageUsage(1, info.stored_byte_count))
         return cls(
             RECORD_FORMAT_VERSION,
@@ -99,6 +102,7 @@ class ArchiveSegment(Struct, frozen=True):
             names_blob,
             usages,
             is_compact=True,
+            slot_seconds_by_user=slot_seconds,
         )
 
     @property
@@ -116,5 +120,10 @@ class ArchiveSegment(Struct, frozen=True):
     def exclude_query(self, info: QueryInfo) -> Self:
         change = StorageUsage(-1, -info.stored_byte_count)
         usages = {user: usage.add(change) if user == info.user else usage for user, usage in self.usage_by_user.items()}
+        slot_seconds = dict(self.slot_seconds_by_user)
+        if info.user in slot_seconds:
+            slot_seconds[info.user] -= info.usage.slot_seconds
         query_ids = self.query_ids.replace(f"{info.id} ", "")
-        return replace(self, query_ids=query_ids, usage_by_user=usages, is_compact=False)
+        return replace(
+            self, query_ids=query_ids, usage_by_user=usages, slot_seconds_by_user=slot_seconds, is_compact=False
+        )

@@ -8,7 +8,7 @@ import itertools
 import re
 import secrets
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -31,7 +31,7 @@ from livehist.master.queries.records import (
 from livehist.master.queries.shares import is_within_share
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.model.chunks import ChunkPlan
-from livehist.model.client_messages import DeletedQueries, Queries, Submit
+from livehist.model.client_messages import DeletedQueries, Queries, Submit, UserUsage
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo
 from livehist.model.plans import PlanKey
@@ -106,22 +106,36 @@ class QueryTable:
 
     def find_quota_violation(self, user: str, added_query_count: int = 0) -> str | None:
         """Return the reason why `user` may store no more outputs, or not `added_query_count` more queries."""
+        usage = self._measure_storage(user)
+        if usage.byte_count >= self._user_quota_bytes:
+            excess = f"stores {usage.byte_count:,} bytes; the quota (user_quota_bytes) is {self._user_quota_bytes:,}"
+        elif added_query_count and usage.query_count + added_query_count > MAX_RETAINED_QUERIES_PER_USER:
+            excess = f"has reached the quota of {MAX_RETAINED_QUERIES_PER_USER:,} stored queries"
+        else:
+            return None
+        has_datasets = any(info.owner == user for info, _ in self._catalog.list_derived_datasets())
+        advice = ", and derived data with `livehist dataset delete`" if has_datasets else ""
+        return f"user {user!r} {excess}; delete results with query.delete() or `livehist query delete`{advice}"
+
+    def _measure_storage(self, user: str) -> StorageUsage:
         byte_counts = [query.stored_byte_count for query in self._queries_by_user[user].values()]
         dataset_byte_count = sum(
             info.byte_count
             for info, origin in self._catalog.list_derived_datasets()
             if info.owner == user and not self.is_running(origin.query_id)
         )
-        usage = StorageUsage(len(byte_counts) + added_query_count, sum(byte_counts) + dataset_byte_count)
-        usage = functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
-        if usage.byte_count >= self._user_quota_bytes:
-            excess = f"stores {usage.byte_count:,} bytes; the quota (user_quota_bytes) is {self._user_quota_bytes:,}"
-        elif added_query_count and usage.query_count > MAX_RETAINED_QUERIES_PER_USER:
-            excess = f"has reached the quota of {MAX_RETAINED_QUERIES_PER_USER:,} stored queries"
-        else:
-            return None
-        advice = ", and derived data with `livehist dataset delete`" if dataset_byte_count else ""
-        return f"user {user!r} {excess}; delete results with query.delete() or `livehist query delete`{advice}"
+        usage = StorageUsage(len(byte_counts), sum(byte_counts) + dataset_byte_count)
+        return functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
+
+    def list_users(self) -> set[str]:
+        return self.archive.list_users().union(self._queries_by_user)
+
+    def measure_usage(self, user: str) -> UserUsage:
+        queries = self._queries_by_user[user].values()
+        slot_seconds = self.archive.sum_slot_seconds(user) + sum(query.usage.slot_seconds for query in queries)
+        counts = Counter(query.status for query in queries)
+        byte_count = self._measure_storage(user).byte_count
+        return UserUsage(user, slot_seconds, counts[Status.RUNNING], counts[Status.QUEUED], byte_count)
 
     def check_disk_share(self, user: str, added_bytes: int) -> None:
         """Raise `DiskFullError` unless `user` may store `added_bytes` more on the masters."""

@@ -2,22 +2,25 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
+from collections.abc import Callable, Coroutine
 
 from msgspec import Struct
 
-from livehist.errors import UnavailableError
+from livehist.errors import NotLeaderError, UnavailableError
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.interface import MetadataStore
 from livehist.storage.metadata.fenced import FENCE_KEY, FencedStore, encode_fence
-from livehist.tasks import TaskSet, run_all, run_with_background
+from livehist.tasks import TaskSet, get_time, run_with_background
 
 logger = logging.getLogger(__name__)
 
 RECORD_VERSION = 1
 LEASE_SECONDS = 3.0
 RESIGNATION_BACKOFF_SECONDS = 6.0
+MAX_STALL_SECONDS = 5.0  # Renewals pause once the leader's event loop has not run for this long.
 _POLL_INTERVAL_SECONDS = 0.2
 _RENEWAL_INTERVAL_SECONDS = 0.25
 # After an outage of the store, the leader gets this long to renew before a follower takes over.
@@ -28,6 +31,9 @@ _LEADER_KEY = _PREFIX + "leader"
 _RENEWAL_KEY = _PREFIX + "renewal"
 # Followed by "TERM:TIME", on the leader's clock. With one key, a delayed renewal could hide the time of a later one.
 _TIMESTAMP_PREFIX = _PREFIX + "timestamps/"
+
+SendRenewals = Callable[[MetadataStore], Coroutine[None, None, str]]
+RenewalRunner = Callable[[SendRenewals], Coroutine[None, None, str]]
 
 
 class _LeaderRecord(Struct, frozen=True):
@@ -52,11 +58,22 @@ async def read_leader_name(metadata: MetadataStore) -> str | None:
 
 
 class Election:
-    """One master's candidacy. `leader_address` is current while `acquire` or `hold` runs."""
+    """One master's candidacy. `leader_address` is current while `acquire` or `hold` runs.
 
-    def __init__(self, metadata: MetadataStore, name: str, address: str, is_sole_master: bool) -> None:
+    Without `run_renewals`, the lease is renewed on the caller's event loop.
+    """
+
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        name: str,
+        address: str,
+        is_sole_master: bool,
+        run_renewals: RenewalRunner | None = None,
+    ) -> None:
         self.leader_address: str | None = None
         self._metadata = metadata
+        self._run_renewals = run_renewals or (lambda send_renewals: send_renewals(metadata))
         self._name = name
         self._address = address
         self._is_sole_master = is_sole_master
@@ -67,6 +84,7 @@ class Election:
         self._takeover_time = -math.inf  # when the observed leader's lease expires
         self._lease_expiry_time = -math.inf  # when this master's lease expires
         self._backoff_end_time = -math.inf
+        self._stall_deadline = -math.inf
         self._proposed_record: _LeaderRecord | None = None
         self._fenced: FencedStore | None = None
 
@@ -107,7 +125,7 @@ class Election:
     async def hold(self, fenced: FencedStore) -> None:
         """Renew the lease until the term ends. Cancellation ends the term."""
         try:
-            renewal = self._poll_fence(fenced) if self._is_sole_master else self._send_renewals(fenced)
+            renewal = self._poll_fence(fenced) if self._is_sole_master else self._keep_lease(fenced)
             await run_with_background(fenced.wait_until_ended(), renewal)
             logger.warning("term %d of %s has ended: %s", fenced.term, self._name, fenced.end_reason)
         finally:
@@ -182,30 +200,50 @@ class Election:
                 await asyncio.sleep(LEASE_SECONDS)
                 await fenced.confirm_leadership()
 
-    async def _send_renewals(self, fenced: FencedStore) -> None:
-        """Renewals overlap, because etcd does not answer a request that it forwarded to a failed etcd leader."""
-        loop = asyncio.get_running_loop()
-        first_deadline = loop.time() + LEASE_SECONDS  # The lease of the takeover may have expired already.
+    async def _keep_lease(self, fenced: FencedStore) -> None:
+        self._extend_stall_deadline()
+        renewals = self._run_renewals(functools.partial(self._send_renewals, fenced.term))
+        fenced.end_term(await run_with_background(renewals, self._report_liveness()))
+
+    def _extend_stall_deadline(self) -> None:
+        self._stall_deadline = get_time() + MAX_STALL_SECONDS
+
+    async def _report_liveness(self) -> None:
+        while True:
+            await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
+            self._extend_stall_deadline()
+
+    async def _send_renewals(self, term: int, metadata: MetadataStore) -> str:
+        """Return the reason why the lease is lost.
+
+        Renewals overlap, because etcd does not answer a request that it forwarded to a failed etcd leader.
+        """
+        first_deadline = get_time() + LEASE_SECONDS  # The lease of the takeover may have expired already.
         renewals = TaskSet()
 
         async def start_renewals() -> None:
-            while True:
-                renewals.spawn(self._renew_lease(fenced))
+            while get_time() < max(first_deadline, self._lease_expiry_time):
+                if get_time() < self._stall_deadline:
+                    renewals.spawn(self._renew_lease(term, metadata))
                 await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
-                if loop.time() >= max(first_deadline, self._lease_expiry_time):
-                    fenced.end_term(f"the lease was not renewed for {LEASE_SECONDS:g} s")
 
-        await run_all([renewals.supervise(), start_renewals()])
+        try:
+            await run_with_background(start_renewals(), renewals.supervise())
+        except NotLeaderError as error:
+            return str(error)
+        return f"the lease was not renewed for {LEASE_SECONDS:g} s"
 
-    async def _renew_lease(self, fenced: FencedStore) -> None:
-        sent_at = asyncio.get_running_loop().time()
-        conditions = {_LEADER_KEY: encode(self._build_record(fenced.term))}
-        value, previous_keys = f"{fenced.term}:{sent_at}", sorted(self._timestamp_keys)
+    async def _renew_lease(self, term: int, metadata: MetadataStore) -> None:
+        sent_at = get_time()
+        conditions = {_LEADER_KEY: encode(self._build_record(term))}
+        value, previous_keys = f"{term}:{sent_at}", sorted(self._timestamp_keys)
         self._timestamp_keys.add(_TIMESTAMP_PREFIX + value)
         writes = {**dict.fromkeys(previous_keys), _TIMESTAMP_PREFIX + value: b"", _RENEWAL_KEY: value.encode()}
-        with contextlib.suppress(UnavailableError):
-            if await self._metadata.transact(conditions, writes):
-                self._timestamp_keys.difference_update(previous_keys)
-                self._lease_expiry_time = max(self._lease_expiry_time, sent_at + LEASE_SECONDS)
-            else:
-                fenced.end_term("another term has begun")
+        try:
+            is_renewed = await metadata.transact(conditions, writes)
+        except UnavailableError:
+            return
+        if not is_renewed:
+            raise NotLeaderError("another term has begun")
+        self._timestamp_keys.difference_update(previous_keys)
+        self._lease_expiry_time = max(self._lease_expiry_time, sent_at + LEASE_SECONDS)

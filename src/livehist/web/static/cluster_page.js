@@ -120,7 +120,7 @@ export class ClusterPage {
       };
       this.#leader.textContent = `leader ${cluster.leader} · term ${cluster.term}`;
       children.push(
-        createNotice("warning", lostCount ? `Workers lost since this page was opened: ${formatCount(lostCount)}.` : ""),
+        createNotice("warning", lostCount ? `Lost workers: ${formatCount(lostCount)}.` : ""),
         createNotice("error", cluster.unreadable_count ? unreadableText : ""),
         ...Object.entries(tableByTitle).map(([title, table]) =>
           createCard(title, createElement("div.lh-scroll", {}, table)),

@@ -1,0 +1,82 @@
+"""Every worker that has attached to the cluster, so that a leader knows which are lost and which were drained."""
+
+import asyncio
+import itertools
+from collections.abc import Iterator, Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livehist.control.parent import Child
+from livehist.control.relay import CALL_TIMEOUT_SECONDS
+from livehist.errors import NotFoundError
+from livehist.model.client_messages import DrainProgress, DrainWorker
+from livehist.model.codec import check_format_version, decode, encode
+from livehist.storage.metadata.fenced import FencedStore
+from livehist.transport.interface import Network
+
+WORKER_PREFIX = "workers/"
+RECORD_FORMAT_VERSION = 1
+UPDATE_INTERVAL_SECONDS = 1.0
+MAX_RECORDS_PER_UPDATE = 1000
+
+
+class _WorkerRecord(Struct, frozen=True):
+    format_version: int
+    site: str
+    is_draining: bool = False
+
+
+class WorkerTable:
+    """`sites` is the state machine's live table of attached sites."""
+
+    def __init__(self, store: FencedStore, network: Network, sites: Mapping[str, Child]) -> None:
+        self._store = store
+        self._network = network
+        self._sites = sites
+        self._records: dict[str, _WorkerRecord] = {}  # By name.
+
+    async def load(self) -> None:
+        for key, value in (await self._store.get_prefix(WORKER_PREFIX)).items():
+            record = self._records[key.removeprefix(WORKER_PREFIX)] = decode(value, _WorkerRecord)
+            check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+            if records := dict(itertools.islice(self._iter_changed_records(), MAX_RECORDS_PER_UPDATE)):
+                await self._commit_records(records)
+
+    def list_lost_workers(self, site_name: str) -> list[str]:
+        names = (name for name, record in self._records.items() if record.site == site_name and not record.is_draining)
+        return sorted(name for name in names if self._find_site(name) is None)
+
+    async def drain_worker(self, name: str) -> bool:
+        """Start or continue the drain of a worker, which may be lost. Return whether it can now be stopped."""
+        if site := self._find_site(name):
+            response = await self._network.call(site.report.address, DrainWorker(name), timeout=CALL_TIMEOUT_SECONDS)
+            if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name):
+                return False
+            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, is_draining=True)
+        elif name in self._records:
+            record = replace(self._records[name], is_draining=True)
+        else:
+            raise NotFoundError(f"no worker is named {name[:200]!r}; masters and sub-masters restart without a drain")
+        if record != self._records.get(name):
+            await self._commit_records({name: record})
+        return True
+
+    def _find_site(self, name: str) -> Child | None:
+        return next((site for site in self._sites.values() if name in site.capacity.slots_by_worker), None)
+
+    def _iter_changed_records(self) -> Iterator[tuple[str, _WorkerRecord]]:
+        """A drained worker that offers slots has restarted."""
+        for site in self._sites.values():
+            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name)
+            for name, slot_count in site.capacity.slots_by_worker.items():
+                if slot_count and self._records.get(name) != record:
+                    yield name, record
+
+    async def _commit_records(self, records: dict[str, _WorkerRecord]) -> None:
+        await self._store.commit({WORKER_PREFIX + name: encode(record) for name, record in records.items()})
+        self._records |= records

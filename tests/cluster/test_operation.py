@@ -1,0 +1,99 @@
+"""Draining, rolling restarts, usage, and one user's share of the masters."""
+
+import os
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+import uproot
+
+import livehist
+from livehist.master.queries.runner import MAX_RUNNING_QUERIES_PER_USER
+
+TIMEOUT = 120
+EVENT_COUNT = 1000
+
+
+@pytest.fixture
+def data_directory(tmp_path):
+    with uproot.recreate(tmp_path / "data" / "events.root") as file:
+        file.mktree("Events", {"x": np.int64}).extend({"x": np.arange(EVENT_COUNT)})
+    return tmp_path / "data"
+
+
+def run_command(cluster, *arguments):
+    environment = os.environ | {"LIVEHIST_URL": cluster.url, "LIVEHIST_TOKEN": cluster.token}
+    command = [sys.executable, "-m", "livehist", *arguments]
+    return subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT)
+
+
+def wait_for_site(client, predicate):
+    deadline = time.monotonic() + TIMEOUT
+    while not predicate(site := client.get_cluster_status().sites[0]):
+        assert time.monotonic() < deadline, site
+        time.sleep(0.1)
+
+
+def build_analysis(chunk_seconds):
+    return lambda events: time.sleep(chunk_seconds) or int(np.sum(events.x))
+
+
+def test_rolling_restart_keeps_the_result_of_a_running_query(data_directory, require_program):
+    require_program("etcd")
+    with livehist.LocalCluster({"cern": data_directory}, master_count=3) as cluster:
+        client = cluster.connect()
+        query = client.submit(build_analysis(0.3), "events.root", chunk_size=10)
+        for node in cluster.nodes:
+            if node.role == "worker":
+                assert "is drained" in run_command(cluster, "cluster", "drain", node.name)
+                assert client.get_cluster_status().sites[0].slots_by_worker[node.name] == 0
+            cluster.restart_node(node.name)
+            wait_for_site(client, lambda site: sum(site.slots_by_worker.values()) == 2)
+        assert query.result(TIMEOUT).outputs == sum(range(EVENT_COUNT))
+
+
+def test_drained_worker_stops_without_repeated_chunks_and_is_not_lost(data_directory):
+    with livehist.LocalCluster({"cern": data_directory}) as cluster:
+        client = cluster.connect()
+        with pytest.raises(livehist.AuthenticationError, match="only the administrator"):
+            cluster.connect("user_a").drain_worker("worker-cern-0")
+        with pytest.raises(livehist.NotFoundError, match="no worker is named 'master-0'"):
+            client.drain_worker("master-0")
+        query = client.submit(build_analysis(0.1), "events.root", chunk_size=20, speculation=False)
+        wait_for_site(client, lambda _: query.get_info().event_count)
+        client.drain_worker("worker-cern-0")
+        cluster.kill_node("worker-cern-0")
+        view = query.result(TIMEOUT)
+        assert (view.outputs, view.info.usage.chunk_count) == (sum(range(EVENT_COUNT)), EVENT_COUNT // 20)
+
+        cluster.kill_node("worker-cern-1")
+        wait_for_site(client, lambda site: not site.slots_by_worker)
+        cluster.restart_node("master-0")
+        assert "Lost workers at cern: worker-cern-1\n" in run_command(cluster, "cluster", "status")
+        client.drain_worker("worker-cern-1")
+        assert client.get_cluster_status().sites[0].lost_workers == []
+
+
+def test_queries_beyond_a_share_wait_and_usage_names_their_owner(data_directory):
+    with livehist.LocalCluster({"cern": data_directory}) as cluster:
+        admin, client, other_client = map(cluster.connect, ("admin", "user_a", "user_b"))
+        admin.register_dataset("sample", "events.root")
+        for _ in range(MAX_RUNNING_QUERIES_PER_USER + 2):
+            client.submit(build_analysis(0.5), "sample", chunk_size=1)
+        info = other_client.submit(build_analysis(0), "sample").result(TIMEOUT).info
+        (usage,) = other_client.get_cluster_usage()
+        assert usage.stored_byte_count == info.stored_byte_count and usage.slot_seconds > 0
+        (row,) = (line for line in run_command(cluster, "cluster", "usage").splitlines() if "user_a" in line)
+        assert row.split()[-4:-2] == [str(MAX_RUNNING_QUERIES_PER_USER), "2"]
+        assert "user_a" in run_command(cluster, "query", "list")
+
+
+def test_local_cluster_keeps_its_addresses_across_an_immediate_restart(tmp_path):
+    addresses = []
+    for _ in range(2):
+        with livehist.LocalCluster({"cern": None}, 0, state_directory=tmp_path) as cluster:
+            cluster.connect().get_cluster_status()
+            addresses.append([node.address for node in cluster.nodes])
+    assert addresses[0] == addresses[1]
