@@ -113,13 +113,20 @@ def _serve_page(client: Client, query: Query) -> Iterator[None]:
     """Serve the page of `query` during the block, and afterwards for as long as it is open in a browser."""
     from livehist.web.server import WebServer
 
-    with WebServer(client) as server:
-        print_line(f"Live plots: {server.get_url(query.id)}")
-        yield
+    def serve_open_page(subject: str) -> None:
         if server.page_count:
-            print_line("Serving the plots until their page is closed, or until Ctrl-C")
+            print_line(f"Serving {subject} until the page is closed, or until Ctrl-C")
             with contextlib.suppress(KeyboardInterrupt):
                 server.wait_until_unused()
+
+    with WebServer(client) as server:
+        print_line(f"Live plots: {server.get_url(query.id)}")
+        try:
+            yield
+        except LivehistError:
+            serve_open_page(f"the {query.last_info.status} query")
+            raise
+        serve_open_page("the plots")
     print_line(f"To see the plots again: livehist web {query.id}")
 
 

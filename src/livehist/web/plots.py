@@ -130,9 +130,18 @@ def _choose_default_roles(axes: Sequence[PlotAxis], sample_axis: int | None, is_
 
 
 class PlotCatalog:
-    """The plots of one view. A plot keeps its ID from view to view, while its growing axes gain bins."""
+    """The plots of one view. A plot keeps its ID from view to view, while its growing axes gain bins.
 
-    def __init__(self, descriptions: Sequence[Mapping[str, Any]] = (), datasets: Sequence[DatasetInfo] = ()) -> None:
+    With `groups_datasets`, outputs whose keys differ only in the name of a data set share a plot.
+    """
+
+    def __init__(
+        self,
+        descriptions: Sequence[Mapping[str, Any]] = (),
+        datasets: Sequence[DatasetInfo] = (),
+        groups_datasets: bool = True,
+    ) -> None:
+        self._groups_datasets = groups_datasets
         self._metadata_by_dataset = {dataset.name: dataset.metadata for dataset in datasets}
         self._unplotted_names: list[str] = []
         self.members_by_id: defaultdict[str, list[Member]] = defaultdict(list)
@@ -160,7 +169,7 @@ class PlotCatalog:
     def _create_member(self, description: Mapping[str, Any]) -> Member:
         path = tuple(description["path"])
         for index, key in enumerate(path):
-            if key in self._metadata_by_dataset and len(self._metadata_by_dataset) > 1:
+            if key in self._metadata_by_dataset and self._groups_datasets:
                 return Member(description, path, key, path[:index] + path[index + 1 :])
         return Member(description, path, None, path)
 

@@ -37,7 +37,7 @@ class QueryFeed(ViewFeed):
 
     def close(self) -> None:
         super().close()
-        self._set_overlay(None)
+        self.set_overlay(None)
 
     def publish_last_view(self) -> None:
         super().publish_last_view()
@@ -59,7 +59,7 @@ class QueryFeed(ViewFeed):
     def _dispatch_command(self, command: Command) -> None:
         match command:
             case Subscribe():
-                self._set_overlay(command.overlay_id)
+                self.set_overlay(command.overlay_id)
                 for feed in filter(None, [self, self._overlay_feed]):
                     feed.update_subscription(command)
             case Control("stop_superseded"):
@@ -69,12 +69,14 @@ class QueryFeed(ViewFeed):
             case GetRanges() | ExportPdf():
                 self._run_in_background("download", lambda: self._publish_download(command))
 
-    def _set_overlay(self, query_id: str | None) -> None:
+    def set_overlay(self, query_id: str | None) -> None:
         if self._overlay_feed is not None and self._overlay_feed.query_id != query_id:
             self._overlay_feed.close()
             self._overlay_feed = None
         if self._overlay_feed is None and query_id is not None:
-            self._overlay_feed = ViewFeed(self._client, query_id, self._forward_overlay, self._includes_hidden_plots)
+            self._overlay_feed = ViewFeed(
+                self._client, query_id, self._forward_overlay, self._includes_hidden_plots, self
+            )
             self._overlay_feed.start()
 
     def _forward_overlay(self, topic: Topic, text: str) -> None:

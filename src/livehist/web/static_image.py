@@ -48,9 +48,25 @@ def _draw_series(panel: Any, edges: Any, all_series: list[Message], plot: Messag
         panel.legend(fontsize="small")
 
 
-def _draw_slice(panel: Any, plot: Message, contents: Message, is_partial: bool) -> None:
-    parts = contents.get("series") or contents["columns"]
-    note = (" (scaled estimate)" if "scaled" in parts[0] else " (unscaled)") * is_partial
+def _draw_earlier_series(panel: Any, edges: Any, axis: Message, earlier: Message) -> None:
+    names = earlier["x"].get("categories")
+    for series in earlier["series"]:
+        values = series.get("scaled", series)["values"]
+        if names:
+            values = list(map(dict(zip(names, values, strict=True)).get, axis["categories"]))
+        label = escape_text(f"{series['label']} earlier query{_describe_scaling(earlier)}".strip())
+        panel.stairs(np.array(values, float), edges, baseline=None, linestyle="dashed", label=label)
+    if len(earlier["series"]) <= MAX_LEGEND_LENGTH:
+        panel.legend(fontsize="small")
+
+
+def _describe_scaling(contents: Message) -> str:
+    is_scaled = "scaled" in (contents.get("series") or contents["columns"])[0]
+    return (" (scaled estimate)" if is_scaled else " (unscaled)") if contents["is_partial"] else ""
+
+
+def _draw_slice(panel: Any, plot: Message, contents: Message, earlier: Message | None, is_log: bool) -> None:
+    parts, note = contents.get("series") or contents["columns"], _describe_scaling(contents)
     request = contents["request"]
     selected = [request["dataset"], *(role["category"] for role in request["roles"] if isinstance(role, dict))]
     panel.set_title(escape_text(", ".join(filter(None, [plot["title"], *selected])) + note), fontsize="medium")
@@ -63,30 +79,43 @@ def _draw_slice(panel: Any, plot: Message, contents: Message, is_partial: bool) 
     elif "y" in contents:
         edges = [_format_axis(panel.xaxis, contents["x"]), _format_axis(panel.yaxis, contents["y"])]
         values = np.array(parts[0]["values"], float).reshape(len(edges[0]) - 1, -1)
-        panel.figure.colorbar(panel.pcolormesh(*edges, values.T))
+        panel.figure.colorbar(panel.pcolormesh(*edges, values.T, norm="log" if is_log and (values > 0).any() else None))
     else:
         has_default_series = [role == "series" for role in request["roles"]] == [
             role == "series" for role in plot["default_roles"]
         ]
-        style = plot | {"is_stacked": plot["is_stacked"] and has_default_series}
-        _draw_series(panel, _format_axis(panel.xaxis, contents["x"]), parts, style)
+        style = plot | {"is_stacked": plot["is_stacked"] and has_default_series and not earlier}
+        _draw_series(panel, edges := _format_axis(panel.xaxis, contents["x"]), parts, style)
+        if earlier and earlier["x"].get("edges") == contents["x"].get("edges"):
+            _draw_earlier_series(panel, edges, contents["x"], earlier)
+        if is_log and panel.dataLim.ymax > 0:
+            panel.set_yscale("log")
+
+
+def _index_slices(view: Message) -> dict[str, Message]:
+    """Return the drawable slices by plot ID, each with `is_partial`."""
+    flag = {"is_partial": any(count < size for _, count, size in view["summary"]["datasets"])}
+    return {item["request"]["plot_id"]: item | flag for item in view["slices"] if "error" not in item}
 
 
 def describe_view(view: Message) -> str:
     return "{name} ({id}), {status}: {event_count:,} of {total_event_count:,} events".format(**view["summary"])
 
 
-def encode_image(catalog: Message, view: Message) -> bytes:
-    """Return a PNG image of the first plots of the messages `catalog` and `view`."""
-    slices = {item["request"]["plot_id"]: item for item in view["slices"] if "error" not in item}
+def encode_image(catalog: Message, view: Message, overlay: Message | None, settings: Message) -> bytes:
+    """Return a PNG image of the first plots of a page that has these messages and `settings`."""
+    slices = _index_slices(view)
+    earlier_slices = _index_slices(overlay) if overlay and overlay["summary"]["id"] == settings.get("compare") else {}
     plots = [plot for plot in catalog["plots"] if plot["id"] in slices][:MAX_PANEL_COUNT]
     row_count = math.ceil(len(plots) / COLUMN_COUNT)
     figure = Figure(figsize=(5.5 * COLUMN_COUNT, 0.5 + 3.5 * row_count), layout="constrained")
     omission = f"; {len(plots)} of {len(catalog['plots'])} plots" * (len(plots) < len(catalog["plots"]))
     warning = "" if view["summary"]["is_final"] else UNFINISHED_WARNING.format(**view["summary"])
     figure.suptitle(escape_text(describe_view(view) + omission) + warning, color="red" if warning else "black")
-    is_partial = any(count < size for _, count, size in view["summary"]["datasets"])
     for number, plot in enumerate(plots, start=1):
-        _draw_slice(figure.add_subplot(row_count, COLUMN_COUNT, number), plot, slices[plot["id"]], is_partial)
+        contents, earlier = slices[plot["id"]], earlier_slices.get(plot["id"])
+        earlier = earlier if earlier and earlier["request"] == contents["request"] else None
+        is_log = settings.get(plot["id"], {}).get("isLog", False)
+        _draw_slice(figure.add_subplot(row_count, COLUMN_COUNT, number), plot, contents, earlier, is_log)
     figure.savefig(file := io.BytesIO(), format="png", dpi=90)
     return file.getvalue()

@@ -25,14 +25,22 @@ class ViewFeed(Feed):
     """Publishes views in ascending sequence. The summary and the slices in a message belong to the same view.
 
     With `includes_hidden_plots`, a message also has the plots outside the viewport, for a page that may be unable to
-    ask for them later.
+    ask for them later. An overlay groups its outputs into plots as its `page_feed` does.
     """
 
-    def __init__(self, client: Client, query_id: str, publish: Publish, includes_hidden_plots: bool = False) -> None:
+    def __init__(
+        self,
+        client: Client,
+        query_id: str,
+        publish: Publish,
+        includes_hidden_plots: bool = False,
+        page_feed: "ViewFeed | None" = None,
+    ) -> None:
         super().__init__(publish)
         self.query_id = query_id
         self._get_query = functools.cache(lambda: client.get_query(query_id))
         self._includes_hidden_plots = includes_hidden_plots
+        self._page_feed = page_feed
         self._subscriptions: dict[str, Subscribe] = {}  # By viewer ID, the newest last.
         self._published_requests: set[SliceRequest] = set()
         self._description: list[dict[str, Any]] = []
@@ -93,7 +101,9 @@ class ViewFeed(Feed):
             if view.status == Status.CANCELLED:
                 catalog = PlotCatalog()
             elif described.description != description:
-                description, catalog = described.description, PlotCatalog(described.description, view.info.datasets)
+                description = described.description
+                page_info = self._page_feed._get_query().last_info if self._page_feed else view.info
+                catalog = PlotCatalog(description, view.info.datasets, groups_datasets=len(page_info.datasets) > 1)
             with self._lock:
                 slices = self._resolve_slices(catalog)
                 is_latest = self._view is None or view.sequence >= self._view.sequence

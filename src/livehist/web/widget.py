@@ -6,6 +6,7 @@ import json
 import threading
 import urllib.parse
 from typing import Any
+from weakref import WeakValueDictionary
 
 import anywidget
 import comm
@@ -20,6 +21,14 @@ from livehist.web.query_feed import QueryFeed
 from livehist.web.static_image import describe_view, encode_image
 
 LIVE_IMAGE_INTERVAL_SECONDS = 15.0
+
+_feeds_by_widget_id: WeakValueDictionary[str, QueryFeed] = WeakValueDictionary()
+
+
+def _forward_command(message: dict[str, Any]) -> None:
+    data = message["content"]["data"]
+    if feed := _feeds_by_widget_id.get(data["widget_id"]):
+        feed.handle_command(data["text"])
 
 
 class QueryWidget(anywidget.AnyWidget):
@@ -55,7 +64,10 @@ class QueryWidget(anywidget.AnyWidget):
         settings = urllib.parse.quote(json.dumps({"compare": compare.id} if compare else {}))
         super().__init__(widget_id=widget_id, query_id=query.id, settings=settings)
         self.on_msg(lambda widget, text, buffers: self._feed.handle_command(text))
-        comm.get_comm_manager().register_target(self.widget_id, self._accept_command_comm)
+        _feeds_by_widget_id[widget_id] = self._feed
+        comm.get_comm_manager().register_target("livehist", lambda opened, _: opened.on_msg(_forward_command))
+        self.observe(lambda _: self._image_requested.set(), "settings")
+        self._feed.set_overlay(compare.id if compare else None)
         self._feed.start()
         query.client.call_before_close(self._detach)
         if self._shell is not None:
@@ -77,21 +89,22 @@ class QueryWidget(anywidget.AnyWidget):
         with self._image_lock:
             self._image_output.display(self._image_bundle, raw=True)
 
-    def _accept_command_comm(self, command_comm: Any, _: Any) -> None:
-        command_comm.on_msg(lambda message: self._feed.handle_command(message["content"]["data"]["text"]))
-
     def _publish_message(self, topic: Topic, text: str) -> None:
-        if self.has_trait(topic):
-            setattr(self, topic, text)
-        else:
+        if not self.has_trait(topic):
             self.send({"topic": topic, "message": text})
-        if topic == "view" and json.loads(text)["summary"]["is_final"]:
-            self._image_requested.set()
+            return
+        previous_text = getattr(self, topic)
+        setattr(self, topic, text)
+        if topic in ("view", "overlay"):
+            had_plots = previous_text and json.loads(previous_text)["slices"]
+            if not had_plots or json.loads(text)["summary"]["is_final"]:
+                self._image_requested.set()
 
     def _catch_up(self, _: object = None) -> None:
         """Show the view that the user's code has seen, since the notebook may end or be saved right after this cell."""
         if self._is_live and self._query.last_info.status.is_final:
-            if not self.view or json.loads(self.view)["summary"]["sequence"] < self._query.last_info.sequence:
+            is_behind = not self.view or json.loads(self.view)["summary"]["sequence"] < self._query.last_info.sequence
+            if is_behind or ("compare" in self._decode_settings() and not self.overlay):
                 self._feed.publish_last_view()
             self._update_image()
 
@@ -108,15 +121,17 @@ class QueryWidget(anywidget.AnyWidget):
             self._image_requested.wait(LIVE_IMAGE_INTERVAL_SECONDS)
             self._image_requested.clear()
 
+    def _decode_settings(self) -> Any:
+        return json.loads(urllib.parse.unquote(self.settings))
+
     def _update_image(self) -> None:
         with self._image_lock:
-            if self._shell is None or not self.view:
+            key = (self.view, self.overlay, self.settings)
+            if self._shell is None or not self.view or key == self._image_key:
                 return
-            view = json.loads(self.view)
-            key = (view["summary"]["sequence"], sorted(str(item["request"]) for item in view["slices"]))
-            if key == self._image_key:
-                return
-            png, text = base64.b64encode(encode_image(json.loads(self.catalog), view)).decode(), describe_view(view)
+            catalog, view, overlay = (json.loads(text or "null") for text in (self.catalog, self.view, self.overlay))
+            png = base64.b64encode(encode_image(catalog, view, overlay, self._decode_settings())).decode()
+            text = describe_view(view)
             source = f"data:image/png;base64,{png}"
             markup = f'<img class="{self.widget_id}" alt="{html.escape(text)}" src="{source}">'
             self._image_key, self._image_bundle = key, {"text/html": markup, "image/png": png, "text/plain": text}

@@ -61,3 +61,10 @@ def fill_disagreeing_histograms(events):
         dataset: {"excess": hist.Hist.new.Reg(40, 0, 40).Double().fill(centers, weight=weights)},
         "by process": by_process,
     }
+
+
+def fill_regions(events):
+    histogram = hist.Hist.new.StrCat([], growth=True).Double()
+    for region, weight in events.metadata["weights"].items():
+        histogram.fill(region, weight=weight)
+    return {"regions": histogram}

@@ -3,6 +3,7 @@
 import base64
 import io
 import json
+import re
 import subprocess
 import sys
 import time
@@ -13,6 +14,7 @@ import nbformat
 import pytest
 from playwright.sync_api import expect
 
+from tests.cluster.web.analyses import fill_histograms
 from tests.cluster.web.pages import check_central_bin, get_card
 
 
@@ -115,3 +117,30 @@ def test_notebook_stores_the_final_image_after_a_reload(slow_query, open_noteboo
     expect(page.locator(".lh-badge")).to_have_text("running")
     slow_query.stop()
     assert f"stopped: {slow_query.result().event_count:,} of" in save_notebook("stopped: ")["text/plain"]
+
+
+def test_stored_image_has_the_comparison(client, build_notebook):
+    earlier, later = (client.submit(fill_histograms, names) for names in (["data", "dy"], "dy"))
+    later.result()
+    sources = [
+        f"livehist.show(client.get_query({later.id!r}), {compare})"
+        for compare in ("None", f"client.get_query({earlier.id!r})", "None")
+    ]
+    cells = nbclient.execute(build_notebook(*sources)).cells[1:]
+    plain, compared, repeated = (cell.outputs[-1].data["image/png"] for cell in cells)
+    assert plain == repeated != compared
+
+
+def test_stored_image_follows_the_log_toggle_and_reruns_print_nothing(client, open_notebook, page):
+    open_notebook("import gc, time\ntime.sleep(0.3)\ngc.collect()\nlivehist.show(client.submit(fill_histograms, 'dy'))")
+    image, title = page.locator("img[class^=livehist]"), page.locator(".lh-title")
+    expect(image).to_have_attribute("alt", re.compile("complete"))
+    linear_source = image.get_attribute("src")
+    get_card(page, "met / dy").get_by_label("log", exact=True).check()
+    expect(image).not_to_have_attribute("src", linear_source)
+    for _ in range(5):
+        query_id = client.list_queries()[0].id
+        page.evaluate("() => { jupyterapp.shell.currentWidget.content.activeCellIndex = 1; }")
+        run_command(page, "notebook:run-cell")
+        expect(title).to_have_text(re.compile(f"complete(?!{query_id})"))
+        assert "Task was destroyed" not in page.locator(".jp-Notebook").text_content()

@@ -1,5 +1,6 @@
 """The live pages in Chromium, against a real cluster."""
 
+import contextlib
 import json
 import os
 import re
@@ -196,17 +197,34 @@ def test_result_stays_viewable_after_the_server_exits(client, page):
     assert json.loads(download.value.path().read_text())["event_count"] == 2 * EVENT_COUNT
 
 
-def test_command_serves_the_page_until_it_is_closed(cluster, page, slow_query):
+@contextlib.contextmanager
+def open_command_page(cluster, page, query):
     environment = os.environ | {"LIVEHIST_URL": cluster.url, "LIVEHIST_TOKEN": cluster.token}
-    command = [sys.executable, "-um", "livehist", "query", "attach", slow_query.id]
+    command = [sys.executable, "-um", "livehist", "query", "attach", query.id]
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
         try:
             page.goto(next(line.split()[-1] for line in process.stdout if line.startswith("Live plots")))
-            expect(card := get_card(page, "met / dy")).to_be_visible()
-            page.get_by_role("button", name="Stop", exact=True).click()
-            assert any(line.startswith("Serving the plots") for line in process.stdout)
-            page.reload()
-            check_central_bin(card, "[40, 60)")
+            yield process
         finally:
             page.close()
-        assert process.wait(60) == 0
+        process.wait(60)
+
+
+def test_command_serves_the_page_until_it_is_closed(cluster, page, slow_query):
+    with open_command_page(cluster, page, slow_query) as process:
+        expect(card := get_card(page, "met / dy")).to_be_visible()
+        page.get_by_role("button", name="Stop", exact=True).click()
+        assert any(line.startswith("Serving the plots") for line in process.stdout)
+        page.reload()
+        check_central_bin(card, "[40, 60)")
+    assert process.returncode == 0
+
+
+def test_command_serves_the_page_of_a_failed_query(cluster, client, page, slow_query):
+    with open_command_page(cluster, page, client.submit(raise_markup_error, "dy")) as process:
+        expect(page.locator(".lh-badge")).to_have_text("queued")
+        slow_query.cancel()
+        assert any(line.startswith("Serving the failed query") for line in process.stdout)
+        page.reload()
+        expect(page.locator("pre")).to_contain_text(f"ValueError: {MARKUP}")
+    assert process.returncode != 0

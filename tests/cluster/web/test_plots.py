@@ -8,7 +8,12 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from tests.cluster.web.analyses import fill_disagreeing_histograms, fill_histograms, fill_unusual_histograms
+from tests.cluster.web.analyses import (
+    fill_disagreeing_histograms,
+    fill_histograms,
+    fill_regions,
+    fill_unusual_histograms,
+)
 from tests.cluster.web.pages import FIRST_SERIES_COLOR, check_central_bin, get_card
 
 
@@ -132,3 +137,32 @@ def test_unscaled_plot_has_a_ratio_only_at_equal_coverage(client, server, page):
         page.goto(server.get_url(query.id))
         expect(card := show_card(page, "by process")).to_contain_text("Data / sim." if has_ratio else "No ratio")
         assert ("Data / sim." in card.text_content()) == has_ratio
+
+
+def test_growing_categories_are_overlaid_by_label(client, server, page):
+    weights = [{"c": 1, "d": 2, "b": 3}, {"a": 4, "b": 5, "c": 6, "e": 7}]
+    earlier, later = (client.submit(fill_regions, {"dy": {"weights": item}}) for item in weights)
+    later.result()
+    page.goto(server.get_url(later.id))
+    page.get_by_label("compare with").select_option(index=1)
+    expect(card := get_card(page, "regions")).to_contain_text(earlier.id)
+    check_central_bin(card, "c: 12; earlier query: 2")
+
+
+@pytest.mark.parametrize(
+    ("earlier_names", "later_names", "title"), [(["data", "dy"], ["dy"], "met / dy"), (["dy"], ["data", "dy"], "met")]
+)
+def test_queries_over_different_data_sets_are_overlaid(client, server, page, earlier_names, later_names, title):
+    earlier, later = (client.submit(fill_histograms, names) for names in (earlier_names, later_names))
+    count = later.result().outputs["met"]["dy"].values()[2]
+    page.goto(server.get_url(later.id))
+    page.get_by_label("compare with").select_option(index=1)
+    expect(card := get_card(page, title)).to_contain_text("This / earlier")
+    check_central_bin(card, re.compile(f"earlier query: (dy )?{count:g} ±"))
+    assert re.search(f"This query: All.*overflow.*{earlier.id}", " ".join(card.locator("svg text").all_text_contents()))
+
+
+def test_readout_follows_new_views_under_a_resting_pointer(server, page, slow_query):
+    page.goto(server.get_url(slow_query.id))
+    check_central_bin(card := show_card(page, "met / dy"), "[40, 60)")
+    expect(card.locator(".lh-readout")).not_to_have_text(card.locator(".lh-readout").text_content())

@@ -13,6 +13,7 @@ export class ChartView {
   element = createElement("div.lh-chart", {}, this.#canvas, this.#pointerArea, this.#readout);
   scene = null;
   #dragStart;
+  #pointerEvent = null; // The last one, while the pointer is over the panel.
 
   /** `onZoom` receives {x, y} domains, or null to reset them. */
   constructor(onZoom, onToggleSeries) {
@@ -20,7 +21,7 @@ export class ChartView {
     this.#canvas.onclick = toggleSeries;
     this.#canvas.onkeydown = (event) => event.key === "Enter" && toggleSeries(event);
     this.#pointerArea.ondblclick = () => onZoom(null);
-    this.#pointerArea.onpointerleave = () => (this.#readout.textContent = "");
+    this.#pointerArea.onpointerleave = () => this.#updateReadout(null);
     this.#pointerArea.onpointermove = (event) => this.#followPointer(event);
     this.#pointerArea.onpointerdown = (event) => {
       this.#dragStart = this.#locatePointer(event);
@@ -42,11 +43,13 @@ export class ChartView {
     }
     patchChildren(this.#canvas, [svg]);
     this.#setBox(this.#pointerArea, scene.panel.box);
+    this.#updateReadout(this.#pointerEvent);
   }
 
   showNotice(notice) {
     this.scene = null;
     this.#pointerArea.hidden = true;
+    this.#updateReadout(null);
     this.#canvas.replaceChildren(notice);
   }
 
@@ -79,8 +82,13 @@ export class ChartView {
     return { x: [lower[0], upper[0]], y: this.scene.zoomsY ? [lower[1], upper[1]] : undefined };
   }
 
+  #updateReadout(event) {
+    this.#pointerEvent = event;
+    this.#readout.textContent = event && this.scene.describePoint(...this.#convertPoint(this.#locatePointer(event)));
+  }
+
   #followPointer(event) {
-    this.#readout.textContent = this.scene.describePoint(...this.#convertPoint(this.#locatePointer(event)));
+    this.#updateReadout(event);
     if (this.#dragStart) this.#setBox(this.#selection, this.#getSelectedBox(event));
   }
 }

@@ -4,6 +4,7 @@ import { ChartView } from "./chart_view.js";
 import { areEqual, createCard, createElement, createNotice, downloadFile } from "./dom.js";
 import { formatBin } from "./format.js";
 import { buildMapScene } from "./map_chart.js";
+import { alignSlices, describeEarlierQuery } from "./overlay.js";
 import { buildSelectors, buildToggles } from "./plot_controls.js";
 import { describeCoverage, hasUniformCoverage } from "./query_summary.js";
 import { encodePng, encodeSvg, resolveColors } from "./scene.js";
@@ -40,12 +41,14 @@ export class HistogramCard {
   }
 
   /** `earlier` has the `slice` and `summary` of the compared query, if any. */
-  render({ slice, summary, earlier, isExact }) {
+  render({ earlier, isExact, ...current }) {
     const style = { ...this.#style, isExact };
     this.#renderControls(style, Boolean(earlier));
-    if (slice.error) return this.#chart.showNotice(createNotice("info", slice.error));
-    const canOverlay = earlier?.slice && !slice.y && areEqual(earlier.slice.x, slice.x);
-    const captions = [`${this.#describeSelection()}.`, describeCoverage(summary, slice.series, isExact)];
+    if (current.slice.error) return this.#chart.showNotice(createNotice("info", current.slice.error));
+    const { slice, earlierSlice, canStack } = alignSlices(current, earlier, style.isProfile ? null : 0);
+    style.isStacked &&= canStack;
+    const coverage = describeCoverage(current.summary, slice.series, isExact);
+    const captions = [`${this.#describeSelection()}.`, earlier ? `This query: ${coverage}` : coverage];
     for (const [text, predicate] of [
       ["Not varied", (series) => series.is_nominal],
       ["No entries", (series) => series.label && ![...series.values, ...series.flow].some(Boolean)],
@@ -53,18 +56,16 @@ export class HistogramCard {
       const labels = slice.series.filter(predicate).map((series) => series.label);
       if (labels.length) captions.push(`${text}: ${labels.join(", ")}.`);
     }
-    if (style.hasRatio && !slice.y && !hasUniformCoverage([{ slice, summary }, ...(canOverlay ? [earlier] : [])])) {
+    if (style.hasRatio && !slice.y && !hasUniformCoverage([current, ...(earlierSlice ? [earlier] : [])])) {
       style.hasRatio = style.isProfile; // Means do not grow with the coverage.
       if (!style.hasRatio) captions.push("No ratio: the data sets are covered unequally.");
     }
-    if (earlier) {
-      const text = canOverlay ? describeCoverage(earlier.summary, earlier.slice.series, isExact) : "not comparable.";
-      captions.push(`Earlier query ${earlier.summary.id}: ${text}`);
-    }
+    const lastCaptions = earlier ? [describeEarlierQuery(current, earlier, earlierSlice, isExact)] : [];
     const { clientWidth, clientHeight } = this.#chart.element;
     const size = { width: Math.max(clientWidth, 300), height: Math.max(clientHeight, 300) };
+    const listCaptions = (flowCaptions) => [...captions, ...flowCaptions, ...lastCaptions];
     const buildScene = slice.y ? buildMapScene : buildStepScene;
-    this.#chart.showScene(buildScene(size, slice, canOverlay && earlier.slice, style, captions));
+    this.#chart.showScene(buildScene(size, slice, earlierSlice, style, listCaptions));
   }
 
   get #ownSettings() {

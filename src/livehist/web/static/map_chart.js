@@ -48,7 +48,7 @@ function paintImage(box, locateColumn, locateRow, getPixel) {
 }
 
 /** In the slice's values, the y index varies fastest. */
-export function buildMapScene(size, slice, earlierSlice, style, captions) {
+export function buildMapScene(size, slice, earlierSlice, style, listCaptions) {
   const [xEdges, yEdges] = [slice.x, slice.y].map(getEdges);
   const listWidths = (edges) => edges.slice(1).map((edge, index) => edge - edges[index]);
   const binAreas =
@@ -61,7 +61,7 @@ export function buildMapScene(size, slice, earlierSlice, style, captions) {
   const colors = values.map((value) => (isPainted(value) ? getColor(value) : 0));
 
   const flowCaptions = flow?.some(Boolean) ? [`Outside the axes: ${formatValue(flow[0] + flow[1], 4)}.`] : [];
-  const annotations = drawAnnotations(size, [], [...captions, ...flowCaptions]);
+  const annotations = drawAnnotations(size, [], listCaptions(flowCaptions));
   const buildAxis = (axis, edges, zoom) => ({
     ...axis,
     domain: zoom ?? getFullDomain(edges),

@@ -117,19 +117,27 @@ function describeFlow(allSeries) {
   return [...describeGroup("Underflow", others), ...describeGroup("Data: underflow", data)];
 }
 
-function describeBin(axis, allSeries, index) {
+function describeContents(allSeries, index) {
   const contents = allSeries.map(({ label, values, errors }) =>
     `${label} ${formatValue(values[index])}${errors ? ` ± ${formatValue(errors[index])}` : ""}`.trim(),
   );
-  return `${formatBin(axis, index)}: ${contents.join(", ")}`;
+  return contents.join(", ");
 }
 
-export function buildStepScene(size, slice, earlierSlice, style, captions) {
+function describeBin(axis, allSeries, earlierSeries, index) {
+  if (index < 0) return "";
+  const earlierText = earlierSeries.length ? `; earlier query: ${describeContents(earlierSeries, index)}` : "";
+  return `${formatBin(axis, index)}: ${describeContents(allSeries, index)}${earlierText}`;
+}
+
+export function buildStepScene(size, slice, earlierSlice, style, listCaptions) {
   const edges = getEdges(slice.x);
   const binWidths = edges.slice(1).map((edge, index) => edge - edges[index]);
   const getSeries = (item) => (item ? assignMarks(selectContents(item, style, binWidths), style) : []);
   const allSeries = getSeries(slice);
-  const { layers, ratio } = buildLayers(allSeries, getSeries(earlierSlice), style);
+  const matchColor = (series) => (allSeries.find(({ label }) => label === series.label) ?? series).color;
+  const earlierSeries = getSeries(earlierSlice).map((series) => ({ ...series, color: matchColor(series) }));
+  const { layers, ratio } = buildLayers(allSeries, earlierSeries, style);
   const isHidden = (series) => style.hiddenLabels.includes(series.label);
   const legend = allSeries
     .filter((series) => series.label)
@@ -142,7 +150,7 @@ export function buildStepScene(size, slice, earlierSlice, style, captions) {
     if (layers.some((layer) => layer.mark === mark)) legend.push(createLegendEntry({ label, mark, color: TEXT_COLOR }));
   }
   const flowCaptions = describeFlow(allSeries.filter((series) => !isHidden(series)));
-  const annotations = drawAnnotations(size, legend, [...captions, ...flowCaptions]);
+  const annotations = drawAnnotations(size, legend, listCaptions(flowCaptions));
 
   const isLog = style.isLogX && edges.at(-2) > 0;
   const domain = style.zoom?.x && !(isLog && style.zoom.x[0] <= 0) ? style.zoom.x : getFullDomain(edges, isLog);
@@ -165,6 +173,6 @@ export function buildStepScene(size, slice, earlierSlice, style, captions) {
     shapes: [...contents, ...frame.shapes, ...annotations.shapes],
     legendBoxes: annotations.legendBoxes,
     panel: frame.panels[0],
-    describePoint: (x) => (findBin(edges, x) < 0 ? "" : describeBin(slice.x, allSeries, findBin(edges, x))),
+    describePoint: (x) => describeBin(slice.x, allSeries, earlierSeries, findBin(edges, x)),
   };
 }

@@ -10,13 +10,22 @@ const HEARTBEAT_TIMEOUT_MS = 4000;
  * Where the kernel has subshells, commands get a comm on one, which handles them while a cell runs. The widget's own
  * comm cannot do that: ipykernel delivers its messages to the shell that last sent on it.
  */
-async function openCommandChannel(model) {
-  const kernel = model.widget_manager?.kernel;
-  if (!kernel?.supportsSubshells) return { send: ({ text }) => model.send(text), close() {} };
-  const comm = Object.assign(kernel.createComm(model.get("widget_id")), { commsOverSubshells: "perComm" });
+async function openCommandComm(kernel) {
+  const comm = Object.assign(kernel.createComm("livehist"), { commsOverSubshells: "perComm" });
   await comm.subshellStarted;
   comm.open({});
   return comm;
+}
+
+/** All widgets share one comm until the kernel restarts, because ipykernel prints errors when a subshell is deleted. */
+function sendCommand(model, text) {
+  const kernel = model.widget_manager?.kernel;
+  if (!kernel?.supportsSubshells) return model.send(text);
+  const data = { widget_id: model.get("widget_id"), text };
+  kernel.livehistComm = Promise.resolve(kernel.livehistComm)
+    .then((comm) => (comm && !comm.isDisposed ? comm : openCommandComm(kernel)))
+    .then((comm) => (comm.send(data), comm))
+    .catch(console.warn);
 }
 
 /** After a reload, JupyterLab ignores the kernel's updates of a display, so this replaces the image in the document. */
@@ -38,17 +47,11 @@ function initialize({ model }) {
 }
 
 function render({ model, el: root }) {
-  const pendingChannel = openCommandChannel(model);
-  const useChannel = (action) => pendingChannel.then(action).catch(console.warn);
   const settings = new Settings(model.get("settings"), (text) => {
     model.set("settings", text);
     model.save_changes();
   });
-  const page = new QueryPage(
-    root,
-    (command) => useChannel((channel) => channel.send({ text: JSON.stringify(command) })),
-    settings,
-  );
+  const page = new QueryPage(root, (command) => sendCommand(model, JSON.stringify(command)), settings);
   for (const topic of ["error", "catalog", "view", "overlay", "queries", "diagnostics"]) {
     const deliverMessage = () => model.get(topic) && page.receive(topic, JSON.parse(model.get(topic)));
     model.on(`change:${topic}`, deliverMessage);
@@ -67,7 +70,6 @@ function render({ model, el: root }) {
   return () => {
     clearTimeout(timer);
     page.destroy();
-    useChannel((channel) => channel.close());
   };
 }
 
