@@ -76,9 +76,10 @@ def _copy_numbers(array: pyarrow.Array, field: pyarrow.Field) -> ak.contents.Con
     if types.is_integer(kind) or types.is_floating(kind):
         layout = ak.contents.NumpyArray(np.from_dlpack(array).copy())
     elif types.is_list(kind) or types.is_large_list(kind):
-        if (content := _copy_numbers(array.flatten(), kind.value_field)) is None:
-            return None
         offsets = np.from_dlpack(array.offsets).astype(np.int64)
+        values = array.values[offsets[0] : offsets[-1]]  # `flatten` would import `pyarrow.compute`, which takes 70 ms.
+        if (content := _copy_numbers(values, kind.value_field)) is None:
+            return None
         layout = ak.contents.ListOffsetArray(ak.index.Index64(offsets - offsets[0]), content)
     else:
         return None
