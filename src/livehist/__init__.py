@@ -3,6 +3,10 @@
 import importlib
 from typing import Any
 
+from livehist.shipping.import_times import record_import_times
+
+record_import_times()
+
 # Names are imported on first use, so that a daemon or a CLI command loads only the libraries that it needs.
 _MODULE_BY_NAME = {
     "Client": "livehist.client.client",

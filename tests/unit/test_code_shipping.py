@@ -82,13 +82,6 @@ def test_unchanged_files_are_not_read_again_and_every_change_is_found(project, m
         assert list_files()[name] == b"# modified"
 
 
-def test_constant_edited_after_import_is_read_from_the_file(project):
-    analysis = project.load_module("CUT = 1\ndef process(events): return CUT")
-    assert project.compute_outputs(analysis) == 3
-    project.write_file("analysis.py", "CUT = 2\ndef process(events): return CUT")
-    assert project.compute_outputs(analysis) == 6
-
-
 def test_constant_assigned_by_the_client_is_shipped(project):
     project.write_file("analysis.py", "YEAR = 2016\ndef process(events): return YEAR")
     source = """

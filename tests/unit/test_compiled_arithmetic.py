@@ -112,6 +112,16 @@ def generate_squares(stop):
         yield value * value
 
 
+def add_in_place(container, values):
+    container += values
+    return len(container)
+
+
+def test_floats_cannot_be_added_to_an_array_of_integers_in_place():
+    with pytest.raises(numba.TypingError, match="store floats in an array of integers"):
+        livehist.jit(add_in_place)(np.zeros(1, int), 0.5)
+
+
 def store_item(container, key, value):
     container[key] = value
     return container[key]
@@ -130,6 +140,10 @@ def store_item(container, key, value):
         (lambda x: store_item(np.zeros(1, np.int8), 0, x), 128, OverflowError),
         (lambda x: store_item(np.zeros(1, np.int64), 0, x), math.nan, ValueError),
         (lambda x: store_item([0], 0, x), 2.5, TypeError),
+        (lambda x: store_item({0: (0, 0)}, 0, (x, x)), 2.5, TypeError),
+        (lambda x: add_in_place([0], [x]), 2.5, TypeError),
+        (lambda x: add_in_place([(0, 0)], [(x, x)]), 2.5, TypeError),
+        (lambda x: add_in_place([0.5], [x]), 2**53 + 1, OverflowError),
         (lambda x: store_item([False], 0, x), 2, TypeError),
         (lambda x: store_item({0: 0}, 1, x), 2**63, OverflowError),
         (lambda x: {1: 1, 2: x}[2], 2**63, OverflowError),

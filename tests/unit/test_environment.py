@@ -31,6 +31,9 @@ def test_each_run_has_the_declared_variables(project, monkeypatch):
         "os.path.expandvars('$CUT_PT')",
         "dict(os.environ).get('CUT_PT')",
         "os.environ.copy().get('CUT_PT')",
+        "(lambda settings: settings['CUT_PT'])({**os.environ})",
+        "os.system('echo $CUT_PT')",
+        "os.popen('echo $CUT' + '_PT'.upper()).read()",
         "[name for name in os.environ if name.startswith('CUT_')]",
     ],
 )
@@ -76,9 +79,19 @@ def test_installed_library_may_read_only_variables_that_describe_the_machine(pro
         source, filename = f"os.getenv({name!r}, 'unset')", "/python/site-packages/library.py"
         return lambda events: {eval(compile(source, filename, "eval"), {"os": os, "__name__": "library"})}
 
-    assert project.compute_outputs(build_analysis("DISPLAY")) == {"unset"}
+    for name in ("DISPLAY", "DASK_ROOT_CONFIG"):
+        assert project.compute_outputs(build_analysis(name)) == {"unset"}
     with pytest.raises(livehist.QueryFailedError, match="YEAR is set on the client"):
         project.compute_outputs(build_analysis("YEAR"))
+
+
+def test_undeclared_variable_of_a_shipped_script_is_refused(project, monkeypatch):
+    monkeypatch.setenv("CUT", "5")
+    project.write_file("cut.sh", "echo ${CUT:-0}")
+    analysis = project.load_cell("import os\ndef process(events): return int(os.popen('sh cut.sh').read())")
+    with pytest.raises(livehist.QueryFailedError, match="CUT is set on the client"):
+        project.compute_outputs(analysis, files=["cut.sh"])
+    assert project.compute_outputs(analysis, files=["cut.sh"], environment={"CUT": "5"}) == 15
 
 
 def test_subprocess_inherits_the_declared_variables(project):

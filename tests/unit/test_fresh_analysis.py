@@ -164,6 +164,55 @@ def test_process_settings_are_reset(project):
     assert project.compute_outputs(analysis) == [10, "warn", 8] * 3
 
 
+def test_warning_filters_and_locale_are_reset(project):
+    analysis = project.load_cell("""
+        import locale, warnings
+        def process(events):
+            warnings.warn("a fit did not converge")
+            name = locale.setlocale(locale.LC_NUMERIC)
+            warnings.simplefilter("error")
+            locale.setlocale(locale.LC_NUMERIC, "C.UTF-8")
+            return [name]
+    """)
+    assert project.compute_outputs(analysis) == ["C"] * 3
+
+
+def load_processor(project, load, initial_value, body):
+    source = f"class process:\n def __init__(self): self.x = {initial_value}\n def __call__(self, events): {body}"
+    return getattr(project, load)(PRELUDE + source)()
+
+
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize(
+    ("initial_value", "body", "expected"),
+    [
+        ("['nominal']", "self.x += ['up']; return dict.fromkeys(self.x, 10)", {"nominal": 30, "up": 30}),
+        ("['nominal']", "self.x += ['up']; return self.x", ["nominal", "up"] * 3),
+        ("59.0", "self.x *= 1000; return self.x * len(events)", 59_000 * 30),
+        ("dict(pt=20)", "self.x['pt'] += 5; return int(sum(events.x > self.x['pt']))", 4),
+        ("numpy.ones(2)", "self.x *= 2; return self.x.sum()", 12),
+    ],
+)
+def test_processor_may_modify_what_its_constructor_set(project, load, initial_value, body, expected):
+    assert project.compute_outputs(load_processor(project, load, initial_value, body)) == expected
+
+
+@pytest.mark.parametrize(
+    ("initial_value", "body"),
+    [
+        ("0", "self.x += len(events); return self.x"),
+        ("collections.Counter()", "self.x['all'] += len(events); return float(self.x['all'])"),
+        ("create()", "return self.x.fill(events.x).sum()"),
+    ],
+)
+def test_accumulator_of_a_processor_is_refused_after_a_trial_call(project, initial_value, body):
+    processor = load_processor(project, "load_cell", initial_value, body)
+    assert project.compute_outputs(processor) == 30
+    processor(ak.Array([{"x": 1}]))
+    with pytest.raises(QueryFailedError, match="had entries at submission"):
+        project.compute_outputs(processor)
+
+
 def test_count_of_a_trial_call_in_the_global_behavior_is_refused(project, monkeypatch):
     body = "awkward.behavior['count'] += len(events); return awkward.behavior['count']"
     analysis = project.load_cell(f"import awkward\ndef process(events): {body}")

@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -18,7 +19,7 @@ from livehist.system.linux import call_libc, set_process_option
 
 directory, user_id, *mechanisms = sys.argv[1:]
 os.chdir(directory)
-with contextlib.suppress(PermissionError):  # Makes "data/second disk" a nested mount.
+with contextlib.suppress(PermissionError, FileNotFoundError):  # Makes "data/second disk" a nested mount.
     call_libc("unshare", 0x20000)
     call_libc("mount", None, b"/", None, 0x44000, None)
     call_libc("mount", b"data/second disk", b"data/second disk", None, 0x1000, None)
@@ -110,6 +111,49 @@ def test_confined_process_has_only_the_granted_access(directory, user_id, mechan
             shared_file.name: "a" if MOUNT_NAMESPACE in mechanisms else "",
         }
         assert measure_access(directory, user_id, mechanisms, expected) == expected
+
+
+@pytest.mark.parametrize("has_nested_mount", [False, True])
+def test_temporary_directory_is_private_and_keeps_hidden_files_hidden(directory, user_id, has_nested_mount):
+    if not has_nested_mount:
+        shutil.rmtree(directory / "data/second disk")
+    with tempfile.NamedTemporaryFile(dir="/tmp") as settings, tempfile.NamedTemporaryFile(dir="/tmp") as token:
+        for path in (settings.name, token.name):
+            Path(path).write_text("content")
+            os.chown(path, user_id, -1)
+        (directory / "node.toml").unlink()
+        (directory / "node.toml").symlink_to(token.name)
+
+        def replace_token():
+            (directory / "data/events.root").replace(token.name)
+
+        expected = {f"{settings.name}.new": "a", token.name: ""} | ({} if has_nested_mount else {settings.name: "ra"})
+        assert measure_access(directory, user_id, [MOUNT_NAMESPACE, LANDLOCK], expected, replace_token) == expected
+        assert not os.path.exists(f"{settings.name}.new")
+
+
+KEYRING_SCRIPT = """
+import ctypes, sys
+from livehist.system import isolation, seccomp
+from livehist.system.access_rules import Rules
+from livehist.system.linux import libc
+
+JOIN_SESSION_KEYRING, READ, SESSION_KEYRING = 1, 11, -3
+add_key, _, keyctl = seccomp.get_system_call_numbers().keyring_calls
+if libc.syscall(keyctl, JOIN_SESSION_KEYRING, None) < 0:
+    sys.exit(77)
+key_id = libc.syscall(add_key, b"user", b"dummy", b"DUMMY", 5, SESSION_KEYRING)
+print(libc.syscall(keyctl, READ, key_id, ctypes.create_string_buffer(8), 8))
+isolation.isolate_process([], Rules([], [], []))
+print(libc.syscall(keyctl, READ, key_id, ctypes.create_string_buffer(8), 8))
+"""
+
+
+def test_kernel_keyring_is_unreadable():
+    process = subprocess.run([sys.executable, "-c", KEYRING_SCRIPT], stdout=subprocess.PIPE, text=True)
+    if process.returncode == 77:
+        pytest.skip("this kernel does not permit keyrings")
+    assert process.stdout.split() == ["5", "-1"]
 
 
 def test_hidden_file_stays_hidden_when_it_is_replaced(directory, user_id):

@@ -87,13 +87,13 @@ def test_unchanged_and_unused_values_are_not_shipped(project, monkeypatch):
     analysis(ak.Array([{"x": 1}]))
     sys.modules["config"].connect("private")
     monkeypatch.setenv("PASSWORD", "private")
-    assert build_bundle(analysis) == expected
+    assert build_bundle(analysis)[0].function_digest == expected[0].function_digest
 
 
 def test_change_that_cannot_be_pickled_is_refused(project):
     analysis = load_analysis(project, "X = dict(lock=threading.Lock(), cut=1)", "config.X['cut']")
     sys.modules["config"].X = {"lock": threading.Lock(), "cut": 5}
-    with pytest.raises(InvalidRequestError, match=r"config\.X has changed.*cannot pickle"):
+    with pytest.raises(InvalidRequestError, match=r"config\.X differs.*cannot pickle"):
         build_bundle(analysis)
 
 
@@ -106,31 +106,66 @@ def test_histogram_that_the_client_has_filled_is_never_counted(project):
     assert project.compute_outputs(analysis).sum() == 30
 
 
-def test_assignments_survive_edits_of_other_values_and_of_data_files(project):
-    project.write_file("scale.txt", "1")
-    source = "YEAR = 2016\nCUT = {}\nSCALE = int(pathlib.Path('scale.txt').read_text())"
-    analysis = load_analysis(project, source.format(20), "{(config.YEAR, config.CUT, config.SCALE)}")
-    sys.modules["config"].YEAR = 2018
-    assert project.compute_outputs(analysis, files=["scale.txt"]) == {(2018, 20, 1)}
-    project.write_file("scale.txt", "2")
-    project.write_file("config.py", PRELUDE + source.format(30))
-    assert project.compute_outputs(analysis, files=["scale.txt"]) == {(2018, 30, 2)}
+# The source of config.py before and after an edit, and an expression that the edit changes from 1 to 20.
+EDITS = {
+    "constant": ("X = 1", "X = 20", "config.X"),
+    "computed value": ("X = abs(1)", "X = abs(20)", "config.X"),
+    "function": ("def get(): return 1", "def get(): return 20", "config.get()"),
+    "default argument": ("def get(x=1): return x", "def get(x=20): return x", "config.get()"),
+    "parameter order": ("def get(a, b): return a", "def get(b, a): return  b", "config.get(a=1, b=20)"),
+    "new global": ("", "X = 20", "config.X if hasattr(config, 'X') else 1"),
+    "new method": ("class C(list): pass", "class C(list):\n def __len__(self): return 20", "len(config.C([0]))"),
+    "removed method": (
+        "class C(list):\n def __len__(self): return 1",
+        "class C(list): pass",
+        "len(config.C([0] * 20))",
+    ),
+    "base class": ("class B: x = 1\nclass C(B): pass", "class B: x = 20\nclass C(B): pass", "config.C.x"),
+    "helper in a registry": ("def f(): return 1\nX = [f]", "def f(): return 20\nX = [f]", "config.X[0]()"),
+}
 
 
-@pytest.mark.parametrize("source", ["CUT = {}", "CUT = abs({})"])
-def test_difference_that_may_be_an_edit_or_an_assignment_is_refused(project, source):
-    analysis = load_analysis(project, source.format(1), "config.CUT")
-    project.write_file("config.py", source.format(2))
-    with pytest.raises(InvalidRequestError, match=r"config\.CUT differs.*reload\(config\)"):
+@pytest.mark.parametrize("case", EDITS)
+def test_edit_is_refused_until_the_module_is_reloaded(project, case):
+    old_source, new_source, expression = EDITS[case]
+    analysis = load_analysis(project, old_source, expression)
+    assert project.compute_outputs(analysis) == 3
+    project.write_file("config.py", PRELUDE + new_source)
+    with pytest.raises(InvalidRequestError, match=r"config\.\S+ differs.*importlib\.reload"):
         build_bundle(analysis)
     importlib.reload(sys.modules["config"])
-    assert project.compute_outputs(analysis) == 6
+    assert project.compute_outputs(analysis) == 60
 
 
-def test_function_edited_before_the_first_submission_is_read_from_the_file(project):
-    analysis = project.load_module("def process(events): return 1")
-    project.write_file("analysis.py", "def process(events): return 2")
-    assert project.compute_outputs(analysis) == 6
+def test_edit_that_changes_nothing_in_use_needs_no_reload(project):
+    analysis = load_analysis(project, "X = 1\ndef unused(): return 1", "config.X")
+    project.write_file("config.py", f"{PRELUDE}# A comment.\nX = 1\ndef unused(): return 2\nY = 3")
+    assert project.compute_outputs(analysis) == 3
+
+
+def test_class_that_another_module_imported_before_a_reload_is_refused(project):
+    project.write_file("config.py", "class Cuts: pt = 1")
+    analysis = project.load_module("from config import Cuts\ndef process(events): return Cuts.pt")
+    assert project.compute_outputs(analysis) == 3
+    project.write_file("config.py", "class Cuts: pt = 20")
+    importlib.reload(sys.modules["config"])
+    with pytest.raises(InvalidRequestError, match=r"analysis\.Cuts differs.*then on analysis"):
+        build_bundle(analysis)
+    assert project.compute_outputs(importlib.reload(sys.modules["analysis"]).process) == 60
+
+
+def test_function_that_an_edit_removed_is_ignored_after_a_reload(project):
+    analysis = load_analysis(project, "X = 1\ndef old(): pass", "getattr(config, 'X')")
+    project.write_file("config.py", f"{PRELUDE}X = 20")
+    importlib.reload(sys.modules["config"])
+    assert project.compute_outputs(analysis) == 60
+
+
+def test_value_from_a_data_file_is_the_one_that_the_client_loaded(project):
+    project.write_file("scale.txt", "1")
+    analysis = load_analysis(project, "SCALE = int(pathlib.Path('scale.txt').read_text())", "config.SCALE")
+    project.write_file("scale.txt", "2")
+    assert project.compute_outputs(analysis, files=["scale.txt"]) == 3 * analysis(None) == 3
 
 
 def test_reference_import_leaves_the_working_directory_unchanged(project):

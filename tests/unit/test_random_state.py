@@ -53,7 +53,7 @@ def test_every_source_is_reproducible_and_distinct(project, load):
 
 def run_script(source):
     """Seeding replaces the entropy source of its process, so it must not run in that of pytest."""
-    imports = "import numpy as np\nfrom livehist.executor.global_generators import seed_global_generators\n"
+    imports = "import numpy as np\nfrom livehist.executor.global_generators import *\ninstall_entropy_source()\n"
     return subprocess.check_output([sys.executable, "-c", imports + textwrap.dedent(source)], text=True).splitlines()
 
 

@@ -50,3 +50,62 @@ def test_file_beside_the_shipped_files_is_refused_by_name(project, path):
     analysis = project.load_module(f"import pathlib\ndef process(events): return pathlib.Path({path}).write_text('x')")
     with pytest.raises(QueryFailedError, match=r"out\.txt"):
         project.compute_outputs(analysis, files=["tables"])
+
+
+LOOKUP_PRELUDE = "import configparser, glob, importlib.util, os, pathlib, shutil\n"
+
+
+@pytest.mark.parametrize("path", ["scale.json", "tables/2018/scale.json"])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.path.exists(PATH)",
+        "os.access(PATH, os.R_OK)",
+        "pathlib.Path(PATH).is_file()",
+        "(pathlib.Path(__file__).resolve().parent / PATH).exists()",
+        "glob.glob(PATH)",
+        "[os.path.getsize(path) for path in glob.glob(PATH[:-1] + '*')]",
+        "[path.read_text() for path in pathlib.Path().rglob('*.json')]",
+        "[os.stat(f'{root}/scale.json') for root, _, names in os.walk('.') if 'scale.json' in names]",
+        "configparser.ConfigParser().read(PATH)",
+    ],
+)
+def test_lookup_of_a_file_that_only_the_client_has_is_refused(project, path, expression):
+    project.write_file(path)
+    analysis = project.load_module(f"{LOOKUP_PRELUDE}PATH = {path!r}\ndef process(events): return [bool({expression})]")
+    with pytest.raises(QueryFailedError, match=r"Submit with files=\['(scale\.json|tables)"):
+        project.compute_outputs(analysis)
+    assert project.compute_outputs(analysis, files=[path]) == [True] * 3
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.path.exists('absent.json'), os.path.exists('tables/absent.json'), os.path.exists('plots/absent.png')",
+        "[pathlib.Path(path).read_text() for path in glob.glob('tables/*.json')]",
+        "sorted(os.listdir('tables')), sorted(os.listdir('plots'))",
+        "[sorted(names) for _, _, names in os.walk('tables')]",
+        "os.path.isdir('plots')",
+    ],
+)
+def test_lookup_that_needs_no_withheld_file_gives_the_result_of_the_client(project, expression):
+    for path in ("tables/scale.json", "tables/README.md", "plots/mass.png"):
+        project.write_file(path, "2")
+    analysis = project.load_cell(f"{LOOKUP_PRELUDE}def process(events): return {{repr(({expression}))}}")
+    assert project.compute_outputs(analysis, files=["tables/scale.json"]) == analysis(None)
+
+
+def test_intermediate_copy_may_have_the_name_of_a_file_of_the_client(project):
+    project.write_file("scale.txt")
+    project.write_file("copy.txt")
+    analysis = project.load_cell(
+        f"{LOOKUP_PRELUDE}def process(_): os.remove(shutil.copy2('scale.txt', 'copy.txt')); return 1"
+    )
+    assert project.compute_outputs(analysis, files=["scale.txt"]) == 3
+
+
+def test_optional_module_that_only_the_client_has_is_refused(project):
+    project.write_file("plugin.py")
+    analysis = project.load_cell(f"{LOOKUP_PRELUDE}def process(_): return [bool(importlib.util.find_spec('plugin'))]")
+    with pytest.raises(QueryFailedError, match=r"modules=\['plugin'\]"):
+        project.compute_outputs(analysis)

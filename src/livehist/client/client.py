@@ -233,13 +233,12 @@ class Client:
         """
         # Imported here because clients that only inspect the cluster should start quickly.
         from livehist.environment.profile import get_profile
-        from livehist.executor.environment import attach_environment
         from livehist.shipping.bundle import build_bundle
 
         list_names = functools.cache(lambda: {info.name for info in self.list_datasets()})
         metadata_by_dataset, unregistered = parse_inputs(datasets, list_names)
         query_options = _build_options(options)
-        code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
+        code, artifacts = build_bundle(analysis, files, modules, environment)
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
         request.source = describe_source(analysis, code)

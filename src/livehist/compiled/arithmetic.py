@@ -11,7 +11,8 @@ from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
-from numba.core import cgutils, errors, ir, lowering, types
+from numba.core import cgutils, errors, ir, lowering, types, utils
+from numba.cpython import listobj
 from numba.np import ufunc_db
 
 from livehist.compiled.counters import find_counter_increments
@@ -39,6 +40,14 @@ def _is_compared_as_float(*value_types: Any) -> bool:
     """Return whether numba converts an integer to a float to compare values of `value_types`."""
     are_numbers = all(isinstance(item, types.Number) for item in value_types) and any(map(is_integer, value_types))
     return are_numbers and np.result_type(*(types.unliteral(item).name for item in value_types)).kind == "f"
+
+
+def _is_truncated_in_place(function: Any, target_type: Any, value_type: Any) -> bool:
+    """Return whether numpy refuses the in-place operation `function`, whose result numba would truncate."""
+    has_float_result = function is operator.itruediv or isinstance(
+        getattr(value_type, "dtype", value_type), types.Float
+    )
+    return isinstance(target_type, types.Array) and is_integer(target_type.dtype) and has_float_result
 
 
 def _emit_array_power(emit_power: Any, context: Any, builder: Any, signature: Any, values: Any) -> Any:
@@ -85,6 +94,8 @@ class CheckedTypingContext(_ContextProxy):
             arguments = arguments[0], types.int64
         elif key in (str, repr) and any(isinstance(item, types.Float) for item in arguments):
             raise errors.TypingError("numba cannot convert a float to a string; convert it to int first")
+        elif key in utils.INPLACE_BINOPS_TO_OPERATORS.values() and _is_truncated_in_place(key, *arguments):
+            raise errors.TypingError("an in-place operation would store floats in an array of integers")
         return self._context.resolve_function_type(function, arguments, keywords)
 
     def unify_pairs(self, first: Any, second: Any) -> Any:
@@ -184,6 +195,10 @@ class CheckedLower(lowering.Lower):
         receiver, name = getattr(function, "this", None), getattr(function, "typing_key", None)
         if function is dict:
             self._check_stored_items(result_type, operands)
+        elif (function is operator.iadd or name == "list.extend") and isinstance(operands[-1].type, types.List):
+            items = listobj.ListInstance(self.context, self.builder, operands[-1].type, operands[-1].value)
+            with cgutils.for_range(self.builder, items.size) as loop:
+                self._check_stored_items(receiver or result_type, [Operand(items.getitem(loop.index), items.dtype)])
         elif isinstance(receiver, types.DictType):
             self._check_stored_items(receiver, operands if name == (types.DictType, "setdefault") else operands[:1])
         elif function in (operator.contains, operator.getitem) and isinstance(
@@ -202,9 +217,15 @@ class CheckedLower(lowering.Lower):
         """For a dict, `items` alternate between keys and values."""
         names = ("key_type", "value_type") if isinstance(container_type, types.DictType) else ("dtype",)
         for item, name in zip(items, itertools.cycle(names)):
-            if isinstance(stored_type := getattr(container_type, name, None), types.Number | types.Boolean):
-                emitter = self.context.emitter
-                emitter.check_conversion(emitter.unwrap_operand(item), stored_type, must_be_exact)
+            self._check_stored_item(item, getattr(container_type, name, None), must_be_exact)
+
+    def _check_stored_item(self, item: Operand, stored_type: Any, must_be_exact: bool) -> None:
+        emitter = self.context.emitter
+        if isinstance(stored_type, types.Number | types.Boolean):
+            emitter.check_conversion(emitter.unwrap_operand(item), stored_type, must_be_exact)
+        elif isinstance(stored_type, types.BaseTuple) and isinstance(item.type, types.BaseTuple):
+            for member, member_type in zip(emitter.unpack_tuple(item), _list_item_types(stored_type), strict=False):
+                self._check_stored_item(member, member_type, must_be_exact)
 
     def _check_comparison(self, operand: Operand, other_types: list[Any]) -> None:
         """Raise if numba would round an integer in `operand` to compare it with a value of one of `other_types`."""

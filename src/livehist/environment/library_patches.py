@@ -51,9 +51,14 @@ def add_fallback(fast_path: Function, original: Function) -> Function:
     return dispatch_call
 
 
-def patch_attributes(fast_path_by_attribute: Mapping[tuple[Any, str], Function]) -> ExitStack:
-    """Apply `add_fallback` to each (owner, attribute name). Closing the result restores the attributes."""
+def replace_attributes(replacement_by_attribute: Mapping[tuple[Any, str], object]) -> ExitStack:
+    """Replace each (owner, attribute name), which must exist. Closing the result restores the attributes."""
     restorations = ExitStack()
-    for (owner, name), fast_path in fast_path_by_attribute.items():
-        restorations.enter_context(mock.patch.object(owner, name, add_fallback(fast_path, getattr(owner, name))))
+    for (owner, name), replacement in replacement_by_attribute.items():
+        restorations.enter_context(mock.patch.object(owner, name, replacement))
     return restorations
+
+
+def patch_attributes(fast_path_by_attribute: Mapping[tuple[Any, str], Function]) -> ExitStack:
+    """Like `replace_attributes`, with the original function as the fallback of each fast path."""
+    return replace_attributes({key: add_fallback(path, getattr(*key)) for key, path in fast_path_by_attribute.items()})

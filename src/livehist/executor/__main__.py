@@ -5,6 +5,7 @@ import signal
 import sys
 from contextlib import suppress
 
+from livehist.executor.patches import install_patches
 from livehist.system.linux import set_parent_death_signal
 
 
@@ -12,14 +13,7 @@ def main() -> None:
     channel_descriptor, daemon_pid = map(int, sys.argv[1:])
     set_parent_death_signal(signal.SIGTERM, daemon_pid)
     gc.set_threshold(50_000, 5, 20)
-
-    import awkward as ak
-
-    from livehist.executor.numba_cache import install_dispatcher
-
-    install_dispatcher()  # Before any module that defines numba functions is imported.
-    # numba tries overloads in their order of registration, and its own `np.argmax` raises for an awkward array.
-    ak.numba.register_and_check()
+    install_patches()  # Before any module that defines numba functions is imported.
 
     from livehist.executor.template import Template
     from livehist.system.channel import BlockingChannel

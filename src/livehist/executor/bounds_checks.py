@@ -6,6 +6,7 @@ from typing import Any
 from numba.np import npyimpl
 from numba.np.ufunc import decorators, ufuncbuilder
 
+from livehist.environment.library_patches import replace_attributes
 from livehist.shipping.local_modules import is_local_path
 
 _compile_ufunc = ufuncbuilder.UFuncDispatcher.compile
@@ -36,9 +37,15 @@ def _emit_checked_kernel_call(kernel: Any, *values: Any) -> Any:
 
 def install_ufunc_checks() -> None:
     """Make the user's `numba.vectorize` and `numba.guvectorize` functions raise `IndexError` from now on."""
-    ufuncbuilder.UFuncDispatcher.compile = _compile_checked_ufunc  # type: ignore[method-assign, assignment]
-    npyimpl._Kernel.generate = _emit_checked_kernel_call  # type: ignore[method-assign]
+    replace_attributes({(ufuncbuilder.UFuncDispatcher, "compile"): _compile_checked_ufunc})
+    replace_attributes({(npyimpl._Kernel, "generate"): _emit_checked_kernel_call})
     for decorator in (decorators.Vectorize, decorators.GUVectorize):
         # The parallel target discards exceptions, and gains nothing with one thread.
         del decorator.target_registry["parallel"]
         decorator.target_registry["parallel"] = decorator.target_registry["cpu"]
+
+
+def verify_ufunc_checks() -> bool:
+    """A compilation would delay the template by 0.1 s, so this verifies only that numba would call the patch."""
+    ufunc = decorators.Vectorize(lambda value: value, target="parallel")
+    return bool(ufunc._dispatcher.compile.__func__ is _compile_checked_ufunc)  # type: ignore[attr-defined]

@@ -20,7 +20,7 @@ from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReade
 from livehist.events.sources import is_local
 from livehist.executor import failures
 from livehist.executor.derived_outputs import DerivedOutputs
-from livehist.executor.environment import EnvironmentGuard, QueryEnvironment
+from livehist.executor.environment import set_analysis_variables
 from livehist.executor.global_generators import compute_seed
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.object_graph import LibraryObjects
@@ -40,12 +40,14 @@ from livehist.executor.protocol import (
 from livehist.executor.run_sum import RunSum, append_part
 from livehist.executor.sources import DeferredChannel, PacketSources, ReadChannel
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored
+from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
 from livehist.model.derived import Encoding, Target
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.partial import Partial
+from livehist.shipping.query_environment import QueryEnvironment
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc
 
@@ -88,12 +90,14 @@ class Executor:
         self._settings = settings
         code_directory = Path(assignment.code_directory)
         self._files_directory = code_directory / FILES_DIRECTORY
-        self._working_directory = WorkingDirectory(Path(assignment.scratch_directory, "work"), self._files_directory)
         self._status = status
         self._log_descriptor = log_descriptor
         environment = decode((code_directory / ENVIRONMENT_FILE).read_bytes(), QueryEnvironment)
-        self._environment_guard = EnvironmentGuard(environment)
+        set_analysis_variables(environment.variables)
+        work_path = Path(assignment.scratch_directory, "work")
+        self._working_directory = WorkingDirectory(work_path, self._files_directory, environment)
         self._loader = AnalysisLoader(code_directory, self._working_directory, library_objects)
+        self._environment_guard = WithheldInputGuard(environment, self._working_directory, self._loader.artifact)
         self._state_guard = PrefilledStateGuard(self._loader)
         self._read_channel = ReadChannel(read_channel)
         self._sources: PacketSources

@@ -10,9 +10,11 @@ import pickle
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
+from unittest import mock
 
 import numpy as np
 
+from livehist.environment.library_patches import replace_attributes
 from livehist.executor.global_generators import get_global_state
 from livehist.executor.snapshot import Origin, Snapshot
 from livehist.shipping.pickling import CachedFunction
@@ -49,7 +51,7 @@ class FunctionCaches:
         self._snapshot: Snapshot | None = None
         self._seed = 0
         self._results_by_function: dict[Any, _SavedResults] = {}
-        functools._lru_cache_wrapper = _ObservingFactory(self._call_function)  # type: ignore[misc, assignment]
+        _ObservingFactory.caches = self
 
     def start_chunk(self, snapshot: Snapshot, seed: int) -> None:
         """Restore or empty the caches. Those in `snapshot` are the analysis's."""
@@ -73,7 +75,7 @@ class FunctionCaches:
         yield root
         yield from [results.snapshot for results in self._results_by_function.values()]
 
-    def _call_function(self, cached_function: Any, call: Callable[[], Any]) -> Any:
+    def call_function(self, cached_function: Any, call: Callable[[], Any]) -> Any:
         snapshot = self._snapshot
         if snapshot is None or not any(item.has_saved(cached_function) for item in self._iter_snapshots(snapshot)):
             return call()
@@ -104,17 +106,26 @@ def _dump_random_state(snapshot: Snapshot) -> bytes:
 class _ObservingFactory:
     """Replaces the class that `functools.lru_cache` instantiates. The cached functions remain of that class."""
 
-    def __init__(self, call_function: Callable[[Any, Callable[[], Any]], Any]) -> None:
-        self._call_function = call_function
+    caches: FunctionCaches | None = None
 
     def __call__(self, function: Callable[..., Any], *options: Any) -> Any:
-        call_function = self._call_function
+        if (caches := self.caches) is None:
+            return CachedFunction(function, *options)
 
         def handle_miss(*arguments: Any, **keywords: Any) -> Any:
-            return call_function(cached_function, functools.partial(function, *arguments, **keywords))
+            return caches.call_function(cached_function, functools.partial(function, *arguments, **keywords))
 
         cached_function = CachedFunction(handle_miss, *options)
         return cached_function
 
     def __instancecheck__(self, value: object) -> bool:
         return isinstance(value, CachedFunction)
+
+
+def install_cache_observer() -> None:
+    replace_attributes({(functools, "_lru_cache_wrapper"): _ObservingFactory()})
+
+
+def verify_cache_observer() -> bool:
+    with mock.patch.object(_ObservingFactory, "caches") as caches:
+        return functools.cache(list)() is caches.call_function.return_value

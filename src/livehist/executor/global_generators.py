@@ -14,6 +14,7 @@ import numpy as np
 from numba._helperlib import rnd_get_np_state_ptr, rnd_get_py_state_ptr, rnd_get_state, rnd_seed  # type: ignore[attr-defined]
 from numpy.random import bit_generator, mtrand
 
+from livehist.environment.library_patches import replace_attributes
 from livehist.model.chunks import Chunk
 
 
@@ -75,12 +76,18 @@ def _seed_from_entropy_source(generator: random.Random, a: Any = None, version: 
     _seed_python_generator(generator, _ENTROPY_SOURCE.draw_bits(128) if a is None else a, version)
 
 
-@functools.cache
-def _install_entropy_source() -> None:
-    random.Random.seed = _seed_from_entropy_source  # type: ignore[method-assign, assignment]
-    random.seed = random._inst.seed
+def install_entropy_source() -> None:
+    replace_attributes({(random.Random, "seed"): _seed_from_entropy_source})
+    replace_attributes({(random, "seed"): random._inst.seed, (bit_generator, "randbits"): _ENTROPY_SOURCE.draw_bits})
     np.random.seed(0)  # Discards the generator's `SeedSequence`, which holds the operating system's entropy.
-    bit_generator.randbits = _ENTROPY_SOURCE.draw_bits  # type: ignore[attr-defined]
+
+
+def verify_entropy_source() -> bool:
+    def draw_numbers() -> list[float]:
+        seed_global_generators(bytes(16))
+        return [random.Random().random(), np.random.default_rng().random(), np.random.random()]
+
+    return draw_numbers() == [*draw_numbers()[:2], np.random.RandomState([0] * 4).random()]
 
 
 def get_global_state() -> list[object]:
@@ -106,7 +113,6 @@ def _seed_numpy_generator(seed: bytes) -> None:
 
 def seed_global_generators(seed: bytes) -> None:
     """Derive a distinct stream from the 16 bytes of `seed` for each source of random numbers that is not an object."""
-    _install_entropy_source()
     _ENTROPY_SOURCE.set_seed(seed)
     random.seed(int.from_bytes(seed))
     _seed_numpy_generator(seed)

@@ -28,6 +28,8 @@ class ImportHook:
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: object = None) -> ModuleSpec | None:
         specification = self._find_shipped_module(name, path) or PathFinder.find_spec(name, path)
+        if specification is None:
+            Path(self._directory, f"{name.replace('.', '/')}.py").exists()  # Refused if the client has this module.
         origin = None if specification is None or name in self.shipped_names else specification.origin
         if origin is not None and is_local_path(name, origin):
             self.local_package_names.add(name.partition(".")[0])

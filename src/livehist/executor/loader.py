@@ -1,7 +1,6 @@
 """The executor's side of code shipping: it loads the analysis once, and resets its state before each chunk."""
 
 import gc
-import importlib
 import linecache
 import pickle
 import sys
@@ -23,8 +22,7 @@ from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.codec import decode
 from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.behaviors import list_behavior_data
-from livehist.shipping.module_changes import list_changed_variables
-from livehist.shipping.module_settings import apply_settings
+from livehist.shipping.module_changes import assign_constants, list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.random_state import mix_seed
 
@@ -52,17 +50,17 @@ class AnalysisLoader:
     ) -> None:
         self.analysis: Any = None
         self.snapshot = Snapshot(library_objects)
-        self._artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
+        self.artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
         self._working_directory = working_directory
         self._library_objects = library_objects
         self._import_hook = ImportHook(code_directory / FILES_DIRECTORY, self._observe_import)
         self._function_caches = FunctionCaches()
-        self._package_names = {name for name in self._artifact.libraries if name not in sys.modules}
+        self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
         self._has_reported_reload = False
-        for filename, lines in self._artifact.source_lines.items():
+        for filename, lines in self.artifact.source_lines.items():
             all_lines = [lines.get(number, "\n") for number in range(1, max(lines) + 1)]
             linecache.cache[filename] = (0, None, all_lines, filename)
 
@@ -106,9 +104,9 @@ class AnalysisLoader:
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
-        for name, literals in self._artifact.assigned_constants.items():
-            apply_settings(importlib.import_module(name), literals)
-        analysis = AnalysisUnpickler(self._artifact.pickled_analysis).load()
+        for name, literals in self.artifact.assigned_constants.items():
+            assign_constants(name, literals)
+        analysis = AnalysisUnpickler(self.artifact.pickled_analysis).load()
         self._extend_snapshot(analysis)
         self.snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
         if not self._has_reported_reload:
@@ -146,11 +144,11 @@ class AnalysisLoader:
             snapshot.client_bindings.add((id(owner if isinstance(owner, type) else vars(owner)), name))
             snapshot.add_values([variable.get_value()], Origin.CLIENT)
         snapshot.add_values(module_values, Origin.MODULE)
-        snapshot.add_values([analysis], Origin.CLIENT)
+        snapshot.add_values([analysis], Origin.INSTANCE)
         for behavior, key in list_behavior_data() if self.analysis is None else ():
             snapshot.client_bindings.add((id(behavior), key))
             snapshot.add_values([behavior[key]], Origin.CLIENT)
-        library_names = {"__main__", "builtins", *self._artifact.libraries} - packages.keys()
+        library_names = {"__main__", "builtins", *self.artifact.libraries} - packages.keys()
         snapshot.add_library_attributes(sys.modules[name] for name in sorted(library_names) if name in sys.modules)
 
     @contextmanager

@@ -16,12 +16,13 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, ClassVar
 
+import awkward as ak
 import numba
 from numba.core import bytecode, caching, errors, registry, target_extension, utils
 from numba.core.compiler_lock import global_compiler_lock
 
 from livehist.compiled.program import Program
-from livehist.executor.bounds_checks import install_ufunc_checks, needs_bounds_checks
+from livehist.executor.bounds_checks import needs_bounds_checks
 from livehist.shipping.pickling import AnalysisPickler
 
 
@@ -149,13 +150,18 @@ class SharingDispatcher(registry.CPUDispatcher):
 
 
 def install_dispatcher() -> None:
-    """Make `numba.jit` create `SharingDispatcher` objects from now on, and check the indexes of ufuncs."""
-    install_ufunc_checks()
+    """Make `numba.jit` create `SharingDispatcher` objects from now on."""
     target = target_extension.target_registry["cpu"]
     del target_extension.dispatcher_registry[target]
     target_extension.dispatcher_registry[target] = SharingDispatcher
     # numba assigns a function to this module if its own is absent, and imports the module when it loads the function.
     sys.modules[utils._dynamic_modname] = utils._dynamic_module
+    # numba tries overloads in their order of registration, and its own `np.argmax` raises for an awkward array.
+    ak.numba.register_and_check()
+
+
+def verify_dispatcher() -> bool:
+    return isinstance(numba.njit(lambda: None), SharingDispatcher)
 
 
 def set_cache_directory(directory: Path) -> None:

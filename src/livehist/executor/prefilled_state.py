@@ -1,12 +1,15 @@
 """Refusal of an accumulator that already had entries at submission, which every chunk would count again.
 
 Having entries and being modified is not enough: that also describes a memo cache, a reused buffer and a list of
-timings. Such state is refused only if the outputs change when it is carried over from one call to the next.
+timings. Such state is refused only if the outputs change when it is carried over from one call to the next. A
+processor's attribute is also accepted unless it is an accumulator, since its constructor may have set it.
 """
 
 import io
 import math
 import numbers
+import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sized
 from contextlib import redirect_stderr, redirect_stdout, suppress
 from types import FunctionType
@@ -25,12 +28,20 @@ from livehist.outputs.extrema import Extremum, Max
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.value_digests import compute_digest
 
+_ACCUMULATOR_TYPES = (boost_histogram.Histogram, Counter, defaultdict)
 _MAX_DEPTH = 8
+_MAX_TIMESTAMP_AGE_SECONDS = 30 * 86_400
 _CONFIRMATION_COUNT = 5  # A rounded timing can differ in one probe by chance.
 
 # A record, and the key of one of its entries or `_ALL_ENTRIES`.
 _Entry = tuple[Record, Any]
 _ALL_ENTRIES = object()
+
+
+def _is_timestamp(value: Any) -> Any:
+    """A global such as `{"start": time.time()}` differs from every import, but holds nothing from a trial call."""
+    is_numeric = issubclass(type(value), int | float | np.ndarray)
+    return is_numeric and abs(value - int(time.time())) < _MAX_TIMESTAMP_AGE_SECONDS
 
 
 def _has_entries(value: Any, depth: int = 0) -> bool:
@@ -42,7 +53,9 @@ def _has_entries(value: Any, depth: int = 0) -> bool:
     if isinstance(value, bool | str | bytes) or callable(value) or depth > _MAX_DEPTH:
         return False
     if isinstance(value, numbers.Number):
-        return bool(value)
+        return bool(value) and not _is_timestamp(value)
+    if isinstance(value, np.ndarray) and value.dtype == np.float64:
+        return bool(value[~_is_timestamp(value)].any())
     if isinstance(value, (np.ndarray, *records.BUFFER_TYPES)):
         return bool(np.asarray(value).ravel().view(np.uint8).any())
     if isinstance(value, (Mapping, tuple, frozenset, *records.COLLECTION_TYPES)):
@@ -53,7 +66,9 @@ def _has_entries(value: Any, depth: int = 0) -> bool:
 def _has_grown(record: Record, snapshot: Snapshot) -> bool:
     """Return whether a container has gained items of a type of which it already had some."""
     if isinstance(record, records.CollectionRecord):
-        return 0 < len(record.saved) < len(record.read_contents())
+        old_counts, new_counts = (Counter(map(_get_kind, items)) for items in (record.saved, record.read_contents()))
+        grown_types = new_counts - old_counts
+        return any(_get_kind(item) in grown_types and _is_timestamp(item) is not True for item in record.saved)
     if not isinstance(record, records.DictRecord) or id(record.owner) in snapshot.attribute_dict_ids:
         return False
     new_types = {_get_kind(value) for key, value in record.read_contents().items() if key not in record.saved}
@@ -108,6 +123,14 @@ def _list_prefilled_keys(record: Record, snapshot: Snapshot) -> list[Any]:
         pairs = zip(record.saved, record.read_contents(), strict=False)
         return [_ALL_ENTRIES] if any(old is not new and _is_prefilled(old, new) for old, new in pairs) else []
     return [_ALL_ENTRIES] if _has_entries(record.saved) else []
+
+
+def _is_accumulator(record: Record, key: Any, output_ids: set[int]) -> bool:
+    """Return whether a modified attribute is of a type that counts, or holds numbers and is part of the outputs."""
+    old, new = (
+        (record.saved, record.owner) if key is _ALL_ENTRIES else (record.saved[key], record.read_contents().get(key))
+    )
+    return isinstance(record.owner, _ACCUMULATOR_TYPES) or (id(new) in output_ids and _has_entries(old))
 
 
 def _iter_output_nodes(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[tuple[Any, ...], Any, bool]]:
@@ -182,7 +205,7 @@ class PrefilledStateGuard:
         """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state."""
         outputs = self._check_extrema(run_chunk, reset_state, run_chunk())
         self._check_returned_containers(outputs)
-        if not (entries := self._list_entries()):
+        if not (entries := self._list_entries(outputs)):
             return outputs
         snapshot, names = self._loader.snapshot, self._list_names(entries)
         if not names <= self._accepted_names:
@@ -228,7 +251,7 @@ class PrefilledStateGuard:
         snapshot, keys_by_record = self._loader.snapshot, {}
         for record, origin in snapshot.origins.items():
             keys = _find_number(record, number)
-            if origin is not Origin.CLIENT:
+            if not origin.is_pickled:
                 keys = [key for key in keys if (id(record.owner), key) in snapshot.client_bindings]
             if keys:
                 keys_by_record[record] = keys
@@ -237,10 +260,10 @@ class PrefilledStateGuard:
     def _check_returned_containers(self, outputs: Any) -> None:
         """Refuse old entries beside modified ones, such as those of another data set. A probe would not show them."""
         snapshot, changed_records = self._loader.snapshot, self._loader.list_changed_records()
-        changed_ids = {id(record.owner) for record in changed_records if snapshot.origins[record] is Origin.CLIENT}
+        changed_ids = {id(record.owner) for record in changed_records if snapshot.origins[record].is_pickled}
         if not changed_ids:
             return
-        pickled = {id(record.owner): record for record, origin in snapshot.origins.items() if origin is Origin.CLIENT}
+        pickled = {id(record.owner): record for record, origin in snapshot.origins.items() if origin.is_pickled}
         nodes = {path: value for path, value, _ in _iter_output_nodes(outputs) if id(value) in pickled}
         changed_paths = [path for path, value in nodes.items() if id(value) in changed_ids]
         accumulator_paths = {path[:length] for path in changed_paths for length in range(len(path) + 1)} & nodes.keys()
@@ -248,23 +271,31 @@ class PrefilledStateGuard:
             record = pickled[id(value)]
             if accumulator_paths.isdisjoint(path[:length] for length in range(len(path) + 1)):
                 continue
-            if _has_grown(record, snapshot):
+            if _has_grown(record, snapshot) and (
+                snapshot.origins[record] is Origin.CLIENT or _has_entries(record.saved)
+            ):
                 raise _build_refusal(self._list_names([(record, _ALL_ENTRIES)]))
             for key, item in record.saved.items() if isinstance(record, records.DictRecord) else ():
                 is_unchanged = dict.get(value, key) is item and id(item) not in changed_ids
                 if is_unchanged and isinstance(item, numbers.Number | np.ndarray | list | set) and _has_entries(item):
                     raise _build_refusal(self._list_names([(record, key)]))
 
-    def _list_entries(self) -> list[_Entry]:
+    def _list_entries(self, outputs: Any) -> list[_Entry]:
         snapshot, entries = self._loader.snapshot, []
         for record in self._loader.list_changed_records():
-            is_pickled = snapshot.origins[record] is Origin.CLIENT
+            is_pickled = snapshot.origins[record].is_pickled
             if (is_pickled or snapshot.client_bindings) and (record, _ALL_ENTRIES) not in self._accepted_entries:
                 keys = _list_prefilled_keys(record, snapshot)
                 entries += [
                     (record, key) for key in keys if is_pickled or (id(record.owner), key) in snapshot.client_bindings
                 ]
-        return [entry for entry in entries if entry not in self._accepted_entries]
+        entries = [entry for entry in entries if entry not in self._accepted_entries]
+        output_ids = {id(value) for _, value, _ in _iter_output_nodes(outputs)} if entries else set()
+        return [
+            (record, key)
+            for record, key in entries
+            if snapshot.origins[record] is not Origin.INSTANCE or _is_accumulator(record, key, output_ids)
+        ]
 
     def _list_names(self, entries: list[_Entry]) -> set[str]:
         return {_describe_entry(record, key, self._loader.snapshot) for record, key in entries}
@@ -275,7 +306,7 @@ class PrefilledStateGuard:
         """Return new outputs from the initial state, unless a reproducible output depends on the prefilled state."""
         expected = _compute_leaf_digests(outputs)
         for _ in range(_CONFIRMATION_COUNT):
-            self._carry_over_entries(self._list_entries())
+            self._carry_over_entries(self._list_entries(outputs))
             try:
                 carried = _compute_leaf_digests(run_chunk())
             except Exception:  # The analysis cannot run twice on this state, so no trial call has modified it.

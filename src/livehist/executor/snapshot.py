@@ -9,7 +9,7 @@ import gc
 import itertools
 import sys
 from collections.abc import Iterable, Iterator
-from types import CodeType, FunctionType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from livehist.executor import object_graph
@@ -17,6 +17,7 @@ from livehist.executor import state_records as records
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.state_records import Record
 from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.local_modules import iter_code_objects
 
 _MIN_TABLE_ROW_COUNT = 2000
 _INTERPRETER_GLOBALS = ("__builtins__", "__loader__", "__path__", "__spec__", "__warningregistry__")
@@ -26,15 +27,11 @@ class Origin(enum.Enum):
     PACKAGE = enum.auto()  # Created by the import of an installed package, which cannot be repeated.
     MODULE = enum.auto()  # Created in the executor by shipped code.
     CLIENT = enum.auto()  # Pickled by the client.
+    INSTANCE = enum.auto()  # Like CLIENT, for the attributes of the analysis itself, which its constructor sets.
 
-
-def _iter_code_strings(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _iter_code_strings(constant)
-        elif isinstance(constant, str):
-            yield constant
+    @property
+    def is_pickled(self) -> bool:
+        return self in (Origin.CLIENT, Origin.INSTANCE)
 
 
 def _are_equal(first: object, second: object) -> bool:
@@ -188,6 +185,9 @@ class Snapshot:
         value_type: type = type(value)
         if object_graph.is_stateless(value_type) or object_graph.is_closed_file(value):
             return []
+        if origin is Origin.INSTANCE and issubclass(value_type, FunctionType | ModuleType | type):
+            self.add_values(self._add_object(value, Origin.CLIENT), Origin.CLIENT)
+            return []
         if self._is_library_namespace(value):
             if origin is not Origin.PACKAGE:
                 self._recorded_library_names.setdefault(value, set())
@@ -205,7 +205,8 @@ class Snapshot:
             if origin is Origin.PACKAGE:  # A package has thousands of functions, and a record each would be slow.
                 return [*children, value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)]
             if value.__globals__ not in self._library_objects:
-                self._code_strings.update(_iter_code_strings(value.__code__))
+                for code in iter_code_objects(value.__code__):
+                    self._code_strings.update(code.co_names, [item for item in code.co_consts if type(item) is str])
         try:
             children += self._add_instance(value, origin)
         except Exception as error:

@@ -7,11 +7,14 @@ import array
 import copy
 import decimal
 import io
+import locale
 import operator
 import os
 import pickle
 import random
 import sys
+import time
+import warnings
 from abc import ABC, abstractmethod
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -156,6 +159,7 @@ class EnvironmentRecord(MappingRecord):
     def write_contents(self, contents: dict[bytes, bytes]) -> None:
         os.environb.clear()
         os.environb.update(contents)
+        time.tzset()
 
 
 class SettingRecord(Record):
@@ -172,10 +176,18 @@ class SettingRecord(Record):
         self._set_setting(contents)
 
 
+def _set_warning_filters(filters: list[Any]) -> None:
+    warnings.resetwarnings()  # It also invalidates the record of warnings that were shown once.
+    warnings.filters[:] = filters  # type: ignore[index]
+
+
 def create_process_records() -> list[Record]:
     return [
         EnvironmentRecord(os.environ),
         SettingRecord(np.geterr, lambda modes: np.seterr(**modes)),
+        SettingRecord(np.geterrcall, np.seterrcall),
+        SettingRecord(lambda: list(warnings.filters), _set_warning_filters),
+        SettingRecord(lambda: locale.setlocale(locale.LC_ALL), lambda name: locale.setlocale(locale.LC_ALL, name)),
         SettingRecord(np.get_printoptions, lambda options: np.set_printoptions(**options)),
         SettingRecord(sys.getrecursionlimit, sys.setrecursionlimit),
         SettingRecord(

@@ -11,17 +11,14 @@ import numpy as np
 from pyroaring import BitMap
 
 from livehist.events import reader
-from livehist.executor.correction_cache import install_correction_cache
-from livehist.executor.environment import QueryEnvironment
 from livehist.executor.executor import REQUEST_TYPES
+from livehist.executor.patches import install_patches
 from livehist.executor.protocol import MODULES_BY_LIBRARY, AssignCode
-from livehist.fast_awkward.packed_selection import install_fast_selections
-from livehist.fast_awkward.patches import install_fast_paths
 from livehist.model.codec import get_decoder
 from livehist.outputs import partial
-from livehist.outputs.fills.patches import install_fast_fills
 from livehist.outputs.tree import Outputs
 from livehist.shipping.artifact import AnalysisArtifact
+from livehist.shipping.query_environment import QueryEnvironment
 
 _PRELOADED_MODULES = (
     "livehist.compiled.decorator",
@@ -39,17 +36,12 @@ def preload_libraries(libraries: Iterable[str]) -> None:
         with suppress(Exception):  # The executor reports it to the user.
             for name in MODULES_BY_LIBRARY[library]:
                 importlib.import_module(name)
-            if library == "coffea":
-                install_fast_selections()
-    if "correctionlib" in sys.modules:  # coffea imports it too.
-        install_correction_cache()
+    install_patches(sys.modules)
 
 
 def warm_up_libraries() -> None:
     for name in _PRELOADED_MODULES:
         importlib.import_module(name)
-    install_fast_paths()
-    install_fast_fills()
     reader.warm_up()
     partial.warm_up()
     _run_sample_packet(chunk_count=2)

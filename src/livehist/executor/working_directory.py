@@ -1,17 +1,22 @@
 """An executor's private working directory, which is deleted with it."""
 
+import functools
 import os
-from collections.abc import Iterator
+import posix
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 from livehist.executor.failures import AnalysisRefusedError
+from livehist.shipping.query_environment import QueryEnvironment
 
 _MAX_LISTED_FILE_COUNT = 5
+_MAX_TEXT_BYTES = 256 << 10
 
 
 def _iter_files(directory: str | Path) -> Iterator[tuple[str, int, int]]:
     """Yield the path, size and modification time of each regular file, without following symbolic links."""
-    with os.scandir(directory) as entries:
+    with posix.scandir(directory) as entries:  # `os.scandir` also lists withheld files.
         for entry in entries:
             if entry.is_dir(follow_symlinks=False):
                 yield from _iter_files(entry.path)
@@ -19,14 +24,26 @@ def _iter_files(directory: str | Path) -> Iterator[tuple[str, int, int]]:
                 yield entry.path, entry.stat().st_size, entry.stat().st_mtime_ns
 
 
+def _link_entries(source: str, destination: str) -> None:
+    """Link each file outside packages, since `os.walk` and `Path.rglob` would skip a linked directory."""
+    os.mkdir(destination)
+    with posix.scandir(source) as entries:
+        for entry in entries:
+            if entry.is_dir() and not posix.access(f"{entry.path}/__init__.py", os.F_OK):
+                _link_entries(entry.path, f"{destination}/{entry.name}")
+            else:
+                os.symlink(entry.path, f"{destination}/{entry.name}")
+
+
 class WorkingDirectory:
     """Creates `path`, with a symbolic link to each entry of `files_directory`."""
 
-    def __init__(self, path: Path, files_directory: Path) -> None:
-        path.mkdir()
-        for entry in files_directory.iterdir():
-            (path / entry.name).symlink_to(entry)
+    def __init__(self, path: Path, files_directory: Path, environment: QueryEnvironment) -> None:
+        _link_entries(str(files_directory), str(path))
         self.path = path
+        self._files_directory = files_directory
+        self._environment = environment
+        self._output_prefixes: tuple[str, ...] = ()
         self._initial_files: set[tuple[str, int, int]] = set()
 
     def enter_directory(self) -> None:
@@ -34,7 +51,9 @@ class WorkingDirectory:
 
     def clear_subdirectory(self, name: str) -> None:
         """Create the directory `name`, or delete its files. An analysis may create its subdirectories only once."""
-        if (directory := self.path / name).resolve() != self.path.resolve() / name:
+        self._output_prefixes = (os.path.join(os.path.normpath(name), ""),)
+        directory = self.path / name
+        if directory.resolve() != self.path.resolve() / name or (self._files_directory / name).exists():
             raise AnalysisRefusedError(f"its output_directory={name!r} is also the path of files that were shipped")
         directory.mkdir(parents=True, exist_ok=True)
         for path, _, _ in list(_iter_files(directory)):
@@ -54,3 +73,59 @@ class WorkingDirectory:
                 "client. Return the data as an output, or submit with output_directory=. Create intermediate files "
                 "with tempfile."
             )
+
+    def iter_shipped_texts(self) -> Iterator[str]:
+        """Yield the content of each shipped file that may be code or configuration."""
+        for path, size, _ in _iter_files(self._files_directory):
+            if size <= _MAX_TEXT_BYTES and b"\0" not in (content := Path(path).read_bytes()):
+                yield content.decode(errors="replace")
+
+    def list_withheld_names(self, directory: Any) -> list[str]:
+        """Return the names in the client's counterpart of `directory` that were not shipped. Directories end in "/"."""
+        prefix = None if isinstance(directory, bytes) else self._find_prefix(directory, self._roots)
+        return [] if prefix is None else self._withheld_names_by_prefix.get(prefix, [])
+
+    def create_withheld_directory(self, path: Any) -> bool:
+        """Create the missing `path` if it is a withheld directory whose names are known. Return whether it did."""
+        prefix = self._find_prefix(path, self._roots)
+        if not prefix or prefix not in self._withheld_names_by_prefix:
+            return False
+        try:
+            os.makedirs(path)
+        except OSError:  # It is among the shipped files, which are read-only.
+            return False
+        return True
+
+    def find_withheld_path(self, missing_path: Any, is_named_by_user: Callable[[], bool]) -> str | None:
+        """Return the relative path of the client's file or directory that `missing_path` refers to or may be in."""
+        if (prefix := self._find_prefix(missing_path, self._roots)) is None:
+            client_root = os.path.join(os.fsdecode(self._environment.client_directory), "")
+            prefix = self._find_prefix(missing_path, [client_root] if client_root else [])
+            if not prefix or posix.access(client_root + prefix.partition("/")[0], os.F_OK) or not is_named_by_user():
+                return None
+            if posix.access(self._files_directory / prefix, os.F_OK):
+                return prefix[:-1]
+        parent = ""
+        for name in prefix.split("/")[:-1]:
+            names, path = self._withheld_names_by_prefix.get(parent, []), parent + name
+            parent = f"{path}/"
+            if name in names or (
+                f"{name}/" in names and (parent == prefix or parent not in self._withheld_names_by_prefix)
+            ):
+                return path
+        return None
+
+    @functools.cached_property
+    def _withheld_names_by_prefix(self) -> dict[str, list[str]]:
+        items = self._environment.withheld_paths.items()
+        return {os.fsdecode(prefix): list(map(os.fsdecode, names)) for prefix, names in items}
+
+    @functools.cached_property
+    def _roots(self) -> list[str]:
+        return [f"{root}/" for path in (self.path, self._files_directory) for root in (path, path.resolve())]
+
+    def _find_prefix(self, path: Any, roots: list[str]) -> str | None:
+        """Return `path` relative to one of `roots`, with a final "/", unless it is in the output directory."""
+        text = "" if path is None or isinstance(path, int) else os.path.join(os.path.abspath(os.fsdecode(path)), "")
+        prefix = next((text.removeprefix(root) for root in roots if text.startswith(root)), None)
+        return None if prefix is None or prefix.startswith(self._output_prefixes) else prefix

@@ -27,7 +27,6 @@ from livehist.environment.requirements import RequirementsArgument, load_require
 from livehist.environment.resolver import Resolver
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
-from livehist.executor.environment import Variables, attach_environment
 from livehist.executor.protocol import FileLocation, RunPacket
 from livehist.file_service.derived_store import DirectoryStore
 from livehist.local.derived import (
@@ -49,6 +48,7 @@ from livehist.outputs.encoding import Splits
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
+from livehist.shipping.query_environment import Variables
 from livehist.system.access_rules import get_user_cache_directory
 from livehist.worker.derived.combination import combine_parts
 from livehist.worker.derived.packet_files import DerivedStorage
@@ -244,7 +244,7 @@ def run_local(
         plan_version=PLAN_VERSION,
         split_version=SPLIT_VERSION if chunk_size is None else 0,
     )
-    code, artifacts = attach_environment(*build_bundle(analysis, files, modules), environment)
+    code, artifacts = build_bundle(analysis, files, modules, environment)
     location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))
     with _POOL_LOCK:
         pool = _get_local_pool(os.getpid())

@@ -4,10 +4,11 @@ import ctypes
 import enum
 import gc
 import itertools
+import logging
 import sys
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
-from types import FunctionType, ModuleType, SimpleNamespace
+from types import FrameType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,6 +16,7 @@ from numpy.lib.array_utils import byte_bounds
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 _CONTAINER_TYPES = (bytearray, deque, dict, list, np.ndarray, set, SimpleNamespace)
+_SHARED_TYPES = (FrameType, logging.Logger, ModuleType, type)
 
 
 class _Extent(NamedTuple):
@@ -74,15 +76,24 @@ def build_view_reductions(objects: Iterable[Any]) -> dict[int, tuple[Any, ...]]:
     return reductions
 
 
-def _list_parts(value: Any) -> list[Any]:
-    """Return the objects that are reachable from `value` other than through a class, a module or globals."""
+def list_reachable_objects(value: Any, *, follows_closures: bool = True) -> list[Any]:
+    """Return the objects that are reachable from `value` other than through a class, a module, a logger or globals."""
     parts: dict[int, Any] = {}
-    level = [value]
+    level, leaf_types = [value], _SHARED_TYPES if follows_closures else (*_SHARED_TYPES, FunctionType)
     while new_parts := {id(item): item for item in level if type(item) not in SCALAR_TYPES and id(item) not in parts}:
         parts |= new_parts
-        holders = (item for item in new_parts.values() if not issubclass(type(item), (type, ModuleType)))
-        level = gc.get_referents(*(item.__closure__ if type(item) is FunctionType else item for item in holders))
+        holders = (item for item in new_parts.values() if not issubclass(type(item), leaf_types))
+        level = gc.get_referents(*map(_select_references, holders))
     return list(parts.values())
+
+
+def _select_references(value: Any) -> Any:
+    """Omit the globals of a function, and the compiler to which a numba function refers."""
+    if type(value) is FunctionType:
+        return value.__closure__
+    if callable(value) and str(type(value).__module__).startswith(("numba.", "livehist.")):
+        return [value.__wrapped__] if hasattr(value, "__wrapped__") else value
+    return value
 
 
 class AliasFinder:
@@ -99,7 +110,7 @@ class AliasFinder:
         self._buffers = [extent.owner for extent in _iter_extents(self._objects.values())]
 
     def list_shared_objects(self, value: Any) -> list[Any]:
-        parts = _list_parts(value)
+        parts = list_reachable_objects(value) if self._objects else []
         shared = [part for part in parts if id(part) in self._objects]
         if self._buffers and (buffers := [extent.owner for extent in _iter_extents(parts)]):
             for group in _iter_overlapping_groups([*buffers, *self._buffers]):

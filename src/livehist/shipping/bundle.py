@@ -3,6 +3,7 @@
 import hashlib
 import linecache
 import os
+import sys
 from collections.abc import Callable, Iterable
 from types import ModuleType
 from typing import Any
@@ -15,9 +16,10 @@ from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
-from livehist.shipping.local_modules import list_imports
+from livehist.shipping.local_modules import get_module_name, list_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
 from livehist.shipping.pickling import AnalysisPickler
+from livehist.shipping.query_environment import QueryEnvironment, Variables, encode_variables, list_withheld_paths
 
 PathArgument = str | os.PathLike[str]
 
@@ -26,6 +28,7 @@ def build_bundle(
     analysis: Callable[..., Any],
     files: PathArgument | Iterable[PathArgument] = (),
     modules: str | ModuleType | Iterable[str | ModuleType] = (),
+    environment: Variables | None = None,
 ) -> tuple[Code, dict[str, bytes]]:
     """Return the version of `analysis` and its artifacts by digest.
 
@@ -39,14 +42,15 @@ def build_bundle(
     forced_names = tuple(module if isinstance(module, str) else module.__name__ for module in modules)
     files = [files] if isinstance(files, str | os.PathLike) else list(files)
     data_paths = tuple(os.fspath(file) for file in files)
-    changes = ModuleChanges({}, {}, [])
+    variables = encode_variables(environment := {} if environment is None else environment)
+    withheld_names = os.environ.keys() - environment.keys()
+    changes = ModuleChanges({}, {}, [], [], {})
     while True:  # A changed value can refer to further modules and variables.
-        collector, paths, contents, digests = load_bundle_files(
-            FileRequest(_list_module_names(pickler), forced_names, data_paths)
-        )
+        bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
+        collector, paths, contents, digests = bundle_files
         sizes = {relative_path: len(content) for relative_path, content in contents.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
-        previous, changes = changes, find_module_changes(pickler, collector, paths, contents)
+        previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names)
         if changes.values.keys() <= previous.values.keys() and changes.detached.keys() <= previous.detached.keys():
             break
         pickler, pickled_analysis = _pickle_analysis(AnalysisWithChanges(analysis, changes))
@@ -55,11 +59,20 @@ def build_bundle(
         collector.list_libraries(),
         pickled_analysis,
         _collect_source_lines(pickler),
-        changes.settings,
+        changes.constants,
     )
-    function_digest = hashlib.sha256(encoded_artifact := encode(artifact)).hexdigest()
-    artifacts = {digest: contents[relative_path] for relative_path, digest in digests.items()}
-    return Code(function_digest, tuple(digests.items())), artifacts | {function_digest: encoded_artifact}
+    sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
+    query_environment = QueryEnvironment(
+        variables,
+        sorted(map(os.fsencode, withheld_names)),
+        sorted(sources.keys() & sys.modules.keys()),
+        list_withheld_paths(paths, [pickled_analysis, *sources.values()]),
+        os.getcwdb(),
+    )
+    artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
+    function_digest, environment_digest = artifacts
+    artifacts |= {digest: contents[relative_path] for relative_path, digest in digests.items()}
+    return Code(function_digest, tuple(digests.items()), environment_digest), artifacts
 
 
 def _pickle_analysis(analysis: Callable[..., Any]) -> tuple[AnalysisPickler, bytes]:

@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from types import CodeType
+from typing import Any, cast
 
 _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
@@ -22,31 +23,56 @@ def is_local_path(module_name: str, path: str) -> bool:
     """Return whether the module at `path` is the user's own, rather than part of the Python installation."""
     return not (
         module_name.partition(".")[0] == "livehist"
-        or path.startswith(_STANDARD_LIBRARY)
+        or path.startswith((_STANDARD_LIBRARY, "<frozen "))
         or not _INSTALLATION_DIRECTORY_NAMES.isdisjoint(path.split(os.sep))
     )
 
 
-def list_imports(code: CodeType, package: str | None) -> Iterator[str]:
-    """Yield each absolute name that an import statement in `code`, at any depth, might load as a module."""
-    if dis.opmap["IMPORT_NAME"] in code.co_code[::2]:
-        instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
-        for level, attributes, statement in zip(instructions, instructions[1:], instructions[2:], strict=False):
-            if statement.opname == "IMPORT_NAME":
-                with suppress(ImportError):
-                    name = importlib.util.resolve_name("." * level.argval + statement.argval, package)
-                    yield from (name, *(f"{name}.{attribute}" for attribute in attributes.argval or ()))
+def iter_code_objects(code: CodeType) -> Iterator[CodeType]:
+    yield code
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from list_imports(constant, package)
+            yield from iter_code_objects(constant)
+
+
+def _list_instructions(code: CodeType) -> list[tuple[str, int]]:
+    """Return the name and argument of each instruction, in a twentieth of the time of `dis.get_instructions`."""
+    instructions, high_bits = [], 0
+    for opcode, argument in zip(code.co_code[::2], code.co_code[1::2], strict=True):
+        if opcode == dis.EXTENDED_ARG:
+            high_bits = (high_bits | argument) << 8
+        elif opcode:  # 0 is an inline cache.
+            instructions.append((dis.opname[opcode], high_bits | argument))
+            high_bits = 0
+    return instructions
+
+
+def list_imports(outer_code: CodeType, package: str | None) -> Iterator[str]:
+    """Yield each absolute name that an import statement in `outer_code`, at any depth, might load as a module."""
+    for code in iter_code_objects(outer_code):
+        instructions = _list_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else []
+        for index, (opname, argument) in enumerate(instructions):
+            if opname == "IMPORT_NAME":
+                loads = instructions[index - 2 : index]
+                level, attributes = (code.co_consts[value] if load == "LOAD_CONST" else value for load, value in loads)
+                with suppress(ImportError):
+                    name = importlib.util.resolve_name("." * level + code.co_names[argument], package)
+                    yield from (name, *(f"{name}.{attribute}" for attribute in cast(Any, attributes) or ()))
 
 
 @functools.lru_cache(maxsize=4096)
-def _list_source_imports(source: bytes, package: str) -> list[str]:
+def _analyze_source(source: bytes, package: str) -> tuple[list[str], frozenset[str]]:
+    """Return the imports of a module, and the names that its top level reads."""
     try:
-        return list(list_imports(compile(source, package, "exec", dont_inherit=True), package))
+        code = compile(source, package, "exec", dont_inherit=True)
     except (SyntaxError, ValueError):
-        return []  # The executor reports the error if the analysis imports this file.
+        return [], frozenset()  # The executor reports the error if the analysis imports this file.
+    instructions = _list_instructions(code)
+    unread = {argument for opname, argument in instructions if opname in ("STORE_GLOBAL", "STORE_NAME")}
+    unread -= {argument for opname, argument in instructions if opname == "LOAD_NAME"}
+    unread -= {argument >> 1 for opname, argument in instructions if opname == "LOAD_GLOBAL"}
+    read_names = frozenset(name for index, name in enumerate(code.co_names) if index not in unread)
+    return list(list_imports(code, package)), read_names
 
 
 def get_module_name(relative_path: str) -> str:
@@ -79,8 +105,10 @@ class ModuleCollector:
         self.searched_paths: set[Path] = set()
         self.locations: dict[str, tuple[str | None, list[str]]] = {}
         self.root_names: list[str] = []
+        self.names_read_at_import: set[str] = set()
         self._installed_names: set[str] = set()
         self._imports_by_module: dict[str, list[str]] = {}
+        self._path_by_module: dict[str, Path] = {}
         self._visited_names = {"__main__"}
         self._pending_names: list[str] = []
 
@@ -107,6 +135,11 @@ class ModuleCollector:
                 names.add(name)
                 pending_names += [name.rpartition(".")[0], *self._imports_by_module.get(name, [])]
         return names
+
+    def find_module_paths(self, module_names: list[str]) -> dict[str, Path]:
+        """Return the file of each shipped module among `module_names` and what they may import."""
+        names = self.list_reachable_names(module_names)
+        return {name: path for name, path in self._path_by_module.items() if name in names}
 
     def list_libraries(self) -> list[str]:
         return sorted(self.list_reachable_names(self.root_names) & self._installed_names)
@@ -164,7 +197,9 @@ class ModuleCollector:
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
             package = relative_path.rpartition("/")[0].replace("/", ".")
-            imports = _list_source_imports(path.read_bytes(), package)
-            self._imports_by_module[get_module_name(relative_path)] = imports
+            imports, read_names = _analyze_source(path.read_bytes(), package)
+            self.names_read_at_import |= read_names
+            name = get_module_name(relative_path)
+            self._imports_by_module[name], self._path_by_module[name] = imports, path.absolute()
             self._pending_names += imports
         self.paths[relative_path] = path.absolute()

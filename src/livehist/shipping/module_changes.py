@@ -1,55 +1,49 @@
-"""Shipping of what the client has changed in its modules since it imported them. See journal/module-changes.md."""
+"""Shipping of what the client has changed in its modules since it imported them. See journal/module-changes.md.
 
+A variable that differs from a new import of the files is shipped as the client has it. If its files were edited after
+the client's import, the submission is refused instead, so that no query combines two versions.
+"""
+
+import ast
 import importlib
 import os
 import sys
-import threading
-from collections.abc import Callable, Collection, Iterable, Mapping
-from pathlib import Path
+from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
-
-from cachetools import LRUCache, cached
 
 from livehist.errors import InvalidRequestError
 from livehist.shipping.aliases import AliasFinder
+from livehist.shipping.bundle_files import BundleFiles
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
-from livehist.shipping.imported_files import HISTORY
-from livehist.shipping.local_modules import ModuleCollector, get_module_name, list_import_roots
-from livehist.shipping.module_settings import find_changed_settings
+from livehist.shipping.import_times import get_import_time
+from livehist.shipping.local_modules import ModuleCollector
 from livehist.shipping.module_variables import (
-    MODULE_BODY,
     REFLECTION_NAMES,
     Variable,
     find_used_names,
-    iter_code_names,
     iter_variables,
-    list_cached_properties,
+    list_code_names,
 )
 from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially
 from livehist.shipping.random_state import GENERATOR_TYPES
-from livehist.shipping.reference_import import ImportRequest, Reference, import_reference
+from livehist.shipping.reference_import import compare_with_import
 from livehist.shipping.value_digests import compute_digest
-from livehist.shipping.value_leaves import list_leaf_digests
 
-_ENVIRONMENT_NAMES = ("environ", "expandvars", "getenv")
-_REMEDY = "call importlib.reload on the module to discard the change"
-
-# (variable, import time of its module) for each variable that has had its reference value at some submission.
-_confirmed_variables: set[tuple[Variable, float]] = set()
+_MIN_SECRET_LENGTH = 6
 
 
 class ModuleChanges(NamedTuple):
-    """`settings` apply as each module is imported, and `values` after the import of all `module_names`.
+    """`constants` apply as each module is imported, and `values` after the import of all `module_names`.
 
     `modifiable_variables` are those of `values` that hold nothing from a call on the client. `detached` has the
     variables that cannot be shipped, with the pickled objects that they share.
     """
 
-    settings: dict[str, dict[str, str]]
+    constants: dict[str, dict[str, str]]
     values: dict[Variable, Any]
     module_names: list[str]
-    modifiable_variables: Collection[Variable] = ()
-    detached: Mapping[Variable, list[Any]] = {}
+    modifiable_variables: list[Variable]
+    detached: dict[Variable, list[Any]]
 
 
 class ChangedValueThatCannotBePickled:
@@ -99,150 +93,83 @@ def list_changed_variables(analysis: Any) -> list[Variable]:
     return [variable for variable in analysis._values if variable not in analysis._modifiable_variables]
 
 
-@cached(LRUCache(64), key=compute_digest, condition=threading.Condition())
-def _get_reference(request: ImportRequest) -> Reference:
-    return import_reference(request)
-
-
-def _list_directories(roots: Collection[Path]) -> set[str]:
-    return {convert(path) for path in (Path(), *roots) for convert in (os.path.abspath, os.path.realpath)}
-
-
-def _find_differences(values: Mapping[Variable, Any], reference: Reference, roots: Collection[Path]) -> list[Variable]:
-    directories = _list_directories(roots)
-    return [
-        variable
-        for variable, value in values.items()
-        if reference.library_object_ids.get(variable) != id(value)
-        and reference.digests.get(variable) != compute_digest(value, directories)
-        and reference.digests.get(variable) != compute_digest(value)  # A literal path is the same in both imports.
-    ]
-
-
-def _find_environment_values(
-    values: Mapping[Variable, Any], request: ImportRequest, needed_names: Collection[str], roots: Collection[Path]
-) -> list[Variable]:
-    """Return those of `needed_names` that come from the client's environment. Any other may be a secret."""
-    try:
-        reference = _get_reference(request._replace(keeps_environment=False))
-    except InvalidRequestError:
-        return []  # The import requires a variable, so it also fails on a worker that lacks it.
-    needed_values = {
-        variable: value for variable, value in values.items() if variable.get_source_name() in needed_names
-    }
-    return _find_differences(needed_values, reference, roots)
-
-
-def _find_nondeterministic_values(
-    values: Mapping[Variable, Any], request: ImportRequest, roots: Collection[Path]
-) -> list[Variable]:
-    """Return those of `values` that differ from an import only in leaves in which two imports differ too."""
-
-    def repeat_import(repetition: int) -> Reference:
-        return _get_reference(request._replace(leaf_digest_variables=list(values), repetition=repetition))
-
-    def is_nondeterministic(variable: Variable) -> bool:
-        is_stable = repeat_import(1).digests.get(variable) == _get_reference(request).digests.get(variable)
-        first, second = (repeat_import(repetition).leaf_digests[variable] for repetition in (1, 1 if is_stable else 2))
-        actual = list_leaf_digests(values[variable], _list_directories(roots), len(first))
-        return 0 < len(actual) == len(first) == len(second) and all(
-            digest == first[index] or first[index] != second[index] for index, digest in enumerate(actual)
-        )
-
-    return list(filter(is_nondeterministic, values))
-
-
-def _find_pickling_problem(variable: Variable, value: Any) -> str | None:
-    if variable.is_defined_as(value):
-        return "an import defines it differently"
-    try:
-        AnalysisPickler().dump_bytes(value)
-    except Exception as error:
-        return str(error)
-    return None
-
-
-def _exclude_edits(values: Mapping[Variable, Any], differences: Mapping[Variable, float]) -> list[Variable]:
-    """`differences` has the time at which each variable's files were written. After an edit, old values differ too."""
-    import_times = {variable: HISTORY.get_import_time(variable.module_name) for variable in values}
-    _confirmed_variables.update((variable, import_times[variable]) for variable in values.keys() - differences)
-    changes = []
-    for variable, written_at in differences.items():
-        if written_at < import_times[variable] or (variable, import_times[variable]) in _confirmed_variables:
-            changes.append(variable)
-        elif not variable.is_defined_as(values[variable]):
-            raise InvalidRequestError(
-                f"{variable} differs from the value that its files give, and those may have been edited since the "
-                f"import; call importlib.reload({variable.module_name}), and then repeat any assignments to it"
-            )
-    return changes
-
-
-def _select_values(values: Mapping[Variable, Any], used_names: Collection[str]) -> dict[Variable, Any]:
-    selected = {}
-    for variable, value in values.items():
-        if (problem := _find_pickling_problem(variable, value)) is None:
-            selected[variable] = value
-        elif variable.get_source_name() in used_names:
-            raise InvalidRequestError(
-                f"{variable} has changed since the import, and cannot be shipped: {problem}; {_REMEDY}"
-            )
+def assign_constants(module_name: str, literals: Mapping[str, str]) -> None:
+    """Import a module and assign `literals`. Stored queries also have containers, which change in place."""
+    importlib.import_module(module_name)
+    for path, text in literals.items():
+        variable, value = Variable(module_name, path), ast.literal_eval(text)
+        if type(current := variable.get_value()) is type(value) and type(value) in (dict, list, set):
+            current.clear()
+            current.__init__(value)
         else:
-            selected[variable] = ChangedValueThatCannotBePickled()
-    return selected
+            variable.set_value(value)
 
 
-def find_module_changes(
-    pickler: AnalysisPickler, collector: ModuleCollector, paths: Mapping[str, Path], contents: Mapping[str, bytes]
-) -> ModuleChanges:
-    """Compare the variables that the pickled analysis may use with those of a new import of the shipped files."""
-    reachable_names = collector.list_reachable_names(collector.root_names)
-    path_by_module = {get_module_name(path): path for path in sorted(collector.paths) if path.endswith(".py")}
-    path_by_module = {name: path for name, path in path_by_module.items() if name in reachable_names}
-    module_names = [name for name in list(sys.modules) if name in path_by_module and not is_loaded_specially(name)]
+def _build_refusal(variable: Variable, reason: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"{variable} differs from what a new import gives, and {reason}. Call importlib.reload on each edited module "
+        f"and then on {variable.module_name}; then create the analysis, and repeat any assignments to those modules"
+    )
+
+
+def _check_unedited(variable: Variable, collector: ModuleCollector) -> None:
+    import_time = get_import_time(variable.module_name)
+    for name, path in collector.find_module_paths([variable.module_name]).items():
+        if name in sys.modules and path.stat().st_ctime >= import_time:
+            raise _build_refusal(variable, f"{path} may have been edited since this process imported it")
+
+
+def _pickle_value(variable: Variable, value: Any) -> bytes | Exception:
+    if variable.is_defined_as(value):
+        return TypeError("a pickle has only its name")
+    try:
+        return AnalysisPickler().dump_bytes(value)
+    except Exception as error:
+        return error
+
+
+def _select_value(variable: Variable, value: Any, is_named: bool, secrets: Collection[bytes]) -> Any:
+    """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
+    content = _pickle_value(variable, value)
+    if isinstance(content, bytes) and (is_named or not any(secret in content for secret in secrets)):
+        return value
+    if is_named or variable.is_defined_as(value):
+        raise _build_refusal(variable, f"it cannot be shipped: {content!s}")
+    return ChangedValueThatCannotBePickled()
+
+
+def find_module_changes(pickler: AnalysisPickler, files: BundleFiles, withheld_names: Collection[str]) -> ModuleChanges:
+    """Compare the variables that the pickled analysis may use with an import without the variables `withheld_names`."""
+    paths = files.collector.find_module_paths(files.collector.root_names)
+    module_names = [name for name in list(sys.modules) if name in paths and not is_loaded_specially(name)]
     if not module_names:
-        return ModuleChanges({}, {}, [])
-    files = HISTORY.get_files(paths, contents)
-    imported_contents = {**contents, **{path: file.content for path, file in files.items()}}
-    code_names = (name for function in pickler.functions for name in iter_code_names(function.__code__))
-    root_names, sources = [*pickler.global_names, *code_names], [contents[path] for path in path_by_module.values()]
-    used_names = find_used_names([MODULE_BODY, *root_names], sources)
-    uses_reflection = not REFLECTION_NAMES.isdisjoint(used_names)
-    values = {
-        variable: value
-        for name in module_names
-        for variable, value in iter_variables(name)
-        if uses_reflection or variable.get_source_name() in used_names
-    }
-    settings = find_changed_settings({name: imported_contents[path_by_module[name]] for name in module_names}, values)
-    required_names = [name for name in module_names if name in pickler.module_names]
-    optional_names = [
-        name for name in module_names if name in collector.root_names or name.rpartition(".")[2] in used_names
-    ]
-    request = ImportRequest(imported_contents, settings, required_names, optional_names, list_cached_properties(values))
-    reference, roots = _get_reference(request), list_import_roots(collector.paths)
-    values = {variable: value for variable, value in values.items() if variable.module_name in reference.module_names}
-    differences = _find_differences(values, reference, roots)
-    unchanged_variables = values.keys() - differences
-    if not used_names.isdisjoint(_ENVIRONMENT_NAMES):
-        differences += _find_environment_values(values, request, find_used_names(root_names, sources), roots)
-
-    def get_write_time(names: Iterable[str]) -> float:
-        return max(files[path_by_module[name]].written_at for name in names if name in module_names)
-
-    write_times = {item: get_write_time(collector.list_reachable_names([item.module_name])) for item in differences}
-    write_times |= {Variable(name, path): get_write_time([name]) for name in settings for path in settings[name]}
-    changes = _exclude_edits(values, write_times)
-    changed_values = {variable: values[variable] for variable in differences if variable in changes}
-    selected_values = _select_values(changed_values, used_names)
-    unchanged_variables.update(_find_nondeterministic_values(changed_values, request, roots))
-    detached = {}
+        return ModuleChanges({}, {}, [], [], {})
+    values = dict(item for name in module_names for item in iter_variables(name))
+    code_names = (name for function in pickler.functions for name in list_code_names(function.__code__))
+    used_names = find_used_names([*pickler.global_names, *code_names], values)
+    compared_names = find_used_names(files.collector.names_read_at_import - used_names, values) | used_names
+    if REFLECTION_NAMES.isdisjoint(compared_names):
+        values = {variable: value for variable, value in values.items() if variable.global_name in compared_names}
+    comparison = compare_with_import(files, module_names, pickler.module_names, values, withheld_names)
+    for variable in {variable.module_name: variable for variable in comparison.differences}.values():
+        _check_unedited(variable, files.collector)
+    for variable in comparison.other_variables:
+        if variable.global_name in used_names:
+            raise _build_refusal(variable, "this process lacks it")
+    changes = ModuleChanges({}, {}, comparison.module_names, [], {})
+    secrets = [os.fsencode(text) for name in withheld_names if len(text := os.getenv(name, "")) >= _MIN_SECRET_LENGTH]
+    for variable in comparison.differences:
+        is_named = variable.global_name in used_names
+        changes.values[variable] = _select_value(variable, values[variable], is_named, secrets)
+        if changes.values[variable] is values[variable] and variable in comparison.constants:
+            changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(values[variable])
     finder = AliasFinder(pickler.objects.values(), module_names)
     for variable, value in values.items():  # An alias of a pickled object stays linked only in the same pickle.
-        if variable not in changed_values and (shared_objects := finder.list_shared_objects(value)):
-            if _find_pickling_problem(variable, value) is None:
-                selected_values[variable] = value
+        is_imported = variable not in changes.values and variable.module_name in comparison.module_names
+        if is_imported and (shared_objects := finder.list_shared_objects(value)):
+            if isinstance(_pickle_value(variable, value), bytes):
+                changes.values[variable] = value
+                changes.modifiable_variables.append(variable)
             else:
-                detached[variable] = shared_objects
-    modifiable_variables = [variable for variable in selected_values if variable in unchanged_variables]
-    return ModuleChanges(settings, selected_values, reference.module_names, modifiable_variables, detached)
+                changes.detached[variable] = shared_objects
+    return changes

@@ -1,97 +1,115 @@
 """A second import of the shipped modules, in a child of the client, which shows what a worker's import will give."""
 
-import contextlib
+import functools
 import gc
 import importlib
+import inspect
 import logging
+import math
 import os
-import pickle
 import signal
 import sys
 import tempfile
+import threading
 import traceback
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from multiprocessing import Pipe
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from cachetools import LRUCache, cached
 
 from livehist.errors import InvalidRequestError
-from livehist.shipping.local_modules import get_module_name
-from livehist.shipping.module_settings import apply_settings
+from livehist.shipping.bundle_files import BundleFiles
+from livehist.shipping.local_modules import get_module_name, list_import_roots
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.value_digests import compute_digest
-from livehist.shipping.value_leaves import list_leaf_digests
 
 IMPORT_TIMEOUT_SECONDS = 600
 _ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR", "USER"})  # A worker has its own.
 
 
-class ImportRequest(NamedTuple):
-    """`contents` has the shipped files by relative path. The analysis may never import `optional_module_names`.
+class Comparison(NamedTuple):
+    """The outcome of an import of `module_names`, which also defined `other_variables` beside the compared ones.
 
-    `cached_properties` are evaluated after the import. `repetition` distinguishes the imports of equal requests.
+    `constants` are the differences that are literals. Each was assigned directly after the import
+    of its module, since later modules may derive values from it.
     """
 
-    contents: Mapping[str, bytes]
-    settings: Mapping[str, dict[str, str]]
-    module_names: Sequence[str]
-    optional_module_names: Sequence[str]
-    cached_properties: Sequence[tuple[Variable, str]]
-    keeps_environment: bool = True
-    leaf_digest_variables: Sequence[Variable] = ()
-    repetition: int = 0
-
-
-class Reference(NamedTuple):
-    """`library_object_ids` has the variables whose value is the same object in both imports, like `os.environ`."""
-
     module_names: list[str]
-    digests: dict[Variable, bytes]
-    library_object_ids: dict[Variable, int]
-    leaf_digests: dict[Variable, list[bytes]]
+    differences: list[Variable]
+    other_variables: list[Variable]
+    constants: set[Variable]
 
 
-def _import_modules(request: ImportRequest, directory: str) -> Reference:
-    shipped_names = {get_module_name(path) for path in request.contents if path.endswith(".py")}
-    top_level_names = {name.partition(".")[0] for name in shipped_names}
-    client_values = dict(item for name in shipped_names & sys.modules.keys() for item in iter_variables(name))
-    for name in [name for name in sys.modules if name.partition(".")[0] in top_level_names]:
+class _Request(NamedTuple):
+    """`module_names` are in the order in which the client's imports ended. `digests` ignore `directories`."""
+
+    file_digests: tuple[tuple[str, str], ...]
+    module_names: tuple[str, ...]
+    required_names: frozenset[str]
+    withheld_names: frozenset[str]
+    directories: frozenset[str]
+    digests: tuple[tuple[Variable, bytes], ...]
+
+
+def _is_literal(value: Any) -> bool:
+    return type(value) in (bool, int, str) or (type(value) is float and math.isfinite(value))
+
+
+def _evaluate_cached_properties(value: Any, client_value: Any) -> None:
+    with suppress(Exception):
+        for name in () if inspect.ismodule(value) or inspect.isclass(value) else vars(client_value):
+            if isinstance(getattr(type(value), name, None), functools.cached_property):
+                getattr(value, name)
+
+
+def _import_modules(request: _Request, client_values: Mapping[Variable, Any], directory: str) -> Comparison:
+    packages = {get_module_name(path).partition(".")[0] for path, _ in request.file_digests if path.endswith(".py")}
+    for name in [name for name in sys.modules if name.partition(".")[0] in packages]:
         del sys.modules[name]
-    if not request.keeps_environment:
-        for name in os.environ.keys() - _ACCOUNT_VARIABLES:
-            del os.environ[name]
+    for name in request.withheld_names - _ACCOUNT_VARIABLES:
+        os.environ.pop(name, None)
     os.chdir(directory)
     sys.path.insert(0, directory)
     sys.dont_write_bytecode = True
-    for name, literals in request.settings.items():
-        apply_settings(importlib.import_module(name), literals)
+    digests, comparison = dict(request.digests), Comparison([], [], [], set())
+
+    def is_different(variable: Variable, value: Any) -> bool:
+        if value is client_values[variable]:
+            return False
+        _evaluate_cached_properties(value, client_values[variable])
+        return digests[variable] != compute_digest(value, [directory, *request.directories])
+
     for name in request.module_names:
-        importlib.import_module(name)
-    for name in request.optional_module_names:
-        with contextlib.suppress(Exception):
+        with suppress(Exception):  # The analysis may never import it.
             importlib.import_module(name)
-    module_names = [name for name in sys.modules if name in shipped_names]
-    values = dict(item for name in module_names for item in iter_variables(name))
-    digests = {variable: compute_digest(value, [directory]) for variable, value in values.items()}
-    leaf_digests = {item: list_leaf_digests(values.get(item), [directory]) for item in request.leaf_digest_variables}
-    for variable, name in request.cached_properties:  # Last, so that their effects on other variables are differences.
-        with contextlib.suppress(Exception):
-            getattr(values[variable], name)
-            digests[variable] = compute_digest(values[variable], [directory])
-    return Reference(
-        module_names,
-        digests,
-        {
-            variable: id(value)
-            for variable, value in values.items()
-            if client_values.get(variable) is value and not isinstance(value, str)
-        },
-        leaf_digests,
-    )
+            for variable, value in iter_variables(name):
+                if _is_literal(literal := client_values.get(variable)) and is_different(variable, value):
+                    variable.set_value(literal)
+                    comparison.constants.add(variable)
+    for name in sorted(request.required_names):
+        importlib.import_module(name)
+    comparison.module_names.extend(filter(set(request.module_names).__contains__, sys.modules))
+    for name in comparison.module_names:
+        values = dict(iter_variables(name))
+        prefixes: tuple[str, ...] = ()  # The members of a definition that differs are not compared.
+        for variable in dict.fromkeys([*(variable for variable in digests if variable.module_name == name), *values]):
+            if variable.path.startswith(prefixes):
+                continue
+            if variable not in digests:
+                comparison.other_variables.append(variable)
+            elif variable not in values or variable in comparison.constants or is_different(variable, values[variable]):
+                prefixes += (f"{variable.path}.",)
+                # A reload leaves the definitions that an edit has removed in the client's module.
+                if variable in values or not variable.is_defined_as(client_values[variable]) or "." in variable.path:
+                    comparison.differences.append(variable)
+    return comparison
 
 
-def _run_child(request: ImportRequest, directory: str) -> Reference | str:
+def _run_child(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | str:
     gc.disable()  # The finalizers of the client's garbage must not run twice.
     logging.disable()
     sys.stdin = sys.stdout = sys.stderr = open(os.devnull, "r+")  # noqa: SIM115
@@ -99,52 +117,73 @@ def _run_child(request: ImportRequest, directory: str) -> Reference | str:
         os.dup2(sys.stdout.fileno(), descriptor)
     try:
         # In the forking thread, OpenMP would wait for the threads of the parent's pool.
-        return ThreadPoolExecutor(1).submit(_import_modules, request, directory).result()
+        return ThreadPoolExecutor(1).submit(import_modules, directory).result()
     except BaseException as error:
         frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename.startswith(directory)]
         lines = [*traceback.format_list(frames), *traceback.format_exception_only(error)]
         return "".join(lines).replace(directory + os.sep, "").rstrip()
 
 
-def _fork_import(request: ImportRequest, directory: str) -> Reference | str:
+def _fork_import(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | str:
     """A fork has the client's libraries loaded already; a new interpreter would take seconds."""
     receiver, sender = Pipe(duplex=False)
     if (pid := os.fork()) == 0:
         try:
-            sender.send_bytes(pickle.dumps(_run_child(request, directory)))
+            sender.send(_run_child(import_modules, directory))
         finally:
             os._exit(0)
     sender.close()
     try:
         if not receiver.poll(IMPORT_TIMEOUT_SECONDS):
             return f"the import took more than {IMPORT_TIMEOUT_SECONDS} s"
-        result: Reference | str = receiver.recv()
+        result: Comparison | str = receiver.recv()
         return result
     except EOFError:
         return "the import crashed"
     finally:
         receiver.close()
         os.kill(pid, signal.SIGKILL)
-        os.waitpid(pid, 0)
+        threading.Thread(target=os.waitpid, args=(pid, 0)).start()  # Freeing its memory takes as long as the fork.
 
 
-def import_reference(request: ImportRequest) -> Reference:
-    """Import the modules in a private working directory, as an executor does."""
-    for name in (*request.module_names, *request.optional_module_names):
+@cached(LRUCache(64), key=lambda request, *_: request, condition=threading.Condition())
+def _run_comparison(request: _Request, contents: Mapping[str, bytes], values: Mapping[Variable, Any]) -> Comparison:
+    with tempfile.TemporaryDirectory(prefix="livehist-") as directory:
+        for relative_path, content in contents.items():
+            path = Path(directory, relative_path)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
+        result = _fork_import(functools.partial(_import_modules, request, values), os.path.realpath(directory))
+    if isinstance(result, str):
+        raise InvalidRequestError(
+            "the analysis's modules cannot be imported from the shipped files; files=[...] ships data files, "
+            f"modules=[...] further modules and environment={{...}} variables:\n{result}"
+        )
+    return result
+
+
+def compare_with_import(
+    files: BundleFiles,
+    module_names: Collection[str],
+    required_names: Collection[str],
+    values: Mapping[Variable, Any],
+    withheld_names: Collection[str],
+) -> Comparison:
+    """Import the modules as an executor does, and compare `values`. The import of `required_names` must succeed."""
+    for name in module_names:
         if getattr(sys.modules[name].__spec__, "_initializing", False):
             raise InvalidRequestError(
                 f"importing {name} submits an analysis that needs {name}, so every worker would submit it again; "
                 'move the submission under `if __name__ == "__main__":`'
             )
-    with tempfile.TemporaryDirectory(prefix="livehist-") as directory:
-        for relative_path, content in request.contents.items():
-            path = Path(directory, relative_path)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(content)
-        result = _fork_import(request, os.path.realpath(directory))
-    if isinstance(result, str):
-        raise InvalidRequestError(
-            "the analysis's modules cannot be imported from the shipped files; "
-            f"files=[...] ships data files and modules=[...] further modules:\n{result}"
-        )
-    return result
+    roots = [Path(), *list_import_roots(files.collector.paths)]
+    directories = frozenset(convert(path) for path in roots for convert in (os.path.abspath, os.path.realpath))
+    request = _Request(
+        tuple(files.digests.items()),
+        tuple(module_names),
+        frozenset(required_names).intersection(module_names),
+        frozenset(withheld_names),
+        directories,
+        tuple((variable, compute_digest(value, directories)) for variable, value in values.items()),
+    )
+    return _run_comparison(request, files.contents, values)

@@ -34,7 +34,7 @@ def list_definition_parts(value: Any) -> Sequence[Any] | None:
     if isinstance(value, FunctionType):
         return _list_function_parts(value)
     if isinstance(value, type):
-        return [value.__module__, value.__qualname__, value.__bases__]
+        return [value.__module__, value.__qualname__, value.__bases__, is_importable(value)]
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
         wrapped = value.__wrapped__
         return [type(value), list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
@@ -67,7 +67,7 @@ def list_parts(value: Any) -> Sequence[Any]:
         case PurePath():
             return [str(value)]
         case CodeType():
-            return [value.co_code, value.co_consts, value.co_names]
+            return [value.co_code, value.co_exceptiontable, value.co_consts, repr((value.co_names, value.co_varnames))]
         case CellType():
             return [value.cell_contents]
         case property() | functools.cached_property():

@@ -7,12 +7,14 @@ a file system that is mounted later, and a hidden file that is replaced later. S
 import os
 import struct
 from collections.abc import Container
+from contextlib import suppress
 from pathlib import Path
 
-from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
+from livehist.system.access_rules import Access, Rules
 from livehist.system.landlock import apply_landlock_rules
 from livehist.system.linux import call_libc, set_process_option
 from livehist.system.mounts import DEVICES, apply_mount_rules
+from livehist.system.seccomp import deny_keyrings
 from livehist.tasks import NICE_INCREMENT
 
 MOUNT_NAMESPACE, LANDLOCK = "mount namespace", "Landlock"
@@ -44,14 +46,13 @@ def isolate_process(mechanisms: Container[str], rules: Rules) -> None:
     """Irreversibly confine this single-threaded process and its descendants, and change its directory to /."""
     set_process_option(_PR_SET_NO_NEW_PRIVS, 1)
     os.chdir("/")  # A working directory inside a hidden path would stay readable.
-    hidden_paths, writable_paths = rules.list_paths(Access.HIDDEN), rules.list_paths(Access.WRITABLE)
+    paths = {access: rules.list_paths(access) for access in Access}
     if MOUNT_NAMESPACE in mechanisms:
-        apply_mount_rules(rules)
-        # Landlock needs a rule for each sibling of each ancestor of a hidden path, and these directories are empty now.
-        hidden_paths = [path for path in hidden_paths if not path.is_dir()]
-        writable_paths.append(SHARED_MEMORY_DIRECTORY)
+        paths = apply_mount_rules(rules)
     if LANDLOCK in mechanisms:
-        apply_landlock_rules(hidden_paths, rules.list_paths(Access.READ_ONLY), writable_paths + DEVICES)
+        apply_landlock_rules(paths[Access.HIDDEN], paths[Access.READ_ONLY], paths[Access.WRITABLE] + DEVICES)
+    with suppress(OSError, KeyError):  # A sandbox or architecture without this filter.
+        deny_keyrings()
     _drop_capabilities()
     deny_tracing()
 

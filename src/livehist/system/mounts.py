@@ -3,6 +3,7 @@
 import glob
 import os
 import re
+from collections.abc import Iterable
 from pathlib import Path
 
 from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
@@ -10,9 +11,11 @@ from livehist.system.linux import call_libc
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER = 0x20000, 0x8000000, 0x10000000
 _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC, _MS_SLAVE = 1, 32, 1 << 12, 1 << 14, 1 << 19
+_MNT_DETACH = 2
 _LOCKED_FLAG_BY_OPTION = {"nosuid": 2, "nodev": 4, "noexec": 8}  # A user namespace may not clear these.
 _DEVICE_PATTERNS = ("full", "null", "nvidia*", "random", "urandom", "zero")
 _TARGET_BY_DEVICE_LINK = {"fd": "/proc/self/fd", "stdin": "fd/0", "stdout": "fd/1", "stderr": "fd/2"}
+_TEMPORARY_DIRECTORY, _HOST_TEMPORARY_DIRECTORY = Path("/tmp"), Path("/dev/host/tmp")
 _OCTAL_ESCAPE = re.compile(r"\\([0-7]{3})")
 
 # Those that a confined process may use. They exclude disks and terminals.
@@ -57,8 +60,43 @@ def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
                     raise
 
 
-def apply_mount_rules(rules: Rules) -> None:
-    """Enforce `rules`, and replace /dev with one that has only `DEVICES` and private shared memory."""
+def _mount_private_temporary_directory(rules: Rules) -> None:
+    """Make /tmp an overlay whose changes are stored with the shared memory.
+
+    Its existing directories become links to the host's, which keep their rules and show other processes' changes.
+    """
+    upper, work, shared_memory = (SHARED_MEMORY_DIRECTORY / name for name in ("upper", "work", "shm"))
+    for path in (upper, work, shared_memory, _HOST_TEMPORARY_DIRECTORY):
+        path.mkdir(parents=True)
+
+    def link_entries(names: Iterable[str]) -> None:
+        for name in names:
+            os.symlink(f"{_HOST_TEMPORARY_DIRECTORY}/{name}", f"{upper}/{name}")
+
+    entries = list(os.scandir(_TEMPORARY_DIRECTORY))
+    file_names = {entry.name for entry in entries if entry.is_file(follow_symlinks=False)}
+    file_names -= {path.name for path in rules.access_by_path if path.parent == _TEMPORARY_DIRECTORY}
+    link_entries({entry.name for entry in entries} - file_names)
+    _mount(str(_TEMPORARY_DIRECTORY), _HOST_TEMPORARY_DIRECTORY, _MS_BIND | _MS_REC)
+    options = f"lowerdir={_TEMPORARY_DIRECTORY},upperdir={upper},workdir={work}".encode()
+    try:
+        _mount("overlay", _TEMPORARY_DIRECTORY, 0, "overlay", options)
+    except OSError:  # In a user namespace before Linux 5.11, or with mounts below /tmp. Existing files stay read-only.
+        link_entries(file_names)
+        _mount(str(upper), _TEMPORARY_DIRECTORY, _MS_BIND)
+    _mount(str(shared_memory), SHARED_MEMORY_DIRECTORY, _MS_BIND)
+
+
+def _get_host_path(path: Path) -> Path:
+    is_temporary = path.is_relative_to(_TEMPORARY_DIRECTORY)
+    return _HOST_TEMPORARY_DIRECTORY / path.relative_to(_TEMPORARY_DIRECTORY) if is_temporary else path
+
+
+def apply_mount_rules(rules: Rules) -> dict[Access, list[Path]]:
+    """Enforce `rules`, with a private /tmp and a /dev that has only `DEVICES` and private shared memory.
+
+    Return the real paths of the rules in the new namespace. They omit the hidden directories, which are empty now.
+    """
     _enter_namespaces()
     access_by_path = {Path("/dev"): Access.HIDDEN} | dict.fromkeys(DEVICES, Access.READ_ONLY) | rules.access_by_path
     # Opened first, because a path inside a hidden directory cannot be resolved afterwards.
@@ -79,4 +117,14 @@ def apply_mount_rules(rules: Rules) -> None:
             link = alias.resolve()
             link.parent.mkdir(parents=True, exist_ok=True)
             link.symlink_to(real_path)
-    _make_mounts_read_only({SHARED_MEMORY_DIRECTORY, *rules.list_paths(Access.WRITABLE)})
+    if os.path.exists("/proc/keys"):
+        _mount(os.devnull, Path("/proc/keys"), _MS_BIND)
+    paths = {access: rules.list_paths(access) for access in Access}
+    paths[Access.HIDDEN] = [path for path in paths[Access.HIDDEN] if not path.is_dir()]
+    if _TEMPORARY_DIRECTORY not in rules.access_by_path:
+        _mount_private_temporary_directory(rules)
+        paths = {access: list(map(_get_host_path, items)) for access, items in paths.items()}
+        paths[Access.WRITABLE].append(_TEMPORARY_DIRECTORY)
+    paths[Access.WRITABLE].append(SHARED_MEMORY_DIRECTORY)
+    _make_mounts_read_only({*paths[Access.WRITABLE], *rules.list_paths(Access.WRITABLE)})
+    return paths

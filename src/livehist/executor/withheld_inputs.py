@@ -1,0 +1,125 @@
+"""Refusal of an analysis that asks for an environment variable or a file that the client has but did not send.
+
+Both are absent in an executor, so a default value, or a correction that is skipped, would silently give another result
+than the same code on the client.
+"""
+
+import functools
+import os
+import pickletools
+import re
+import sys
+import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import FrameType
+from typing import Any, ClassVar, NoReturn
+
+from livehist.executor.environment import MACHINE_VARIABLE
+from livehist.executor.failures import AnalysisRefusedError
+from livehist.executor.working_directory import WorkingDirectory
+from livehist.shipping.artifact import AnalysisArtifact
+from livehist.shipping.local_modules import get_module_name, is_local_path
+from livehist.shipping.query_environment import QueryEnvironment
+
+_GUARD_MODULES = (__name__, "livehist.executor.import_hook", "livehist.executor.input_patches")
+# Modules that access the environment on behalf of their caller.
+_ACCESSOR_MODULES = frozenset({"collections", "os", "posixpath", "string"})
+
+
+def _get_module_name(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__"))
+
+
+def _is_user_frame(frame: FrameType | None) -> bool:
+    return frame is not None and is_local_path(_get_module_name(frame), frame.f_code.co_filename)
+
+
+def _find_caller(skipped_packages: frozenset[str] = sys.stdlib_module_names) -> FrameType | None:
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if (name := _get_module_name(frame)) not in _GUARD_MODULES and name.partition(".")[0] not in skipped_packages:
+            return frame
+    return None
+
+
+def _find_running_import() -> FrameType | None:
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_code.co_name == "<module>")
+    return next((frame for frame in frames if _get_module_name(frame) != "__main__"), None)
+
+
+def _is_copy_destination(path: Any) -> bool:
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if _get_module_name(frame) == "shutil")
+    return any(frame.f_locals.get("dst") == path for frame in frames)
+
+
+class WithheldInputGuard:
+    """The functions that `install_input_patches` patches report to the `current` guard, which is the newest."""
+
+    current: ClassVar["WithheldInputGuard | None"] = None
+
+    def __init__(self, environment: QueryEnvironment, directory: WorkingDirectory, artifact: AnalysisArtifact) -> None:
+        self.directory = directory
+        self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()
+        self._imported_modules = environment.imported_modules
+        self._pickled_analysis = artifact.pickled_analysis
+        self._error: AnalysisRefusedError | None = None
+        WithheldInputGuard.current = self
+
+    @contextmanager
+    def check_reads(self) -> Iterator[None]:
+        """Raise `AnalysisRefusedError` if the block asked for a withheld input, even if the analysis caught it."""
+        yield
+        if self._error is not None:
+            raise self._error
+
+    def check_variable(self, name: str) -> None:
+        if name in self._withheld_names and (frame := _find_caller(_ACCESSOR_MODULES)) is not None:
+            is_standard = _get_module_name(frame).partition(".")[0] in ("livehist", *sys.stdlib_module_names)
+            if _is_user_frame(frame) or not (is_standard or MACHINE_VARIABLE.fullmatch(name)):
+                self._refuse_variable(name, frame)
+
+    def check_environment_copy(self, command: str = "") -> None:
+        """A lookup in a copy or in a subprocess is undetectable, so refuse each variable that the analysis mentions."""
+        if _is_user_frame(frame := _find_caller()):
+            for name in sorted(self._mentioned_names | self._find_variable_names(command)):
+                if name not in os.environ:
+                    self._refuse_variable(name, frame)
+
+    def check_missing_path(self, path: Any) -> None:
+        relative_path = self.directory.find_withheld_path(path, lambda: _is_user_frame(_find_caller()))
+        if relative_path is None or self._is_repeating_client_import() or _is_copy_destination(path):
+            return
+        if (frame := _find_running_import()) is None or _is_user_frame(frame):  # Libraries look for their settings.
+            is_module = relative_path.endswith(".py")
+            option = f"modules={[get_module_name(relative_path)]}" if is_module else f"files={[relative_path]}"
+            self._refuse_analysis(
+                f"it looks for {os.fsdecode(path)}, and the client has {relative_path}, but the executor does not. "
+                f"Submit with {option}, and use a path that is relative to the working directory or to a module."
+            )
+
+    @functools.cached_property
+    def _mentioned_names(self) -> set[str]:
+        texts = [text for _, text, _ in pickletools.genops(self._pickled_analysis) if isinstance(text, str)]
+        return self._find_variable_names("\n".join([*texts, *self.directory.iter_shipped_texts()]))
+
+    def _find_variable_names(self, text: str) -> set[str]:
+        """Return the withheld variables whose name, or a prefix of it such as "CUT_", is a word of `text`."""
+        words = set(re.findall(r"\w+", text))
+        prefixes = tuple(word for word in words if word.endswith("_") and word.strip("_"))
+        names = (name for name in self._withheld_names if name in words or name.startswith(prefixes))
+        return {name for name in names if not MACHINE_VARIABLE.fullmatch(name)}
+
+    def _is_repeating_client_import(self) -> bool:
+        return (frame := _find_running_import()) is not None and _get_module_name(frame) in self._imported_modules
+
+    def _refuse_variable(self, name: str, caller: FrameType | None) -> None:
+        if not (_is_user_frame(caller) and self._is_repeating_client_import()):
+            self._refuse_analysis(
+                f"the environment variable {name} is set on the client, but the query does not declare it. Pass "
+                f"environment={{{name!r}: os.environ[{name!r}]}} (--env {name}) to send it, "
+                f"or environment={{{name!r}: None}} (--unset-env {name}) to leave it unset."
+            )
+
+    def _refuse_analysis(self, message: str) -> NoReturn:
+        self._error = AnalysisRefusedError(message)
+        raise self._error from None
