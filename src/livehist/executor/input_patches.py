@@ -103,12 +103,12 @@ def _test_access(guard: WithheldInputGuard, path: Any, call: Callable[[], bool])
 
 def _list_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], list[str]]) -> list[str]:
     names = _open_path(guard, path, call)
-    return list(dict.fromkeys([*names, *(name.rstrip("/") for name in guard.directory.list_withheld_names(path))]))
+    return list(dict.fromkeys([*names, *(name.rstrip("/") for name in guard.list_withheld_names(path))]))
 
 
 def _scan_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) -> Any:
     iterator, entries = _open_path(guard, path, call), {}
-    for text in guard.directory.list_withheld_names(path):
+    for text in guard.list_withheld_names(path):
         name = text.rstrip("/")
         entries[name] = _WithheldEntry(name, os.path.join(path, name), name != text)
     return _EntryIterator([*(entries | {entry.name: entry for entry in iterator}).values()]) if entries else iterator
@@ -148,7 +148,7 @@ def install_input_patches() -> None:
 
 def verify_input_patches() -> bool:
     """Return whether the standard library's higher-level functions reach the guard."""
-    guard, path = mock.Mock(**{"directory.list_withheld_names.return_value": ["absent"]}), Path("/proc/self/absent")
+    guard, path = mock.Mock(**{"list_withheld_names.return_value": ["absent"]}), Path("/proc/self/absent")
     guard.directory.create_withheld_directory.return_value = False
     with mock.patch.object(WithheldInputGuard, "current", guard):
         is_absent = os.getenv(path.name) is None and not (path.exists() or os.path.isfile(path))

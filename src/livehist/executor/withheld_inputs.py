@@ -97,6 +97,11 @@ class WithheldInputGuard:
                 f"Submit with {option}, and use a path that is relative to the working directory or to a module."
             )
 
+    def list_withheld_names(self, directory: Any) -> list[str]:
+        """Return the names that a listing of `directory` has only on the client, unless livehist itself lists it."""
+        frame = _find_caller() if (names := self.directory.list_withheld_names(directory)) else None
+        return [] if frame is not None and _get_module_name(frame).startswith("livehist.") else names
+
     @functools.cached_property
     def _mentioned_names(self) -> set[str]:
         texts = [text for _, text, _ in pickletools.genops(self._pickled_analysis) if isinstance(text, str)]
