@@ -138,18 +138,18 @@ class Model:
     def start_read(self, reader, root, byte_count):
         """Return the time at which the bytes arrive. A read of none only checks a file whose columns are cached."""
         source = self.workers[root]
-        time = self._occupy_resource(("disk", root), reader.process.time(), byte_count / self.disk_rates[root])
+        time = self.occupy_resource(("disk", root), reader.process.time(), byte_count / self.disk_rates[root])
         if source is reader:
             return time
         seconds = FILE_SERVICE_CALL_SECONDS + byte_count / FILE_SERVICE_BYTES_PER_SECOND
         self.transfer_seconds_by_worker.update({root: seconds, reader.name: seconds})
-        time = self._occupy_resource(("file service", root), time, seconds)
+        time = self.occupy_resource(("file service", root), time, seconds)
         if is_cross_site := source.site != reader.site:
-            time = self._occupy_resource(("link", source.site, reader.site), time, byte_count / LINK_BYTES_PER_SECOND)
+            time = self.occupy_resource(("link", source.site, reader.site), time, byte_count / LINK_BYTES_PER_SECOND)
         round_trip_count = REMOTE_ROUND_TRIP_COUNT if byte_count else 1
         return time + 2 * round_trip_count * (WAN_LATENCY if is_cross_site else LAN_LATENCY)
 
-    def _occupy_resource(self, key, time, seconds):
+    def occupy_resource(self, key, time, seconds):
         """Return when a request that arrives at `time` has passed through a first-in, first-out resource."""
         self._free_times[key] = max(time, self._free_times[key]) + seconds
         return self._free_times[key]

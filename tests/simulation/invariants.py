@@ -62,13 +62,12 @@ def list_leaks(world, referenced_blobs):
 def _list_resources(host):
     resources, server = {}, host.server
     if parent := get_parent(host):
-        credits = parent.credits
         resources["plans"] = [*parent._planner._due_times, *parent._planner._loads_by_job]
         resources["jobs"] = [*parent.jobs, *(job_id for child in parent.children.values() for job_id in child.job_ids)]
-        resources["credits"] = [*credits._queues, *credits._urgent, *credits.backlog_bytes]
     if host.role == "master" and parent:
         leader = get_leader(host)
         resources["queries"] = [*leader._runner.committers, *(query.id for query in leader._runner.list_active())]
+        resources["flush schedules"] = list(parent.flush_schedules)
         resources["admissions"] = leader._runner._starting_counts.total()
         resources["protected blobs"] = sorted(leader._blobs.get_protected_names())
     elif host.role == "submaster":
@@ -77,7 +76,7 @@ def _list_resources(host):
         resources["packets"] = sum(map(len, parent._packets._queued_weights.values()))
         resources["busy slots"] = parent.count_busy_slots()
         resources["offers"] = sum(map(len, parent._packets._offers.values()))
-        resources["rounds"] = [*parent._rounds, *parent._withheld_job_ids]
+        resources["flushes"] = [*parent._rounds, *parent._flushes, *parent._changed_flushes]
     elif host.role == "worker":
         resources["jobs"] = [*server._machine._queues, *server._machine.outputs._jobs]
         resources["suspended runs"] = [run for run in server._run_tasks if run.is_suspended]

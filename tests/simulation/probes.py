@@ -6,6 +6,7 @@ from unittest.mock import patch
 
 from livehist.control.ledger import Ledger
 from livehist.control.merge_buffer import MergeBuffer
+from livehist.master.epochs import FlushSchedule
 from livehist.master.machine import MasterMachine
 from livehist.scheduling.chunk_queue import ChunkQueue
 from livehist.scheduling.deliveries import DeliveryTimes
@@ -15,7 +16,6 @@ from livehist.scheduling.slots import SlotScheduler
 from livehist.storage.blobs import replica_reads
 from livehist.storage.blobs.maintenance import BlobMaintenance
 from livehist.storage.metadata.election import Election
-from livehist.submaster import sweeps
 from livehist.submaster.machine import SubmasterMachine
 from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.packetizer import Packetizer
@@ -63,7 +63,7 @@ ROUND_PROBES = {
     "contribution lost or revoked": (OutputCollector, "_has_claims", _is_false),
     "frozen partial returned to the buffer": (MergeBuffer, "add_buffer", _accept_any),
     "unreachable worker excluded from a round": (PeerGroups, "is_excluded", bool),
-    "sweep started": (sweeps, "is_sweep_due", bool),
+    "epoch announced": (FlushSchedule, "start_epoch", _accept_any),
 }
 STALL_PROBES = {
     "claims yielded": (Ledger, "yield_claims", bool),

@@ -49,8 +49,7 @@ ROUND_STEPS = ("round started", "partial frozen", "shard sent", "shard summed", 
 ROUND_EPISODES = ("isolate_worker_from_peers", "isolate_all_workers_from_peers")
 ROUND_LIMITS = {
     "livehist.submaster.rounds.MAX_DIRECT_BYTES": 30_000_000,
-    "livehist.submaster.rounds.MAX_GROUP_SIZE": 5,
-    "livehist.submaster.rounds.MIN_MEMBER_COUNT": 2,
+    "livehist.submaster.rounds.GROUP_SIZE": 3,
 }
 # In these seeds, every query writes a skim.
 DERIVED_SEEDS = range(2_000_000, 3_000_000)
@@ -64,7 +63,7 @@ DERIVED_LIMITS = {
 # A cluster of ten nodes reaches these limits only if they are lower than in production.
 REDUCED_LIMITS = {
     "livehist.submaster.output_collector.FLUSH_BUDGET_BYTES": 10_000_000,
-    "livehist.master.machine.BATCH_BUDGET_BYTES": 30_000_000,
+    "livehist.master.epochs.BATCH_BUDGET_BYTES": 30_000_000,
     "livehist.scheduling.grants.MAX_UNFINISHED_CHUNKS": 12,
     "livehist.master.queries.commit_draft.MAX_BLOB_COUNT": 3,
     "livehist.scheduling.constants.MAX_READERS_PER_STALLED_SLOT": 1,

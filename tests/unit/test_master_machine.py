@@ -4,7 +4,7 @@ from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
-from livehist.model.control_messages import Backlog, Capacity, JobEvents, JobReport
+from livehist.model.control_messages import Backlog, Capacity, FlushOrder, JobEvents, JobReport
 from livehist.model.queries import Usage
 from livehist.scheduling.grants import concentrate_grant
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
@@ -47,10 +47,10 @@ def test_site_with_much_time_to_spare_reads_remotely_as_far_as_its_link_allows(o
 
 
 @pytest.mark.parametrize(
-    ("delivery_seconds", "chunk_seconds", "expects_recall", "expects_credit"),
+    ("delivery_seconds", "chunk_seconds", "expects_recall", "expects_sample"),
     [(0.0, 0.01, False, True), (3.0, 1.0, False, True), (3.0, 0.005, True, False)],
 )
-def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, expects_recall, expects_credit):
+def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, expects_recall, expects_sample):
     machine, job, (fast, slow) = start_job(["ab"] * 1000)
     assert machine.accept_delivery("job", "a", fast.assigned[:1])
     batch, buffered, slow.assigned = slow.assigned[:1], slow.assigned[1:2], slow.assigned[2:]
@@ -61,7 +61,9 @@ def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, e
         report_queue(site, 10.0, chunk_seconds)
     assert bool(take_recalled_chunks(machine, job, slow, now=10.0)) == expects_recall
     slow.send_report(JobReport(slow.assigned, buffered, ready_bytes=20_000_000), now=10.0)
-    assert bool(machine.credits.grant_periodic(1e9, now=11.0)) == expects_credit
+    for now in (10.0, 11.0):
+        machine.flush_schedules["job"].tick(1, now)
+    assert bool(machine.flush_schedules["job"].get_order("b").sample) == expects_sample
 
 
 @pytest.mark.parametrize(("user_count", "expected_root_count"), [(12, 20), (300, 2)])
@@ -123,7 +125,8 @@ def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
     job = ClusterJob(spec, BitMap([0]), Usage())
     machine.start_job(job, now=0.0)
     job_directive = site.send_report(JobReport(BitMap([0, 1]), BitMap([2]), ready_bytes=100, is_final=True), now=0.1)
-    assert (job_directive.revoked, job_directive.assignments, job_directive.has_credit) == (BitMap([0]), [], False)
+    assert (job_directive.revoked, job_directive.assignments) == (BitMap([0]), [])
+    assert job_directive.flush_order == FlushOrder(term=1)
     job.set_plan(plan)
     machine.review_job(job, now=0.2)
     site.send_report(JobReport(BitMap([1]), BitMap([2])), now=0.2)

@@ -12,12 +12,12 @@ from livehist.control.parent import LEASE_SECONDS, SILENCE_TIMEOUT_SECONDS, Pare
 from livehist.control.uplink import Uplink
 from livehist.model.codec import decode, encode
 from livehist.model.control_messages import Capacity, JobEvents, JobReport, Report
-from livehist.model.queries import QueryOptions, Usage
+from livehist.model.queries import Usage
 
 
 class IdleParent(Parent):
     def __init__(self, incarnation="parent"):
-        super().__init__("parent:1", incarnation, {"numpy": "2"}, budget_bytes=1)
+        super().__init__("parent:1", incarnation, {"numpy": "2"})
 
     def answer_report(self, report, now=0.0):
         self.receive_report(report, now)
@@ -29,9 +29,8 @@ class IdleParent(Parent):
     def add_jobs(self, job_count):
         """Add jobs of ten chunks, and return job reports that hold the first two of each."""
         for job_id in map(str, range(job_count)):
-            self.jobs[job_id] = SimpleNamespace(spec=SimpleNamespace(id=job_id), ledger=Ledger())
+            self.jobs[job_id] = SimpleNamespace(spec=SimpleNamespace(id=job_id), ledger=Ledger(), priority=0.0)
             self.jobs[job_id].ledger.add_chunks(BitMap(range(10)))
-            self.credits.add_job(job_id, QueryOptions())
         return dict.fromkeys(self.jobs, JobReport(BitMap([0, 1])))
 
 

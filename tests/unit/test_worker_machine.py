@@ -94,7 +94,7 @@ def test_refused_claim_on_an_attachment_costs_only_its_own_run():
     [np.ones(10_000), hist.Hist.new.Var(np.arange(1e5)).StrCat([], growth=True).Double()],
     ids=["bins", "edges"],
 )
-def test_large_partial_waits_for_a_credit(value):
+def test_large_partial_waits_for_a_request(value):
     machine, [run] = start_worker(build_packet([0]))
     [report] = finish_packet(machine, run, value)
     assert not report.partials

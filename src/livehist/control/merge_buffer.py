@@ -7,13 +7,13 @@ from livehist.outputs.partial import Partial
 
 
 class MergeBuffer:
-    """Any two partials are merged at once, so several merges can run in parallel, until a credit arrives."""
+    """Any two partials are merged at once, so several merges can run in parallel, until the buffer `is_due`."""
 
     def __init__(self, job_id: str) -> None:
         self.coverage = BitMap()
         self.ready_bytes = 0  # The size of the largest partial, which estimates that of their sum.
         self._job_id = job_id
-        self.has_credit = False
+        self.is_due = False
         self._partials: list[Partial] = []
         self._merges: list[Merge] = []
 
@@ -37,11 +37,11 @@ class MergeBuffer:
         self.coverage |= other.coverage
         self.ready_bytes = max(self.ready_bytes, other.ready_bytes)
 
-    def grant_credit(self) -> None:
-        self.has_credit = bool(self.coverage)
+    def request_flush(self) -> None:
+        self.is_due = bool(self.coverage)
 
     def start_merge(self) -> Merge | None:
-        if self.has_credit or len(self._partials) < 2:
+        if self.is_due or len(self._partials) < 2:
             return None
         return self._start_merge()
 
@@ -86,4 +86,4 @@ class MergeBuffer:
     def _remove_coverage(self, chunks: BitMap) -> None:
         self.coverage -= chunks
         if not self.coverage:
-            self.ready_bytes, self.has_credit = 0, False
+            self.ready_bytes, self.is_due = 0, False

@@ -9,7 +9,6 @@ from typing import Generic, Protocol, TypeVar
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.control.credits import Credits, Key
 from livehist.control.ledger import Ledger
 from livehist.model.control_messages import Assignment, Capacity, Directive, JobDirective, JobEvents, JobReport, Report
 from livehist.model.queries import Job
@@ -37,8 +36,7 @@ class Child:
 
     `job_ids` are the jobs in which it is a holder, the least recently reconciled first. Its next directive covers
     `dirty_job_ids` and builds on directive `base_sequence`. A job is reconciled when the child acknowledges the
-    directive in `reconcile_sequences`, even if its report is unchanged. `credit_sequences` has the last directive with
-    a credit.
+    directive in `reconcile_sequences`, even if its report is unchanged.
     """
 
     name: str
@@ -52,7 +50,6 @@ class Child:
     dirty_job_ids: dict[str, None] = field(default_factory=dict)
     base_sequence: int = 0
     reconcile_sequences: dict[str, int] = field(default_factory=dict)
-    credit_sequences: dict[str, float] = field(default_factory=dict)
 
     def is_responsive(self, now: float) -> bool:
         return now - self.last_received_at < MAX_REPORT_AGE_SECONDS
@@ -61,12 +58,11 @@ class Child:
 class Parent(ABC, Generic[J]):
     """Tracks children and the chunks that they hold. A subclass decides which chunks each child gets."""
 
-    def __init__(self, address: str, incarnation: str, profile: dict[str, str], budget_bytes: int) -> None:
+    def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
         self.incarnation = incarnation
         self.children: dict[str, Child] = {}
         self.jobs: dict[str, J] = {}
         self.slot_count = 0
-        self.credits = Credits(budget_bytes)
         self._address = address
         self._profile = profile
         self._sequence = 1  # The number of the directives being prepared.
@@ -124,9 +120,8 @@ class Parent(ABC, Generic[J]):
 
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.pop(job_id, None):
-            self.credits.remove_job(job_id)
             for name in job.ledger.holders:
-                self._detach_job(self.children[name], job_id)
+                self.children[name].job_ids.pop(job_id, None)
                 self._job_directives.get(name, {}).pop(job_id, None)
                 if job.ledger.owned:
                     self._schedule_directive(name)
@@ -176,7 +171,6 @@ class Parent(ABC, Generic[J]):
     def _remove_child(self, child: Child) -> None:
         for job_id in child.job_ids:
             self.jobs[job_id].ledger.remove_holder(child.name)
-            self.credits.release((job_id, child.name))
         self._set_capacity(child, Capacity("", {}, {}))
         self._job_directives.pop(child.name, None)
         self._due_children.pop(child.name, None)
@@ -192,23 +186,13 @@ class Parent(ABC, Generic[J]):
                 self._removal_sequence = self._sequence
 
     def _assign(self, child: Child, job: J, chunks: BitMap, assignment: Assignment) -> None:
-        if job.ledger.pending and job.ledger.pending.issubset(chunks):  # The partials of idle holders become final.
-            for name in job.ledger.holders:
-                self.children[name].reconcile_sequences.setdefault(job.spec.id, 0)
         job.ledger.assign_chunks(child.name, chunks, self._sequence)
         child.job_ids[job.spec.id] = None
-        self.credits.revoke_final((job.spec.id, child.name))
         job_directive = self._get_job_directive(child.name, job.spec.id)
         job_directive.assignments.append(assignment)
         self._schedule_directive(child.name)
         if job.spec.id not in child.report.job_reports:
             job_directive.job = job.spec
-
-    def _send_credits(self, keys: list[Key]) -> None:
-        for job_id, name in keys:
-            self._get_job_directive(name, job_id).has_credit = True
-            self.children[name].credit_sequences[job_id] = math.inf
-            self._schedule_directive(name)
 
     def _notify_child(self, name: str, job_id: str) -> None:
         """Send the holder `name` what `_complete_job_directive` now gives for `job_id`."""
@@ -235,8 +219,6 @@ class Parent(ABC, Generic[J]):
         for job_id in filter(child.job_ids.__contains__, job_ids):
             job_directive = job_directives.setdefault(job_id, JobDirective())
             self._complete_job_directive(child, self.jobs[job_id], job_directive)
-            if job_directive.has_credit:
-                child.credit_sequences[job_id] = self._sequence
         return job_directives
 
     def _complete_job_directive(self, child: Child, job: J, job_directive: JobDirective) -> None:
@@ -248,7 +230,7 @@ class Parent(ABC, Generic[J]):
         acknowledged_job_ids = [job_id for job_id in sequences if sequences[job_id] <= child.acknowledged_sequence]
         for job_id in acknowledged_job_ids:
             del sequences[job_id]
-        # One more job is reconciled in turn, because credit decisions also depend on the time.
+        # One more job is reconciled in turn, because a refused claim may have become possible.
         for job_id in dict.fromkeys([*changed_job_ids, *acknowledged_job_ids, *itertools.islice(child.job_ids, 1)]):
             if job := self.jobs.get(job_id):
                 child.dirty_job_ids[job_id] = None
@@ -260,26 +242,9 @@ class Parent(ABC, Generic[J]):
         self._notify_holders(job)
         holder = job.ledger.holders.get(child.name)
         if holder is None:
-            self._detach_job(child, job_id)
-            self.credits.release((job_id, child.name))
+            child.job_ids.pop(job_id, None)
             return
         child.job_ids[job_id] = child.job_ids.pop(job_id, None)  # Moves it to the end.
-        if job_report.is_sending or child.credit_sequences.get(job_id, 0) > child.acknowledged_sequence:
-            return
-        if job_report.ready_bytes:
-            is_final = job_report.is_final and not holder.unconfirmed
-            self._request_credit((job_id, child.name), job_report.ready_bytes, is_final, now)
-        else:
-            self.credits.release((job_id, child.name))
-
-    def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
-        self.credits.request(key, byte_count, is_final, now)
-        if self.jobs[key[0]].ledger.holders[key[1]].reported.is_due:
-            self.credits.expedite(key)
-
-    def _detach_job(self, child: Child, job_id: str) -> None:
-        child.job_ids.pop(job_id, None)
-        child.credit_sequences.pop(job_id, None)
 
     def _notify_holders(self, job: J) -> None:
         for name in job.ledger.take_holders_to_notify():

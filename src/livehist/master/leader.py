@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-from collections import Counter
 
 from livehist import metrics
 from livehist.catalog import catalog
@@ -133,10 +132,8 @@ class Leader:
             finally:
                 await confirmation
         match request.message:
-            case DeliverPartial(job_id, sender):
-                return Reply(
-                    Receipt(self._machine.incarnation, await self._receive_batch(job_id, sender, request.payload))
-                )
+            case DeliverPartial() as delivery:
+                return Reply(Receipt(self._machine.incarnation, await self._receive_batch(delivery, request.payload)))
             case LocateRoots(roots):
                 return Reply(RootServers(self._stores.locate_roots(roots)))
             case GetArtifacts(digests):
@@ -147,7 +144,8 @@ class Leader:
     async def _get_artifact(self, digest: str) -> Buffer:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
 
-    async def _receive_batch(self, job_id: str, site: str, payload: Buffer) -> bool:
+    async def _receive_batch(self, delivery: DeliverPartial, payload: Buffer) -> bool:
+        job_id, site = delivery.job_id, delivery.sender
         batch = await run_in_thread_if_large(len(payload), Partial.decode, payload)
         if (job := self._machine.jobs.get(job_id)) and (
             not job.has_plan or self._runner.committers[job.spec.query_id].is_suspended
@@ -156,13 +154,15 @@ class Leader:
         is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
         metrics.record_delivery(len(payload), is_accepted)
         if is_accepted:
+            self._machine.flush_schedules[job_id].statistics.record_batch(delivery, batch.byte_count)
             self._runner.committers[self._machine.jobs[job_id].spec.query_id].add_batch(site, batch)
         return is_accepted
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()
-        committers = ((job_id, self._runner.committers.get(job.spec.query_id)) for job_id, job in machine.jobs.items())
-        machine.credits.backlog_bytes = Counter({job_id: item.backlog_bytes for job_id, item in committers if item})
+        for committer in self._runner.committers.values():
+            if schedule := machine.flush_schedules.get(committer.job.spec.id):
+                schedule.backlog_bytes = committer.backlog_bytes
         machine.tick(now)
         self._execute_commands()
         sites = machine.children.values()
@@ -172,7 +172,8 @@ class Leader:
                 self.catalog.remember_roots([root for site in sites for root in site.capacity.servers_by_root])
             )
         busy_slot_count = sum(site.report.busy_slot_count for site in sites)
-        metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, machine.credits.in_flight_bytes)
+        in_flight_bytes = sum(schedule.count_in_flight_bytes(now) for schedule in machine.flush_schedules.values())
+        metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, in_flight_bytes)
         metrics.QUERIES.labels(Status.RUNNING).set(len(self._runner.committers))
         metrics.QUERIES.labels(Status.QUEUED).set(self._runner.count_queued())
 

@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.control.credits import Key
 from livehist.control.parent import Child, Parent
 from livehist.master.cluster_job import ClusterJob
+from livehist.master.epochs import FlushSchedule
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents
 from livehist.model.queries import FailureKind, Status
@@ -19,8 +19,6 @@ from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
 
-BATCH_BUDGET_BYTES = 2_000_000_000  # Per job.
-PERIODIC_BYTES_PER_SECOND = 20e6
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
 MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
 MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
@@ -50,8 +48,10 @@ Command = Send | EndQuery | RecordEvent
 
 class MasterMachine(Parent[ClusterJob]):
     def __init__(self, address: str, term: int, profile: dict[str, str], site_names: list[str]) -> None:
-        super().__init__(address, f"{address}/{term}", profile, BATCH_BUDGET_BYTES)
+        super().__init__(address, f"{address}/{term}", profile)
+        self.flush_schedules: dict[str, FlushSchedule] = {}  # By job ID.
         self.topology_version = 0
+        self._term = term
         self._sites_without_report = set(site_names)
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
@@ -65,7 +65,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._job_counts[job.spec.user] += 1
         job.costs = self._history.get_costs(job.spec.user, job.query_name)
         job.estimator.set_prior(job.costs.select_estimate())
-        self.credits.add_job(job.spec.id, job.spec.options)
+        self.flush_schedules[job.spec.id] = FlushSchedule(job, self._term)
         self.review_job(job, now)
 
     def review_job(self, job: ClusterJob, now: float) -> None:
@@ -81,6 +81,7 @@ class MasterMachine(Parent[ClusterJob]):
 
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.get(job_id):
+            del self.flush_schedules[job_id]
             self._planner.remove_job(job)
             if job.usage.read_bytes and not job.unfinished_count:
                 self._history.read_bytes[job.input_key] = job.usage.read_bytes
@@ -91,6 +92,7 @@ class MasterMachine(Parent[ClusterJob]):
         if not super().accept_delivery(job_id, sender, coverage):
             return False
         self.jobs[job_id].deliveries.record_delivery(sender)
+        self.flush_schedules[job_id].record_batch(sender)
         return True
 
     def tick(self, now: float) -> None:
@@ -101,10 +103,11 @@ class MasterMachine(Parent[ClusterJob]):
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
-        self._send_credits(self.credits.grant_periodic(PERIODIC_BYTES_PER_SECOND, now))
+        for job_id, schedule in self.flush_schedules.items():
+            schedule.tick(len(self.jobs), now)
+            self._send_flush_orders(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
-        self._send_credits(self.credits.grant_urgent())
         commands, self._commands = self._commands, []
         return [*commands, *self.take_directives(math.inf, now)]
 
@@ -120,17 +123,17 @@ class MasterMachine(Parent[ClusterJob]):
         for job in [self.jobs[job_id] for job_id in child.dirty_job_ids if job_id in self.jobs]:
             self._update_progress(job, child, now)
             self._grant_chunks(job, now)
+            self.flush_schedules[job.spec.id].update_orders(now)
+            self._send_flush_orders(job.spec.id)
 
-    def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
-        job = self.jobs[key[0]]
-        if not job.has_plan or (not is_final and key[1] in job.deliveries.paused_sites):
-            self.credits.release(key)
-        else:
-            super()._request_credit(key, byte_count, is_final, now)
+    def _send_flush_orders(self, job_id: str) -> None:
+        for name in self.flush_schedules[job_id].take_sites_to_notify():
+            self._notify_child(name, job_id)
 
     def _complete_job_directive(self, child: Child, job: ClusterJob, job_directive: JobDirective) -> None:
         super()._complete_job_directive(child, job, job_directive)
         job.complete_job_directive(child.name, job_directive)
+        job_directive.flush_order = self.flush_schedules[job.spec.id].get_order(child.name)
         holder = job.ledger.holders[child.name]
         if holder.reported.backlog and holder.reported.backlog.unconfirmed_claims:
             job_directive.claimed = holder.reported.backlog.unconfirmed_claims & (holder.claimed | holder.yielded)
@@ -155,7 +158,7 @@ class MasterMachine(Parent[ClusterJob]):
         if (job_report := site.report.job_reports.get(job.spec.id)) is None:
             return
         job.estimator.partial_bytes = job_report.ready_bytes or job.estimator.partial_bytes
-        job.deliveries.record_report(site.name, job_report.is_sending or job_report.has_unlogged_outputs, now)
+        job.deliveries.record_report(site.name, job_report.is_sending, now)
         job.startup_errors.pop(site.name, None)
         if (backlog := job_report.backlog) is not None:
             job.availability.set_slow_roots(site.name, backlog.slow_roots)

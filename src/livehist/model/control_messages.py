@@ -45,8 +45,9 @@ class Backlog(Struct, array_like=True):
 class JobReport(Struct, array_like=True):
     """The chunks of one job that a child holds: `working` have no outputs yet, and `finished` do.
 
-    `ready_bytes` is the size of the partial that waits for a credit; `is_final` says that it will not grow.
-    `is_due` says that it has the outputs of a sweep, which the next view needs.
+    `ready_bytes` is the size of the partial that a flush would yield; `is_final` says that it will not grow.
+    `is_sending` while a partial is on its way to the parent, or to a sub-master's log.
+    A site adds whether it `is_collecting` a batch from its workers, and the `flush_seconds` that an epoch costs them.
     """
 
     working: BitMap = field(default_factory=BitMap)
@@ -55,8 +56,8 @@ class JobReport(Struct, array_like=True):
     is_final: bool = False
     is_sending: bool = False
     backlog: Backlog | None = None
-    is_due: bool = False
-    has_unlogged_outputs: bool = False  # A sub-master's disk has refused outputs that it still holds.
+    is_collecting: bool = False
+    flush_seconds: float = 0.0
 
 
 class WaitReason(StrEnum):
@@ -169,11 +170,24 @@ class Contribution(Struct, array_like=True):
     max_shard_bytes: float
 
 
+class FlushOrder(Struct, frozen=True, array_like=True):
+    """What the leader of `term` wants a site to flush. It is repeated in every job directive.
+
+    When `epoch` increases, the site sends one batch with all its workers' outputs; when `sample` does, with those of a
+    few. While the job `is_draining`, no chunk waits to start, and the site flushes as soon as its own have ended.
+    """
+
+    term: int
+    epoch: int = 0
+    sample: int = 0
+    is_draining: bool = False
+
+
 class JobDirective(Struct, omit_defaults=True):
     """A parent's instructions for one job.
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
-    that it has not started. It may merge what `claimed` contains. With `has_credit` it delivers its partial.
+    that it has not started. It may merge what `claimed` contains. A worker delivers what overlaps `requested`.
     The parent has the outputs of `accepted`.
     A worker keeps its `contribution` frozen until a job directive omits it.
     """
@@ -185,7 +199,8 @@ class JobDirective(Struct, omit_defaults=True):
     accepted: BitMap | None = None
     revoked: BitMap | None = None
     recalled: BitMap | None = None
-    has_credit: bool = False
+    requested: BitMap | None = None
+    flush_order: FlushOrder | None = None
     estimate: Estimate | None = None
     is_popular: bool = False  # See `PlannedJob`. Valid only with `estimate`.
 

@@ -1,14 +1,30 @@
 """Messages between nodes that move partials, code and plans."""
 
+from enum import StrEnum
+
+from msgspec import Struct
+
 from livehist.model.message import Message
 from livehist.model.plans import PlanKey
 
 
+class FlushReason(StrEnum):
+    SAMPLE = "sample"  # The leader asked one site for a live view.
+    EPOCH = "epoch"  # The leader asked every site for all finished outputs.
+    FINAL = "final"  # The site had finished its chunks.
+    RECOVERY = "recovery"  # A restarted sub-master found the batch in its log.
+
+
 class DeliverPartial(Message):
-    """From a child to its parent. The payload is an encoded `Partial`."""
+    """From a child to its parent. The payload is an encoded `Partial`.
+
+    A sub-master adds why it sealed the batch, and the bytes that it received from its workers for it.
+    """
 
     job_id: str
     sender: str
+    reason: FlushReason = FlushReason.FINAL
+    collected_bytes: int = 0
 
 
 class Receipt(Message):
@@ -30,29 +46,44 @@ class PreloadArtifacts(Message):
     artifacts: dict[str, bytes]
 
 
-class SumShard(Message):
-    """From a sub-master to a member of a round: sum shard `index` of every member. The response is a `ShardSum`.
+class ShardTree(Struct, array_like=True):
+    """The worker `name` supplies the sum of the shards of `sources`, or without any, its own shard."""
 
-    It fails with `OutputError` if the outputs are the cause: they do not match, or do not split evenly enough.
+    name: str
+    address: str
+    sources: "list[ShardTree]" = []
+
+    @property
+    def height(self) -> int:
+        return 1 + max((source.height for source in self.sources), default=0)
+
+    def has_worker(self, name: str) -> bool:
+        return name == self.name or any(source.has_worker(name) for source in self.sources)
+
+
+class SumShard(Message):
+    """To a worker: sum shard `index` of `sources`, with `fetch_timeout` for each level. The response is a `ShardSum`.
+
+    It fails with `OutputError` if the outputs are the cause: they do not match, or a round does not suit them.
     """
 
     job_id: str
     round_id: str
     index: int
-    address_by_member: dict[str, str]
+    sources: list[ShardTree]
     fetch_timeout: float
 
 
 class ShardSum(Message):
-    """The payload is the sum as an encoded `Partial`, unless the shards of `missing_members` could not be fetched."""
+    """The payload is the sum as an encoded `Partial`, unless there are `failed_workers`."""
 
-    missing_members: list[str] = []
+    failed_workers: list[str] = []
 
 
 class GetShard(Message):
-    """From one member of a round to another, which waits up to `timeout` seconds for its own shards.
+    """From a worker to a member of a round, which waits up to `timeout` seconds for its own shards.
 
-    The response's payload is shard `index` as an encoded `Partial`.
+    The response is a `ShardSum` of the member's shard `index` alone.
     """
 
     job_id: str

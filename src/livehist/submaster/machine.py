@@ -10,7 +10,7 @@ from livehist import metrics
 from livehist.control.commands import Merge, Send
 from livehist.control.uplink import Uplink
 from livehist.model.control_messages import Capacity, Directive, JobDirective, JobEvents, JobReport, Report
-from livehist.model.node_messages import Receipt
+from livehist.model.node_messages import FlushReason, Receipt
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
 from livehist.submaster.locality import Locality
@@ -23,8 +23,6 @@ JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds t
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
 MAX_SERVERS_PER_ROOT = 8
-# A final batch below this size does not wait a round trip for its credit. Those of 60 sites fit in the master's budget.
-MAX_UNCREDITED_BATCH_BYTES = 32_000_000
 
 
 @dataclass(slots=True)
@@ -115,6 +113,8 @@ class SubmasterMachine:
                 self._get_outbox(job_id)
                 self._report_job(job_id)
             self.packetizer.apply_job_directive(job_id, job_directive, now)
+            if job_directive.flush_order is not None:
+                self.packetizer.apply_flush_order(job_id, job_directive.flush_order, now)
         self._is_report_due |= self.uplink.needs_snapshot
 
     def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
@@ -146,8 +146,8 @@ class SubmasterMachine:
         """Keep `partial` in memory until the disk accepts it."""
         if outbox := self._release_batch(batch):
             outbox.batches.remove(batch)
-            outbox.unlogged_chunks = batch.coverage
             outbox.buffer.add_partial(partial)
+            outbox.buffer.request_flush()
             outbox.retry_at = now + RETRY_SECONDS
 
     def finish_delivery(self, batch: Batch, receipt: Receipt | None, now: float) -> None:
@@ -157,7 +157,7 @@ class SubmasterMachine:
                 outbox.retry_at = now + RETRY_SECONDS
             elif receipt.is_accepted:
                 batch.receiver_incarnation = receipt.incarnation
-                self._report_job(batch.job_id, is_urgent=bool(outbox.buffer.coverage))
+                self._report_job(batch.job_id, is_urgent=False)
             else:
                 self._discard_chunks(batch.job_id, batch.coverage)
 
@@ -171,16 +171,13 @@ class SubmasterMachine:
                 self._report_job(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
-        if self._changed_job_ids:
-            for job_id in self._changed_job_ids:
-                if outbox := self._outboxes.get(job_id):
-                    self._advance_outbox(job_id, outbox, now)
-                    self.packetizer.credits.backlog_bytes[job_id] = outbox.buffer.merging_bytes
-                else:
-                    self.packetizer.credits.backlog_bytes.pop(job_id, None)
-            self._changed_job_ids = {}
-        commands, self._commands = self._commands, []
-        commands += self.packetizer.take_commands(now)
+        self._commands += self.packetizer.take_commands(now)
+        for job_id, reason in self.packetizer.take_batch_reasons().items():
+            self._get_outbox(job_id).reason = reason
+            self._get_outbox(job_id).buffer.request_flush()
+        for job_id in filter(self._outboxes.__contains__, self._changed_job_ids):
+            self._advance_outbox(job_id, self._outboxes[job_id], now)
+        commands, self._commands, self._changed_job_ids = self._commands, [], {}
         for job_id in self.packetizer.take_job_ids_to_report():
             self._report_job(job_id)
         commands += self.packetizer.take_rounds()
@@ -204,20 +201,15 @@ class SubmasterMachine:
         self._is_report_due |= is_urgent
 
     def _add_partial(self, job_id: str, partial: Partial) -> None:
-        buffer = self._get_outbox(job_id).buffer
-        is_urgent = self._is_final(job_id) or self.packetizer.has_swept(job_id, partial.coverage)
-        if is_urgent or not buffer.coverage:  # The report requests a credit.
-            self._report_job(job_id, is_urgent)
-        buffer.add_partial(partial)
+        outbox = self._get_outbox(job_id)
+        outbox.collected_bytes += partial.byte_count
+        outbox.buffer.add_partial(partial)
 
     def _apply_job_directive(self, job_id: str, job_directive: JobDirective) -> None:
         if job_id not in self._outboxes:
             return
         if job_directive.revoked:
             self._discard_chunks(job_id, job_directive.revoked)
-        if job_directive.has_credit:
-            self._get_outbox(job_id).buffer.grant_credit()
-            self._report_job(job_id, is_urgent=False)
         if job_directive.claimed and (job := self.packetizer.jobs.get(job_id)):
             self.packetizer.confirm_claims(job, job_directive.claimed)
 
@@ -237,30 +229,32 @@ class SubmasterMachine:
         self._commands.append(DeleteBatches([batch.name]))
         return None
 
-    def _is_final(self, job_id: str) -> bool:
-        job = self.packetizer.jobs.get(job_id)
-        return job is None or len(job.ledger.owned) == len(job.ledger.received)
-
     def _advance_outbox(self, job_id: str, outbox: Outbox, now: float) -> None:
         buffer = outbox.buffer
         undelivered = outbox.list_undelivered(self.uplink.parent_incarnation)
         if now >= outbox.retry_at:
-            if buffer.ready_bytes < MAX_UNCREDITED_BATCH_BYTES and self._is_final(job_id):
-                buffer.grant_credit()
-            if buffer.has_credit and (merge := buffer.take_all()):
-                self._batch_count += 1
-                name = format_batch_name(job_id, self.packetizer.incarnation, self._batch_count)
-                outbox.batches.append(Batch(name, job_id, merge.coverage, is_busy=True))
-                self._commands.append(LogBatch(outbox.batches[-1], merge))
-                self._report_job(job_id, is_urgent=False)
+            if buffer.is_due and (merge := buffer.take_all()):
+                self._seal_batch(outbox, merge)
             for batch in undelivered:
                 if not batch.is_busy and now < self.uplink.lease_deadline:
                     batch.is_busy = True
                     self._commands.append(DeliverBatch(batch, self.uplink.parent_address))
-        if undelivered or buffer.has_credit:
+        if undelivered or buffer.is_due:
             self._waiting_job_ids[job_id] = None
         if merge := buffer.start_merge():
             self._commands.append(merge)
+        self.packetizer.set_merging_bytes(job_id, buffer.merging_bytes)
+
+    def _seal_batch(self, outbox: Outbox, merge: Merge) -> None:
+        self._batch_count += 1
+        name = format_batch_name(merge.job_id, self.packetizer.incarnation, self._batch_count)
+        batch = Batch(name, merge.job_id, merge.coverage, outbox.reason, outbox.collected_bytes, is_busy=True)
+        outbox.batches.append(batch)
+        outbox.collected_bytes = 0
+        metrics.FLUSHED_BYTES.labels(batch.reason).inc(batch.collected_bytes)
+        self._commands.append(LogBatch(batch, merge))
+        # The job's last usage and logs must reach the leader before the batch that completes it.
+        self._report_job(merge.job_id, is_urgent=batch.reason is FlushReason.FINAL)
 
     def _build_report(self, now: float) -> Report:
         self._is_report_due = False
@@ -290,14 +284,15 @@ class SubmasterMachine:
         job_report = JobReport(
             finished=outbox.compute_coverage(),
             ready_bytes=outbox.buffer.ready_bytes,
-            is_final=self._is_final(job_id),
-            is_due=self.packetizer.has_swept(job_id, outbox.buffer.coverage),
-            is_sending=outbox.buffer.has_credit or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
-            has_unlogged_outputs=outbox.unlogged_chunks.intersect(outbox.buffer.coverage),
+            is_final=True,
+            is_sending=outbox.buffer.is_due or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
         )
         if job := self.packetizer.jobs.get(job_id):
-            if not job_report.is_due and self.packetizer.is_finishing(job):
-                job_report.ready_bytes, job_report.is_final = 0, True  # A live batch would delay the final one.
+            flush = self.packetizer.get_flush(job_id)
+            job_report.is_final, job_report.is_collecting = flush.is_idle, bool(flush.awaited)
+            if job.ledger.claimed:
+                job_report.ready_bytes = max(job_report.ready_bytes, job.partial_bytes)
+                job_report.flush_seconds = flush.estimate_flush_seconds()
             job_report.finished |= job.ledger.claimed
             job_report.working = job.ledger.owned - job_report.finished
             job_report.backlog = job.build_backlog()

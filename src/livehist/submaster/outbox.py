@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pyroaring import BitMap
 
 from livehist.control.merge_buffer import MergeBuffer
+from livehist.model.node_messages import FlushReason
 
 
 @dataclass(slots=True, eq=False)
@@ -18,6 +19,8 @@ class Batch:
     name: str
     job_id: str
     coverage: BitMap
+    reason: FlushReason = FlushReason.RECOVERY
+    collected_bytes: int = 0  # Of the workers' partials.
     receiver_incarnation: str | None = None
     is_busy: bool = False
 
@@ -35,7 +38,8 @@ class Outbox:
         self.buffer = MergeBuffer(job_id)
         self.batches: list[Batch] = []
         self.retry_at = -math.inf
-        self.unlogged_chunks = BitMap()  # Of the last batch that the disk refused.
+        self.reason = FlushReason.FINAL  # These two describe the next batch.
+        self.collected_bytes = 0
 
     def compute_coverage(self) -> BitMap:
         return BitMap().union(self.buffer.coverage, *(batch.coverage for batch in self.batches))

@@ -1,52 +1,70 @@
-"""The part of a sub-master that confirms its workers' claims and decides when and how their partials move."""
+"""The part of a sub-master that confirms its workers' claims, and moves their partials directly or in rounds."""
 
-from abc import abstractmethod
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from pyroaring import BitMap
 
-from livehist.control.credits import SMALL_PARTIAL_BYTES, Key
+from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.parent import Child, Parent
-from livehist.model.control_messages import JobDirective, JobReport, Report
-from livehist.submaster import rounds, sweeps
+from livehist.model.control_messages import FlushOrder, JobDirective, JobReport, Report
+from livehist.model.node_messages import FlushReason
+from livehist.submaster import rounds
 from livehist.submaster.rounds import PeerGroups, Round
+from livehist.submaster.site_flush import SiteFlush
 from livehist.submaster.site_job import SiteJob
 
-FLUSH_BUDGET_BYTES = 300_000_000  # Per job.
-PERIODIC_BYTES_PER_SLOT_SECOND = 250e3  # Under 1% of what one core can send.
-MAX_IDLE_PARTIAL_BYTES = 100_000_000  # Per worker.
-SWEEP_CHECKS_PER_TICK = 20
+FLUSH_BUDGET_BYTES = 300_000_000  # Per job: direct deliveries that are requested, or received and not merged.
+MAX_SAMPLED_PARTIALS = 25  # In one sample of each job together.
 
 
 class OutputCollector(Parent[SiteJob]):
     """A subclass issues the packets."""
 
     def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
-        super().__init__(address, incarnation, profile, FLUSH_BUDGET_BYTES)
+        super().__init__(address, incarnation, profile)
+        self._flushes: dict[str, SiteFlush] = {}  # By job ID.
+        self._changed_flushes: dict[str, SiteFlush] = {}
+        self._batch_reasons: dict[str, FlushReason] = {}
         self._peer_groups = PeerGroups()
-        self._rounds: dict[Key, Round] = {}  # By job and member.
+        self._rounds: list[Round] = []
         self._new_rounds: list[Round] = []
         self._round_count = 0
-        self._sweep_job_ids: list[str] = []  # The rest of one round-robin pass over the jobs.
-        self._withheld_job_ids: dict[str, None] = {}  # Those with final partials that wait for their peers.
-        self._has_new_final_partial = False
+
+    def get_flush(self, job_id: str) -> SiteFlush:
+        if job_id not in self._flushes:
+            self._flushes[job_id] = SiteFlush(self.jobs[job_id])
+        return self._flushes[job_id]
+
+    def count_in_flight_bytes(self) -> int:
+        direct_bytes = sum(flush.count_in_flight_bytes() for flush in self._flushes.values() if flush.deliveries)
+        return direct_bytes + sum(round_.partial_bytes for round_ in self._rounds)
+
+    def apply_flush_order(self, job_id: str, order: FlushOrder, now: float) -> None:
+        if flush := self._mark_changed(job_id):
+            flush.apply_order(order, max(1, MAX_SAMPLED_PARTIALS // len(self.jobs)), now)
+
+    def set_merging_bytes(self, job_id: str, byte_count: int) -> None:
+        if flush := self._flushes.get(job_id):
+            flush.merging_bytes = byte_count
+
+    def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
+        self._mark_changed(job_id)
+        return super().accept_delivery(job_id, sender, coverage)
+
+    def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
+        self._mark_changed(job_id)
+        super().remove_chunks(job_id, chunks)
 
     def end_job(self, job_id: str) -> None:
         super().end_job(job_id)
-        self._withheld_job_ids.pop(job_id, None)
-        self._rounds = {key: round_ for key, round_ in self._rounds.items() if round_.job_id != job_id}
+        self._flushes.pop(job_id, None)
+        self._changed_flushes.pop(job_id, None)
+        self._rounds = [round_ for round_ in self._rounds if round_.job_id != job_id]
 
-    def has_swept(self, job_id: str, chunks: BitMap) -> bool:
-        """Return whether the last sweep has arrived in full, and some of `chunks` came with it."""
-        job = self.jobs.get(job_id)
-        return job is not None and job.swept.intersect(chunks) and not job.swept.intersect(job.ledger.claimed)
-
-    def is_finishing(self, job: SiteJob) -> bool:
-        """Return whether all that the site still lacks of `job` are large partials that are being transferred."""
-        ledger = job.ledger
-        is_processed = 0 < len(ledger.claimed) == len(ledger.owned) - len(ledger.received)
-        is_waiting = bool(self.credits.get_ready_partials(job.spec.id))
-        return is_processed and job.partial_bytes >= SMALL_PARTIAL_BYTES and not is_waiting
+    def take_batch_reasons(self) -> dict[str, FlushReason]:
+        """Return the jobs whose delivered partials are now to be sealed."""
+        reasons, self._batch_reasons = self._batch_reasons, {}
+        return reasons
 
     def take_rounds(self) -> list[Round]:
         new_rounds, self._new_rounds = self._new_rounds, []
@@ -56,140 +74,127 @@ class OutputCollector(Parent[SiteJob]):
         """Decide whether the sum of a round may be merged. It counts as a delivery by all members, or by none."""
         if coverage != BitMap().union(*round_.chunks_by_member.values()):
             self.abort_round(round_, round_.chunks_by_member, now)
-        elif not all(self._has_claims(round_, name) for name in round_.chunks_by_member):
+        elif not self._has_claims(round_):
             self.abort_round(round_, (), now)
-        if not self._close_round(round_):
+        if round_ not in self._rounds:
             return False
+        self._rounds.remove(round_)
         for name, chunks in round_.chunks_by_member.items():
             self.accept_delivery(round_.job_id, name, chunks)
             self._peer_groups.record_success(name)
         return True
 
-    def abort_round(self, round_: Round, failed_members: Collection[str], now: float) -> bool:
-        """Flush the members' partials again, those of `failed_members` directly. Return False if it had ended."""
-        if not self._close_round(round_):
+    def abort_round(self, round_: Round, failed_workers: Collection[str], now: float) -> bool:
+        """Let the members' partials be collected again. Return False if `round_` had ended."""
+        if round_ not in self._rounds:
             return False
-        job = self.jobs[round_.job_id]
-        names = [name for name in round_.chunks_by_member if name in job.ledger.holders]
-        for name in names:
-            if name in failed_members:
-                self._peer_groups.record_failure(name, now)
-            self.credits.request((round_.job_id, name), round_.partial_bytes, False, now)
-        self._flush_partials(job, names, now)
+        self._rounds.remove(round_)
+        self._mark_changed(round_.job_id)
+        for name in filter(self.children.__contains__, failed_workers):
+            self._peer_groups.record_failure(name, now)
         return True
 
     def disable_rounds(self, job_id: str) -> None:
-        if job := self.jobs.get(job_id):
-            job.allows_rounds = False
+        if flush := self._flushes.get(job_id):
+            flush.allows_rounds = False
 
     def confirm_claims(self, job: SiteJob, chunks: BitMap) -> None:
         job.contested -= chunks
         job.ledger.notify_holders(chunks)
         self._notify_holders(job)
+        self._mark_changed(job.spec.id)
 
     def take_attachment(self, report: Report, job_id: str) -> bool:
-        """Return whether the claim on a partial in `report` is confirmed. The partial then needs no credit."""
+        """Return whether the claim on a partial in `report` is confirmed."""
         worker, job = self.children.get(report.name), self.jobs.get(job_id)
         if worker is None or job is None or worker.report is not report:
             return False
-        if not report.job_reports[job_id].finished.issubset(job.compute_confirmed_claims(worker.name)):
-            return False
-        self.credits.release((job_id, worker.name))
-        return True
+        return report.job_reports[job_id].finished.issubset(job.compute_confirmed_claims(worker.name))
 
-    @abstractmethod
-    def _expects_more_packets(self, job: SiteJob, worker: Child) -> bool:
-        """Return whether `worker`, which has no packet of `job` now, will probably get another."""
+    def _mark_changed(self, job_id: str) -> SiteFlush | None:
+        """Have the job's flush advanced with the next commands, and return it. Return None for an unknown job."""
+        if job_id in self.jobs:
+            self._changed_flushes[job_id] = self.get_flush(job_id)
+        return self._changed_flushes.get(job_id)
 
-    def _start_periodic_flushes(self, now: float) -> None:
-        for key in list(self._rounds):
-            self._check_contribution(key, now)
-        bytes_per_second = PERIODIC_BYTES_PER_SLOT_SECOND * max(1, self.slot_count)
-        supplied_job_ids = {job_id for job_id in self.credits.list_paced_jobs(now) if self.jobs[job_id].ledger.received}
-        self._send_credits(self.credits.grant_periodic(bytes_per_second, now, supplied_job_ids))
-        self._sweep_job_ids = self._sweep_job_ids[SWEEP_CHECKS_PER_TICK:] or list(self.jobs)
-        for job_id in filter(self.jobs.__contains__, self._sweep_job_ids[:SWEEP_CHECKS_PER_TICK]):
-            job, partials = self.jobs[job_id], self.credits.get_ready_partials(job_id)
-            if sweeps.is_sweep_due(job, partials, now) and self.credits.backlog_bytes[job_id] < FLUSH_BUDGET_BYTES:
-                job.swept = job.ledger.claimed - job.contested
-                self._flush_partials(job, partials, now)
-        self._flush_withheld_partials(now)
+    def _review_flushes(self) -> None:
+        self._changed_flushes |= {job_id: flush for job_id, flush in self._flushes.items() if flush.awaited}
 
-    def _start_final_flushes(self, now: float) -> None:
-        if self._has_new_final_partial:
-            self._flush_withheld_partials(now)
-        self._send_credits(self.credits.grant_urgent())
+    def _advance_flushes(self, now: float) -> None:
+        for round_ in list(self._rounds):
+            if round_.job_id in self._changed_flushes and not self._has_claims(round_):
+                self.abort_round(round_, (), now)
+        flushes, self._changed_flushes = self._changed_flushes, {}
+        for job_id, flush in flushes.items():
+            flush.update_awaited_chunks(now)
+            if flush.awaited:
+                self._collect_partials(flush, now)
+            if reason := flush.take_batch_reason(now):
+                self._batch_reasons[job_id] = reason
 
-    def _flush_withheld_partials(self, now: float) -> None:
-        job_ids, self._withheld_job_ids, self._has_new_final_partial = self._withheld_job_ids, {}, False
-        for job_id in job_ids:
-            job, partials = self.jobs[job_id], self.credits.get_ready_partials(job_id)
-            final_times = {
-                name: partial.final_since
-                for name, partial in partials.items()
-                if partial.final_since is not None and not partial.is_due
-            }
-            holders = job.ledger.holders.items()
-            busy_names = [name for name, holder in holders if holder.unconfirmed or holder.reported.working]
-            for group in self._peer_groups.split_by_group(dict.fromkeys([*final_times, *busy_names])):
-                times = {name: final_times[name] for name in group if name in final_times}
-                if times and now < rounds.compute_start_time(
-                    times.values(), len(group) - len(times), job.partial_bytes
-                ):
-                    self._withheld_job_ids[job_id] = None
-                else:
-                    self._flush_partials(job, times, now)
+    def _collect_partials(self, flush: SiteFlush, now: float) -> None:
+        """Start the transfer of every awaited partial that is not yet in one."""
+        job = flush.job
+        sizes = {
+            name: holder.reported.ready_bytes
+            for name, holder in job.ledger.holders.items()
+            if not self._is_transferring(flush, name) and holder.claimed.intersect(flush.awaited)
+        }
+        member_sizes = {
+            name: size for name, size in sizes.items() if size >= SMALL_PARTIAL_BYTES and self._is_reachable(name, now)
+        }
+        if not (flush.allows_rounds and rounds.is_worthwhile(member_sizes.values())):
+            member_sizes = {}
+        elif rounds.may_start(member_sizes.values(), self._rounds):
+            self._start_round(job, member_sizes, now)
+        for name in sizes:
+            if name not in member_sizes:
+                self._request_delivery(flush, name)
 
-    def _flush_partials(self, job: SiteJob, names: Iterable[str], now: float) -> None:
-        """Put the ready partials of the workers `names` into rounds, and let the rest be delivered directly."""
-        for group in self._peer_groups.split_by_group(names):
-            members = [name for name in group if self._can_join_round(job, name, now)]
-            if len(members) >= rounds.MIN_MEMBER_COUNT:
-                self._start_round(job, members)
-            for name in group:
-                if (job.spec.id, name) not in self._rounds:
-                    self.credits.expedite((job.spec.id, name))
-
-    def _can_join_round(self, job: SiteJob, name: str, now: float) -> bool:
-        claimed = job.ledger.holders[name].claimed
+    def _is_transferring(self, flush: SiteFlush, name: str) -> bool:
         return (
-            job.allows_rounds
-            and len(job.ledger.holders) * job.partial_bytes > rounds.MAX_DIRECT_BYTES
-            and bool(claimed)
-            and not claimed.intersect(job.contested)
-            and self.children[name].is_responsive(now)
-            and not self._peer_groups.is_excluded(name, now)
+            name in flush.deliveries
+            or self._find_round(flush.job.spec.id, name) is not None
+            or flush.job.ledger.holders[name].reported.is_sending
         )
 
-    def _start_round(self, job: SiteJob, members: list[str]) -> None:
-        job_id, partials = job.spec.id, self.credits.get_ready_partials(job.spec.id)
+    def _is_reachable(self, name: str, now: float) -> bool:
+        return self.children[name].is_responsive(now) and not self._peer_groups.is_excluded(name, now)
+
+    def _request_delivery(self, flush: SiteFlush, name: str) -> None:
+        job = flush.job
+        if flush.merging_bytes + flush.count_in_flight_bytes() < FLUSH_BUDGET_BYTES:
+            flush.deliveries[name] = job.compute_confirmed_claims(name), job.ledger.holders[name].reported.ready_bytes
+            self._notify_child(name, job.spec.id)
+
+    def _start_round(self, job: SiteJob, sizes: dict[str, int], now: float) -> None:
+        groups = [
+            {name: self.children[name].report.address for name in group if self._is_reachable(name, now)}
+            for group in self._peer_groups.list_groups()
+        ]
         self._round_count += 1
         round_ = Round(
             id=f"{self.incarnation}/{self._round_count}",
-            job_id=job_id,
-            chunks_by_member={name: job.compute_confirmed_claims(name) for name in members},
-            address_by_member={name: self.children[name].report.address for name in members},
-            partial_bytes=max(partials[name].byte_count for name in members),
+            job_id=job.spec.id,
+            chunks_by_member={name: job.compute_confirmed_claims(name) for name in sizes},
+            trees=rounds.build_trees(list(filter(None, groups)), sizes),
+            partial_bytes=max(sizes.values()),
         )
+        self._rounds.append(round_)
         self._new_rounds.append(round_)
-        for name in members:
-            self._rounds[job_id, name] = round_
-            self.credits.release((job_id, name))
-            self._notify_child(name, job_id)
+        for name in sizes:
+            self._notify_child(name, job.spec.id)
 
-    def _close_round(self, round_: Round) -> bool:
-        """Return whether `round_` was still running."""
-        keys = [(round_.job_id, name) for name in round_.chunks_by_member]
-        if self._rounds.get(keys[0]) is not round_:
-            return False
-        for key in keys:
-            del self._rounds[key]
-        return True
+    def _find_round(self, job_id: str, member: str) -> Round | None:
+        for round_ in self._rounds:
+            if round_.job_id == job_id and member in round_.chunks_by_member:
+                return round_
+        return None
 
-    def _has_claims(self, round_: Round, name: str) -> bool:
-        job = self.jobs.get(round_.job_id)
-        holder = job.ledger.holders.get(name) if job else None
-        return holder is not None and round_.chunks_by_member[name].issubset(holder.claimed)
+    def _has_claims(self, round_: Round) -> bool:
+        holders = job.ledger.holders if (job := self.jobs.get(round_.job_id)) else {}
+        contributions = round_.chunks_by_member.items()
+        return all(name in holders and chunks.issubset(holders[name].claimed) for name, chunks in contributions)
 
     def _attach_child(self, report: Report, now: float) -> Child | None:
         if child := super()._attach_child(report, now):
@@ -199,35 +204,23 @@ class OutputCollector(Parent[SiteJob]):
     def _remove_child(self, child: Child) -> None:
         super()._remove_child(child)
         self._peer_groups.remove_worker(child.name)
+        self._rounds = [round_ for round_ in self._rounds if not round_.has_worker(child.name)]
+        self._changed_flushes |= self._flushes
 
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
         super()._reconcile(child, job, job_report, now)
-        self._check_contribution((job.spec.id, child.name), now)
-
-    def _check_contribution(self, key: Key, now: float) -> None:
-        if (round_ := self._rounds.get(key)) and not self._has_claims(round_, key[1]):
-            self.abort_round(round_, (), now)
+        job.partial_bytes = job_report.ready_bytes or job.partial_bytes
+        flush = self._changed_flushes[job.spec.id] = self.get_flush(job.spec.id)
+        is_leaving = not child.slot_count and job_report.ready_bytes and not job_report.working
+        if is_leaving and job.compute_confirmed_claims(child.name) and not self._is_transferring(flush, child.name):
+            self._request_delivery(flush, child.name)
 
     def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
         super()._complete_job_directive(child, job, job_directive)
         job_directive.claimed = job.compute_confirmed_claims(child.name) or None
         holder = job.ledger.holders[child.name]
         job_directive.accepted = holder.delivered & holder.held or None
-        if round_ := self._rounds.get((job.spec.id, child.name)):
+        if round_ := self._find_round(job.spec.id, child.name):
             job_directive.contribution = round_.build_contribution(child.name)
-
-    def _request_credit(self, key: Key, byte_count: int, is_final: bool, now: float) -> None:
-        job = self.jobs[key[0]]
-        job.partial_bytes = byte_count
-        if key not in self._rounds:
-            is_confirmed = not job.contested.intersect(job.ledger.holders[key[1]].claimed)
-            is_final = is_final and is_confirmed and not self._should_keep_partial(job, self.children[key[1]])
-            super()._request_credit(key, byte_count, is_final, now)
-            if is_final and self._can_join_round(job, key[1], now):
-                self.credits.withhold(key)
-                self._withheld_job_ids[key[0]], self._has_new_final_partial = None, True
-
-    def _should_keep_partial(self, job: SiteJob, worker: Child) -> bool:
-        """A worker keeps a large partial while it runs other jobs, since the job will return to it."""
-        held_bytes = (job_report.ready_bytes for job_report in worker.report.job_reports.values())
-        return self._expects_more_packets(job, worker) and sum(held_bytes) <= MAX_IDLE_PARTIAL_BYTES
+        elif delivery := self.get_flush(job.spec.id).deliveries.get(child.name):
+            job_directive.requested = delivery[0]

@@ -7,7 +7,6 @@ from collections.abc import Iterable
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.control.credits import SMALL_PARTIAL_BYTES
 from livehist.control.parent import Child
 from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport
 from livehist.scheduling import constants
@@ -40,7 +39,6 @@ class Packetizer(OutputCollector):
         """Apply the master's grants, estimate and recall."""
         if job_directive.job is not None and job_id not in self.jobs:
             self.jobs[job_id] = SiteJob(job_directive.job)
-            self.credits.add_job(job_id, job_directive.job.options)
         if (job := self.jobs.get(job_id)) is None:
             return
         job.priority = self._priority_by_job_id.get(job_id, job.priority)
@@ -84,10 +82,10 @@ class Packetizer(OutputCollector):
         self._remove_silent_children(now)
         for job in self._planner.iter_due_jobs(now):
             self._plan_job(job, now)
-        self._start_periodic_flushes(now)
+        self._review_flushes()
 
     def take_commands(self, now: float) -> list[Send]:
-        self._start_final_flushes(now)
+        self._advance_flushes(now)
         return self.take_directives(self.lease_deadline - now, now)
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
@@ -135,9 +133,6 @@ class Packetizer(OutputCollector):
     def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
         super()._complete_job_directive(child, job, job_directive)
         job.complete_job_directive(child.name, job_directive)
-
-    def _expects_more_packets(self, job: SiteJob, worker: Child) -> bool:
-        return job.partial_bytes >= SMALL_PARTIAL_BYTES and bool(job.compute_assignable(worker.name))
 
     def _plan_exclusive_roots(self, job: SiteJob, indexes_by_root: dict[str, list[int]]) -> None:
         """Let the chunks on a single worker's disk start before the job is next planned."""

@@ -1,30 +1,29 @@
-"""Reduce-scatter rounds: each member sums one shard of all members' partials, and the sub-master joins the sums.
+"""Reduce-scatter rounds: the workers of a site sum their partials shard by shard, and the sub-master joins the sums.
 
-A member sends and receives one partial's worth of bytes, and so does the sub-master. See journal/merge-path.md.
+A shard is summed within each group of workers, and then across the groups. A worker sends and receives about one
+partial's worth of bytes, and so does the sub-master. See journal/merge-path.md and journal/flush-epochs.md.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from pyroaring import BitMap
 
+from livehist.control.flushing import SMALL_PARTIAL_BYTES, WORKER_BYTES_PER_SECOND, compute_transfer_timeout
 from livehist.model.control_messages import Contribution
+from livehist.model.node_messages import ShardTree
 
-MAX_GROUP_SIZE = 20  # Bounds the peers of a worker.
-MIN_MEMBER_COUNT = 4  # Fewer workers do not saturate the sub-master's link.
-MAX_DIRECT_BYTES = 50_000_000  # If a job's partials total less, direct deliveries are faster than a round.
-WORKER_BYTES_PER_SECOND = 70e6  # What a one-core worker sends.
-MIN_FETCH_TIMEOUT_SECONDS = 3.0
-FETCH_TIMEOUT_FACTOR = 8  # Times the duration of one partial's transfer.
-MAX_GROUP_WAIT_SECONDS = 3.0
+GROUP_SIZE = 12  # At a site of more than 72 workers, groups grow with the square root of its size.
+MAX_DIRECT_BYTES = 40_000_000  # If the partials total less, direct deliveries are faster than a round.
+MAX_RUNNING_ROUNDS = 2
+OVERTAKING_SIZE_RATIO = 4  # A round does not wait for one that moves this multiple of its bytes.
 FIRST_BACKOFF_SECONDS = 10.0
 
 
 @dataclass(slots=True, eq=False)
 class Round:
-    """Have the members sum their shards, join the sums, and call `finish_round` or `abort_round`.
+    """Have the root of each of `trees` sum its shard, join the sums, and call `finish_round` or `abort_round`.
 
     Each member keeps its partial frozen until then, so an aborted round loses nothing.
     """
@@ -32,30 +31,50 @@ class Round:
     id: str
     job_id: str
     chunks_by_member: dict[str, BitMap]
-    address_by_member: dict[str, str]
+    trees: list[ShardTree]
     partial_bytes: int
 
     @property
     def fetch_timeout(self) -> float:
-        return MIN_FETCH_TIMEOUT_SECONDS + FETCH_TIMEOUT_FACTOR * self.partial_bytes / WORKER_BYTES_PER_SECOND
+        return compute_transfer_timeout(self.partial_bytes)
+
+    def has_worker(self, name: str) -> bool:
+        return any(tree.has_worker(name) for tree in self.trees)
 
     def build_contribution(self, name: str) -> Contribution:
-        """A member must be able to receive one shard from every member in half of `fetch_timeout`."""
-        shard_count = len(self.chunks_by_member)
-        max_shard_bytes = self.fetch_timeout * WORKER_BYTES_PER_SECOND / 2 / shard_count
-        return Contribution(self.id, self.chunks_by_member[name], shard_count, max_shard_bytes)
+        """A worker must be able to receive a shard from each of its sources in half of `fetch_timeout`."""
+        max_shard_bytes = self.fetch_timeout * WORKER_BYTES_PER_SECOND / 2 / len(self.trees[0].sources)
+        return Contribution(self.id, self.chunks_by_member[name], len(self.trees), max_shard_bytes)
 
 
-def compute_start_time(final_times: Collection[float], busy_count: int, partial_bytes: int) -> float:
-    """Return when to flush a group's partials that became final at `final_times`, while `busy_count` peers work.
+def is_worthwhile(partial_sizes: Collection[int]) -> bool:
+    return len(partial_sizes) > 1 and sum(partial_sizes) > MAX_DIRECT_BYTES
 
-    A larger round saves the sub-master transfers. But once the finished workers are a majority and no other has
-    joined them for the time of one transfer, their round starts, so that it overlaps the stragglers' chunks.
+
+def may_start(partial_sizes: Collection[int], running: Iterable[Round]) -> bool:
+    """Rounds take turns, since many at once would all end late, and exceed their timeouts."""
+    max_bytes = OVERTAKING_SIZE_RATIO * len(partial_sizes) * max(partial_sizes)
+    return sum(len(item.chunks_by_member) * item.partial_bytes < max_bytes for item in running) < MAX_RUNNING_ROUNDS
+
+
+def build_trees(groups: list[dict[str, str]], size_by_member: Mapping[str, int]) -> list[ShardTree]:
+    """Return a tree for each shard. `groups` have the addresses of all reachable workers by name.
+
+    The workers that sum a shard do not depend on which workers are members, so all rounds use the same connections.
     """
-    if not busy_count or len(final_times) + busy_count < MIN_MEMBER_COUNT:
-        return -math.inf
-    extra_seconds = MAX_GROUP_WAIT_SECONDS if len(final_times) <= busy_count else 0.0
-    return max(final_times) + partial_bytes / WORKER_BYTES_PER_SECOND + extra_seconds
+    worker_count = sum(map(len, groups))
+    shard_count = min(worker_count // len(groups), math.ceil(max(size_by_member.values()) / SMALL_PARTIAL_BYTES))
+    leaves = [[ShardTree(*worker) for worker in group.items() if worker[0] in size_by_member] for group in groups]
+    trees = []
+    for index in range(shard_count):
+        branches = [
+            ShardTree(*list(group.items())[index % len(group)], sources.copy())
+            for group, sources in zip(groups, leaves, strict=True)
+        ]
+        trees.append(root := branches.pop(index % len(groups)))
+        for branch in branches:
+            root.sources += [branch] if len(branch.sources) > 1 else branch.sources
+    return trees
 
 
 @dataclass(slots=True)
@@ -65,27 +84,21 @@ class _Peer:
 
 
 class PeerGroups:
-    """Divides a site's workers into groups of equal size. A round stays within one, so it reuses connections."""
+    """Divides a site's workers into groups of equal size, and excludes from rounds those that fail in them."""
 
     def __init__(self) -> None:
         self._peers: dict[str, _Peer] = {}
-        self._rank_by_name: dict[str, int] = {}  # Computed on demand.
 
     def add_worker(self, name: str) -> None:
         self._peers[name] = _Peer()
-        self._rank_by_name = {}
 
     def remove_worker(self, name: str) -> None:
         del self._peers[name]
-        self._rank_by_name = {}
 
-    def split_by_group(self, names: Iterable[str]) -> list[list[str]]:
-        self._rank_by_name = self._rank_by_name or {name: rank for rank, name in enumerate(sorted(self._peers))}
-        group_count = math.ceil(len(self._peers) / MAX_GROUP_SIZE)
-        groups = defaultdict(list)
-        for name in names:
-            groups[self._rank_by_name[name] * group_count // len(self._peers)].append(name)
-        return list(groups.values())
+    def list_groups(self) -> list[list[str]]:
+        names = sorted(self._peers)
+        count = math.ceil(min(len(names) / GROUP_SIZE, math.sqrt(len(names) / 2)))
+        return [names[len(names) * index // count : len(names) * (index + 1) // count] for index in range(count)]
 
     def is_excluded(self, name: str, now: float) -> bool:
         return now < self._peers[name].excluded_until

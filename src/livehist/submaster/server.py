@@ -126,7 +126,7 @@ class SubmasterServer:
         self._execute_commands()
         site = self._machine.packetizer
         metrics.record_capacity(
-            len(site.children), site.slot_count, site.count_busy_slots(), site.credits.in_flight_bytes
+            len(site.children), site.slot_count, site.count_busy_slots(), site.count_in_flight_bytes()
         )
 
     def _schedule_commands(self) -> None:
@@ -184,19 +184,21 @@ class SubmasterServer:
         if delivery is None:
             self._machine.finish_logging(batch)
         else:
-            message.set_result(DeliverPartial(batch.job_id, uplink.name))
+            message.set_result(self._build_delivery(batch))
             self._machine.finish_delivery(batch, await delivery, get_time())
 
     async def _deliver_batch(self, batch: Batch, address: str) -> None:
         try:
             content = [await self._read_batch(batch.name)]
-            message = DeliverPartial(batch.job_id, self._machine.uplink.name)
-            receipt = await self._send_batch(batch, address, message, content)
+            receipt = await self._send_batch(batch, address, self._build_delivery(batch), content)
         except NotFoundError as error:
             logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", batch.name, error)
             receipt = Receipt("", is_accepted=False)
         self._machine.finish_delivery(batch, receipt, get_time())
         self._execute_commands()
+
+    def _build_delivery(self, batch: Batch) -> DeliverPartial:
+        return DeliverPartial(batch.job_id, self._machine.uplink.name, batch.reason, batch.collected_bytes)
 
     async def _send_batch(
         self, batch: Batch, address: str, message: OutgoingMessage, content: list[Buffer]

@@ -4,7 +4,7 @@ import logging
 
 from livehist import metrics
 from livehist.errors import LivehistError, OutputError
-from livehist.model.node_messages import ShardSum, SumShard
+from livehist.model.node_messages import ShardSum, ShardTree, SumShard
 from livehist.outputs.partial import Partial
 from livehist.outputs.shards import join_shards
 from livehist.submaster.machine import SubmasterMachine
@@ -16,34 +16,34 @@ logger = logging.getLogger(__name__)
 
 
 async def perform_round(machine: SubmasterMachine, network: Network, round_: Round) -> None:
-    """Wait for every member, so that one aborted round identifies all that are unreachable."""
-    failed_members: set[str] = set()
+    """Wait for every shard, so that one aborted round identifies all unreachable workers."""
+    failed_workers: set[str] = set()
     shards: list[Partial] = []
     byte_counts: list[int] = []
 
-    async def request_sum(index: int, name: str) -> None:
-        message = SumShard(round_.job_id, round_.id, index, round_.address_by_member, round_.fetch_timeout)
+    async def request_sum(index: int, tree: ShardTree) -> None:
+        message = SumShard(round_.job_id, round_.id, index, tree.sources, round_.fetch_timeout)
         try:
-            response = await network.call(round_.address_by_member[name], message, timeout=2 * round_.fetch_timeout)
-            if missing_members := response.get_message(ShardSum).missing_members:
-                failed_members.update(missing_members)
+            response = await network.call(tree.address, message, timeout=tree.height * round_.fetch_timeout)
+            if names := response.get_message(ShardSum).failed_workers:
+                failed_workers.update(names)
             else:
                 byte_counts.append(len(response.payload))
                 shards.append(await run_in_thread_if_large(len(response.payload), Partial.decode, response.payload))
         except OutputError:
             raise
         except LivehistError as error:
-            logger.info("worker %s did not sum shard %d of round %s: %s", name, index, round_.id, error)
-            failed_members.add(name)
+            logger.info("worker %s did not sum shard %d of round %s: %s", tree.name, index, round_.id, error)
+            failed_workers.add(tree.name)
 
     try:
-        await run_all(request_sum(index, name) for index, name in enumerate(round_.address_by_member))
-        if not failed_members:
+        await run_all(request_sum(index, tree) for index, tree in enumerate(round_.trees))
+        if not failed_workers:
             partial = await run_in_thread_if_large(sum(byte_counts), join_shards, shards)
             metrics.record_delivery(sum(byte_counts), machine.finish_round(round_, partial, get_time()))
-        elif machine.packetizer.abort_round(round_, failed_members, get_time()):
+        elif machine.packetizer.abort_round(round_, failed_workers, get_time()):
             logger.warning(
-                "round %s was aborted: workers %s failed or are unreachable", round_.id, sorted(failed_members)
+                "round %s was aborted: workers %s failed or are unreachable", round_.id, sorted(failed_workers)
             )
     except LivehistError as error:  # No worker is at fault. If the outputs do not match, their merge reports that.
         logger.info("job %s continues with direct deliveries: %s", round_.job_id, error)

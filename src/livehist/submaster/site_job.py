@@ -29,8 +29,6 @@ class SiteJob(PlannedJob):
         self.returning = BitMap()  # These go back to the master unless they have started.
         self.overdue = BitMap()
         self.contested = BitMap()  # Another site may hold these too, so they are merged only once the master agrees.
-        self.allows_rounds = spec.options.merge_tree
-        self.swept = BitMap()  # The chunks of the last sweep.
         self.slow_roots: dict[str, float] = {}  # The time until which each storage root is avoided.
 
     @property

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.control.credits import SMALL_PARTIAL_BYTES
+from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.parent import SILENCE_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
 from livehist.model.control_messages import (

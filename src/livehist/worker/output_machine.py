@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pyroaring import BitMap
 
 from livehist.control.commands import Merge
-from livehist.control.credits import SMALL_PARTIAL_BYTES
+from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
 from livehist.errors import OutputError
@@ -65,13 +65,11 @@ class _JobOutputs:
         items: list[MergeBuffer | Partial | Merge] = [*self.list_buffers(), *self.unclaimed, *self.deliveries]
         return BitMap().union(*(item.coverage for item in items))
 
-    def confirm_claims(self, chunks: BitMap) -> bool:
-        """Move the packets within `chunks` to the buffer, and return whether there were any."""
-        claimed = [partial for partial in self.unclaimed if partial.coverage.issubset(chunks)]
-        for partial in claimed:
+    def confirm_claims(self, chunks: BitMap) -> None:
+        """Move the packets within `chunks` to the buffer."""
+        for partial in [partial for partial in self.unclaimed if partial.coverage.issubset(chunks)]:
             self.unclaimed.remove(partial)
             self.buffer.add_partial(partial)
-        return bool(claimed)
 
     def discard_overlapping(self, chunks: BitMap) -> BitMap:
         """Drop every partial in `unclaimed` and `buffer` that overlaps `chunks`, and return their coverage."""
@@ -106,13 +104,13 @@ class _JobOutputs:
             finished=self.compute_coverage(),
             ready_bytes=max(sizes),
             is_final=not working,
-            is_sending=bool(self.deliveries) or self.buffer.has_credit,
+            is_sending=bool(self.deliveries) or self.buffer.is_due,
         )
 
     def encode_attachment(self) -> bytes | None:
-        """Return the sum of the partials once, if it is small. In a report it needs no credit and no call."""
+        """Return the sum of the partials once, if it is small. In a report it needs no call."""
         buffered, coverage = self.buffer.list_partials(), self.compute_coverage()
-        if buffered is None or self.frozen or self.buffer.has_credit or coverage == self._attached_coverage:
+        if buffered is None or self.frozen or self.buffer.is_due or coverage == self._attached_coverage:
             return None
         self._attached_coverage, partials = coverage, buffered + self.unclaimed
         if not partials or any(partial.byte_count > MAX_ATTACHED_PARTIAL_BYTES for partial in partials):
@@ -159,10 +157,11 @@ class OutputMachine:
             if job.frozen is not None and job.frozen.contribution.chunks.intersect(accepted):
                 job.frozen, self.is_report_due = None, True
         job.set_contribution(job_directive.contribution)
-        if job_directive.claimed and job.confirm_claims(job_directive.claimed):
-            self.is_report_due |= not (has_work or job_directive.has_credit)
-        if job_directive.has_credit:
-            job.buffer.grant_credit()
+        if job_directive.claimed:
+            job.confirm_claims(job_directive.claimed)
+        is_requested = job_directive.requested and job_directive.requested.intersect(job.buffer.coverage)
+        if is_requested or (not has_work and job.buffer.ready_bytes < SMALL_PARTIAL_BYTES):
+            job.buffer.request_flush()
 
     def build_job_reports(self, working_by_job: Mapping[str, BitMap]) -> dict[str, JobReport]:
         """Return a report for every job that has outputs or chunks in `working_by_job`, and forget the others."""
@@ -192,7 +191,7 @@ class OutputMachine:
     def finish_delivery(self, merge: Merge) -> None:
         job = self._jobs[merge.job_id]
         job.deliveries.remove(merge)
-        # The sub-master needs to know at once only if it can then give another credit.
+        # The sub-master needs to know at once only if it can then request another partial.
         self.is_report_due |= merge.byte_count >= SMALL_PARTIAL_BYTES or bool(job.buffer.coverage or job.unclaimed)
 
     def get_shards(self, job_id: str, round_id: str) -> list[list[Buffer]] | None:
@@ -204,7 +203,7 @@ class OutputMachine:
         for job in self._jobs.values():
             if split := job.start_split():
                 commands.append(split)
-            if job.buffer.has_credit and (merge := job.buffer.take_all()):
+            if job.buffer.is_due and (merge := job.buffer.take_all()):
                 job.deliveries.append(merge)
                 commands.append(Deliver(merge, submaster_address))
             elif merge := job.buffer.start_merge():

@@ -2,21 +2,27 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from livehist.control.commands import Merge
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, perform_merge
 from livehist.errors import LivehistError, NotFoundError, OutputError
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Contribution
-from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, SumShard
-from livehist.outputs.partial import Partial, merge_partials
+from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
+from livehist.outputs.partial import Partial
 from livehist.outputs.shards import split_partial
+from livehist.system.spool import store_buffers
 from livehist.tasks import TaskSet, run_all, run_in_thread_if_large
-from livehist.transport.interface import Network, Reply
+from livehist.transport.interface import Network, Reply, Response
 from livehist.worker.output_machine import Deliver, FrozenPartial, OutputCommand, OutputMachine, Split
 
 DELIVERY_ATTEMPT_COUNT = 2
+# A sum of this size that is about as large as its addends together, as with event columns, ends a job's rounds.
+MAX_CONCATENATED_BYTES = 4_000_000
+MIN_CONCATENATED_FRACTION = 0.95
 
 OutputRequest = SumShard | GetShard
 
@@ -29,8 +35,32 @@ def _encode_shards(partial: Partial, contribution: Contribution) -> list[list[Bu
     return shards if max(map(count_bytes, shards)) <= contribution.max_shard_bytes else []
 
 
-def _sum_encoded_partials(contents: Iterable[Buffer]) -> list[Buffer]:
-    return merge_partials(map(Partial.decode, contents)).encode()
+class _ShardTotal:
+    """Adds shards as they arrive, so that summing overlaps with the transfers and their buffers are reused."""
+
+    def __init__(self) -> None:
+        self._total: Partial | None = None
+        self._added_bytes = 0
+        self._lock = asyncio.Lock()
+
+    async def add_shard(self, content: Buffer) -> None:
+        async with self._lock:
+            self._added_bytes += len(content)
+            await run_in_thread_if_large(self._added_bytes, self._merge_shard, content)
+
+    async def encode_sum(self) -> list[Buffer]:
+        assert self._total is not None
+        content = await run_in_thread_if_large(self._added_bytes, self._total.encode)
+        if count_bytes(content) > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * self._added_bytes):
+            raise OutputError(f"the sum of shards of {self._added_bytes:,} bytes has {count_bytes(content):,} bytes")
+        return content
+
+    def _merge_shard(self, content: Buffer) -> None:
+        shard = Partial.decode(content)
+        if self._total is None:
+            self._total = shard
+        else:
+            self._total.merge(shard)
 
 
 class OutputServer:
@@ -56,9 +86,12 @@ class OutputServer:
                 self._tasks.spawn(self._deliver_partial(merge, address))
 
     async def handle_request(self, message: OutputRequest) -> Reply:
+        return Reply(*await self._supply_shard(message))
+
+    async def _supply_shard(self, message: OutputRequest) -> tuple[ShardSum, list[Buffer]]:
         if isinstance(message, SumShard):
             return await self._sum_shard(message)
-        return Reply(payload=await self._wait_for_shard(message))
+        return ShardSum(), await self._wait_for_shard(message)
 
     async def _split_partial(self, merge: Merge, frozen: FrozenPartial) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
@@ -81,28 +114,35 @@ class OutputServer:
             raise OutputError(f"worker {self._name} has an oversized shard in round {request.round_id}")
         return shards[request.index]
 
-    async def _sum_shard(self, message: SumShard) -> Reply:
-        request = GetShard(message.job_id, message.round_id, message.index, message.fetch_timeout)
-        contents: dict[str, Buffer] = {}
+    async def _sum_shard(self, message: SumShard) -> tuple[ShardSum, list[Buffer]]:
+        total = _ShardTotal()
 
-        async def fetch_shard(name: str, address: str) -> None:
+        async def add_source(source: ShardTree) -> list[str]:
             try:
-                if name == self._name:
-                    contents[name] = bytearray().join(await self._wait_for_shard(request))
-                else:
-                    contents[name] = (await self._network.call(address, request, timeout=request.timeout)).payload
+                response = await self._fetch_shard(message, source)
+                if not (failed_workers := response.get_message(ShardSum).failed_workers):
+                    await total.add_shard(response.payload)
+                return failed_workers
             except OutputError:
                 raise
             except LivehistError as error:
-                logger.info("cannot fetch a shard of round %s from %s: %s", request.round_id, address, error)
+                logger.info("cannot fetch a shard of round %s from %s: %s", message.round_id, source.address, error)
+                return [source.name]
 
-        # Each member begins with a different peer, so that all links are busy from the start.
-        members = list(message.address_by_member.items())
-        await run_all(fetch_shard(*member) for member in members[message.index :] + members[: message.index])
-        if missing_members := [name for name, _ in members if name not in contents]:
-            return Reply(ShardSum(missing_members))
-        shards = list(contents.values())
-        return Reply(ShardSum(), await run_in_thread_if_large(count_bytes(shards), _sum_encoded_partials, shards))
+        # Each shard begins with a different source, so that all links are busy from the start.
+        sources = message.sources[message.index :] + message.sources[: message.index]
+        if failed_workers := [name for names in await run_all(map(add_source, sources)) for name in names]:
+            return ShardSum(failed_workers), []
+        return ShardSum(), await total.encode_sum()
+
+    async def _fetch_shard(self, message: SumShard, source: ShardTree) -> Response:
+        request: OutputRequest = GetShard(message.job_id, message.round_id, message.index, message.fetch_timeout)
+        if source.sources:
+            request = replace(message, sources=source.sources)
+        if source.name != self._name:
+            return await self._network.call(source.address, request, timeout=source.height * message.fetch_timeout)
+        shard_sum, content = await self._supply_shard(request)
+        return Response(shard_sum, await run_in_thread_if_large(count_bytes(content), store_buffers, content))
 
     async def _merge_partials(self, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:

@@ -69,9 +69,11 @@ class Committer:
             self.query.record_event("first batch received")
         if self._has_all_batches():
             self.query.record_event("last batch received")
+            for text in self._machine.flush_schedules[self.job.spec.id].statistics.format_events():
+                self.query.record_event(text)
         self._batches.append(batch)
         self._event_count_by_site[site] += self.job.plan.count_events(batch.coverage)
-        self.job.estimator.partial_bytes = batch.byte_count  # No report announces a batch that needs no credit.
+        self.job.estimator.partial_bytes = batch.byte_count  # No report announces a batch that no order asked for.
         self.backlog_bytes += batch.byte_count
         if len(self._batches) > 1 and self.backlog_bytes > SMALL_BLOB_BYTES:
             self._tasks.spawn(self._merge_waiting_batch())

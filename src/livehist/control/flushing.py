@@ -1,0 +1,14 @@
+"""The cost of moving partials, on which the flush rules of all three levels rest."""
+
+SMALL_PARTIAL_BYTES = 256 * 1024  # A worker delivers a smaller partial unrequested, once it has no chunk of the job.
+WORKER_BYTES_PER_SECOND = 70e6  # What a one-core worker sends.
+MIN_TRANSFER_TIMEOUT_SECONDS = 3.0
+TRANSFER_TIMEOUT_FACTOR = 8
+
+
+def estimate_transfer_seconds(byte_count: int) -> float:
+    return byte_count / WORKER_BYTES_PER_SECOND
+
+
+def compute_transfer_timeout(byte_count: int) -> float:
+    return MIN_TRANSFER_TIMEOUT_SECONDS + TRANSFER_TIMEOUT_FACTOR * estimate_transfer_seconds(byte_count)

@@ -1,0 +1,162 @@
+"""When the leader has the sites flush a job's outputs. See journal/flush-epochs.md.
+
+An epoch flushes every worker, and a sample only enough workers of one site for a live view. Neither depends on the
+load of the cluster, so a job that waits for slots moves no more bytes for it, apart from one sample per view.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout, estimate_transfer_seconds
+from livehist.master.cluster_job import ClusterJob
+from livehist.master.flush_statistics import FlushStatistics
+from livehist.model.control_messages import FlushOrder, JobReport
+
+BATCH_BUDGET_BYTES = 2_000_000_000  # Per job: batches that are ordered, or received and not committed.
+EPOCH_INTERVAL_SECONDS = 8.0
+MIN_WORK_TO_FLUSH_RATIO = 10  # Of the slot time since the previous epoch to the workers' time for the next.
+MIN_UNFINISHED_RATIO = 0.3  # Of unfinished to unflushed chunks. Below it, an epoch would delay the final flush.
+MAX_STALLED_WORK_FRACTION = 0.1  # A job has stalled if one interval adds no more to its unflushed slot time.
+MIN_STRAGGLER_TIMEOUT_SECONDS = 1.5
+SAMPLE_BYTES_PER_SECOND = 6e6
+MAX_SAMPLE_BYTES_PER_SECOND = 30e6  # Applies where the lower rate would exceed the next limit.
+MAX_SAMPLE_INTERVAL_SECONDS = 3.5  # Keeps the gap between views under 5 s.
+MAX_SAMPLES_PER_SECOND = 50  # Of all jobs.
+
+
+@dataclass(slots=True)
+class _Site:
+    """The batch that `order` asks for has about `expected_bytes`, which count against the budget until `deadline`."""
+
+    order: FlushOrder
+    sampled_at: float = -math.inf
+    expected_bytes: int = 0
+    deadline: float = -math.inf
+
+
+class FlushSchedule:
+    """The flush orders of one job. `backlog_bytes` are those of its batches that wait for their commit."""
+
+    def __init__(self, job: ClusterJob, term: int) -> None:
+        self.backlog_bytes = 0
+        self.statistics = FlushStatistics()
+        self._job = job
+        self._sites: defaultdict[str, _Site] = defaultdict(lambda: _Site(FlushOrder(term)))
+        self._sites_to_notify: dict[str, None] = {}
+        self._epoch = 0
+        self._epoch_started_at = self._stall_checked_at = math.inf  # Finite from the job's first outputs on.
+        self._epoch_slot_seconds = self._stall_slot_seconds = job.usage.slot_seconds  # The values at those times.
+        self._draining_since = math.inf
+        self._straggler_epoch_count = 0
+        self._next_review_at = self._next_sample_at = -math.inf
+
+    def get_order(self, site: str) -> FlushOrder:
+        return self._sites[site].order
+
+    def take_sites_to_notify(self) -> list[str]:
+        names, self._sites_to_notify = list(self._sites_to_notify), {}
+        return names
+
+    def count_in_flight_bytes(self, now: float) -> int:
+        return sum(site.expected_bytes for site in self._sites.values() if now < site.deadline)
+
+    def record_batch(self, site: str) -> None:
+        self._sites[site].deadline = -math.inf
+
+    def tick(self, job_count: int, now: float) -> None:
+        if now < self._next_review_at or not self._job.has_plan:
+            return
+        holders = self._job.ledger.holders
+        if not (reports := {name: item.reported for name, item in holders.items() if item.reported.ready_bytes}):
+            return
+        result_bytes = max(report.ready_bytes for report in reports.values())
+        if self._epoch_started_at == math.inf:
+            self._epoch_started_at = self._stall_checked_at = now
+            # A job that ends within this delay is faster without a live view.
+            delay = min(1.0, self._job.spec.options.view_interval) / 8 + 2 * estimate_transfer_seconds(result_bytes)
+            self._next_sample_at = now + min(1.0, delay)
+        if self._is_periodic_epoch_due(reports, now) or self._detect_stall(result_bytes, now):
+            self.start_epoch(now)
+        elif now >= self._next_sample_at:
+            self._next_review_at = now + min(MAX_SAMPLE_INTERVAL_SECONDS, job_count / MAX_SAMPLES_PER_SECOND)
+            self._order_sample(reports, now)
+        self.update_orders(now)
+
+    def start_epoch(self, now: float) -> None:
+        self._epoch += 1
+        self._epoch_started_at = self._stall_checked_at = now
+        self._epoch_slot_seconds = self._stall_slot_seconds = self._job.usage.slot_seconds
+
+    def update_orders(self, now: float) -> None:
+        """Tell the sites the current epoch and whether the job is draining, as far as the budget allows."""
+        is_draining = self._is_draining()
+        self._draining_since = min(self._draining_since, now) if is_draining else math.inf
+        for name in self._job.ledger.holders:
+            order = self._sites[name].order
+            if (order.epoch, order.is_draining) != (self._epoch, is_draining):
+                self._send_order(name, replace(order, epoch=self._epoch, is_draining=is_draining), now)
+
+    def _is_draining(self) -> bool:
+        """Return whether every chunk that can be read has started, so that an idle site will get no other."""
+        ledger = self._job.ledger
+        return ledger.pending.issubset(self._job.availability.blocked) and not any(
+            holder.unconfirmed or (holder.reported.backlog and holder.reported.backlog.queued)
+            for holder in ledger.holders.values()
+        )
+
+    def _is_periodic_epoch_due(self, reports: dict[str, JobReport], now: float) -> bool:
+        ledger, age = self._job.ledger, now - self._epoch_started_at
+        if (flush_interval := self._job.spec.options.flush_interval) is not None:
+            return age >= flush_interval
+        flush_seconds = sum(report.flush_seconds for report in reports.values())
+        unfinished_count = len(ledger.owned) - len(ledger.claimed) - len(ledger.received)
+        return (
+            age >= EPOCH_INTERVAL_SECONDS
+            and self._job.usage.slot_seconds - self._epoch_slot_seconds >= MIN_WORK_TO_FLUSH_RATIO * flush_seconds
+            and unfinished_count >= MIN_UNFINISHED_RATIO * len(ledger.claimed)
+        )
+
+    def _detect_stall(self, result_bytes: int, now: float) -> bool:
+        """Return whether finished outputs have waited too long for the job's other chunks."""
+        timeout = MIN_STRAGGLER_TIMEOUT_SECONDS + 4 * estimate_transfer_seconds(result_bytes)
+        if now >= self._draining_since + timeout * 2**self._straggler_epoch_count:
+            self._draining_since = now
+            self._straggler_epoch_count += 1
+            return True
+        if now < self._stall_checked_at + EPOCH_INTERVAL_SECONDS:
+            return False
+        slot_seconds = self._job.usage.slot_seconds
+        added_seconds = slot_seconds - self._stall_slot_seconds
+        self._stall_checked_at, self._stall_slot_seconds = now, slot_seconds
+        return added_seconds <= MAX_STALLED_WORK_FRACTION * (slot_seconds - self._epoch_slot_seconds)
+
+    def _order_sample(self, reports: dict[str, JobReport], now: float) -> None:
+        """Ask the site that was sampled least recently, among those that are not flushing."""
+        names = [
+            name
+            for name, report in reports.items()
+            if not (report.is_collecting or report.is_sending or name in self._job.deliveries.paused_sites)
+            and now >= self._sites[name].sampled_at + self._job.spec.options.view_interval / 2
+        ]
+        if not names:
+            return
+        site = self._sites[name := min(names, key=lambda name: self._sites[name].sampled_at)]
+        if self._send_order(name, replace(site.order, sample=site.order.sample + 1), now):
+            site.sampled_at, byte_count = now, reports[name].ready_bytes
+            interval = min(byte_count / SAMPLE_BYTES_PER_SECOND, MAX_SAMPLE_INTERVAL_SECONDS)
+            self._next_sample_at = now + max(interval, byte_count / MAX_SAMPLE_BYTES_PER_SECOND)
+
+    def _send_order(self, name: str, order: FlushOrder, now: float) -> bool:
+        """Return False, and keep the site's previous order, if the budget has no room for its batch."""
+        site, byte_count = self._sites[name], self._job.ledger.holders[name].reported.ready_bytes
+        if byte_count >= SMALL_PARTIAL_BYTES and now >= site.deadline:
+            if self.backlog_bytes + self.count_in_flight_bytes(now) >= BATCH_BUDGET_BYTES:
+                return False
+            site.expected_bytes, site.deadline = byte_count, now + compute_transfer_timeout(byte_count)
+        site.order = order
+        if byte_count:
+            self._sites_to_notify[name] = None
+        return True
