@@ -66,6 +66,14 @@ def test_repeated_grants_do_not_starve_the_chunks_of_a_worker_that_cannot_start_
     assert BitMap([0, 1]).issubset(workers[1].assigned)
 
 
+def test_worker_learns_of_the_end_of_a_job_that_it_has_not_yet_reported():
+    machine, workers = start_site("a")
+    spec, plan = build_job("a")
+    grant_chunks(machine, workers, spec, plan.chunks, now=0.0)
+    machine.packetizer.end_job(spec.id)
+    assert [command.message.ended_job_ids for command in machine.take_commands(0.1)] == [[spec.id]]
+
+
 def test_sample_without_a_duration_does_not_stop_the_job():
     machine, [worker] = start_site("a")
     spec, plan = build_job("a" * 100)

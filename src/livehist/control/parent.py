@@ -36,7 +36,8 @@ class Child:
 
     `job_ids` are the jobs in which it is a holder, the least recently reconciled first. Its next directive covers
     `dirty_job_ids` and builds on directive `base_sequence`. A job is reconciled when the child acknowledges the
-    directive in `reconcile_sequences`, even if its report is unchanged.
+    directive in `reconcile_sequences`, even if its report is unchanged. `ended_job_ids` have ended since its last
+    directive. Its report may not list them yet, but a renewed lease must not start their chunks.
     """
 
     name: str
@@ -48,6 +49,7 @@ class Child:
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
     dirty_job_ids: dict[str, None] = field(default_factory=dict)
+    ended_job_ids: set[str] = field(default_factory=set)
     base_sequence: int = 0
     reconcile_sequences: dict[str, int] = field(default_factory=dict)
 
@@ -122,6 +124,7 @@ class Parent(ABC, Generic[J]):
         if job := self.jobs.pop(job_id, None):
             for name in job.ledger.holders:
                 self.children[name].job_ids.pop(job_id, None)
+                self.children[name].ended_job_ids.add(job_id)
                 self._job_directives.get(name, {}).pop(job_id, None)
                 if job.ledger.owned:
                     self._schedule_directive(name)
@@ -136,7 +139,8 @@ class Parent(ABC, Generic[J]):
             directive.base_sequence, child.base_sequence = child.base_sequence, self._sequence
             directive.job_directives = self._take_job_directives(child)
             directive.priorities = {job_id: self.jobs[job_id].priority for job_id in child.job_ids}
-            job_ids = {*child.report.job_reports, *child.report.executor_job_ids}
+            job_ids = {*child.report.job_reports, *child.report.executor_job_ids, *child.ended_job_ids}
+            child.ended_job_ids.clear()
             directive.ended_job_ids = sorted(job_ids.difference(self.jobs))
             directive.report_interval = max(MIN_REPORT_INTERVAL_SECONDS, len(self.children) / MAX_REPORTS_PER_SECOND)
             commands.append(Send(child.report.address, directive))
