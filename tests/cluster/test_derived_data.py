@@ -170,8 +170,11 @@ def test_skim_replaces_only_a_derived_dataset_of_its_user(cluster, client):
     run_query(client, skim_events, arguments={"dataset": "owned"}, max_events=10)
     run_query(client, skim_nothing)
     assert client.get_dataset("owned").event_count == 0
-    with cluster.connect("bob") as other, pytest.raises(livehist.QueryFailedError, match="'owned' of user 'admin'"):
-        run_query(other, skim_nothing)
+    with cluster.connect("bob") as other:
+        run_query(other, skim_events, arguments={"dataset": "owned"})
+    assert [client.get_dataset(name).event_count for name in ("owned", "bob/owned")] == [0, len(SKIM_IDS)]
+    with pytest.raises(InvalidRequestError, match="was written by a query"):
+        client.register_dataset("owned", "main/*.root")
     with pytest.raises(livehist.QueryFailedError, match="would replace the data set 'main'"):
         run_query(client, skim_events, arguments={"dataset": "main"})
 
@@ -188,7 +191,7 @@ def test_trial_does_not_replace_a_full_result(client, analysis, arguments, name,
     run_query(client, analysis, arguments=arguments)
     expected = client.get_dataset(name)
     query = client.submit(functools.partial(analysis, **arguments), "main", **limit)
-    with pytest.raises(livehist.QueryFailedError, match="made without that limit"):
+    with pytest.raises(livehist.QueryFailedError, match="events that this query does not cover"):
         query.result(timeout=120)
     assert client.get_dataset(name) == expected
     client.delete_dataset(name)

@@ -25,7 +25,7 @@ from livehist.model.queries import FailureKind, Status
 from livehist.model.view import View
 from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
-from tests.simulation.derived_checks import DerivedChecker
+from tests.simulation.derived_checks import DerivedChecker, reports_lost_files
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.missing_data import check_missing_chunks, check_partition, is_unstartable
@@ -186,7 +186,7 @@ class Checker:
         event_count = sum(item.stop - item.start for item in view.coverage)
         if not event_count == view.event_count == sum(info.event_count_by_site.values()):
             raise Violation("P1", f"{subject} lists {event_count} events, but its counts differ: {info}")
-        if view.status in (Status.COMPLETE, Status.INCOMPLETE):
+        if view.status in (Status.COMPLETE, Status.INCOMPLETE) and not reports_lost_files(history.query, state):
             check_partition(self._world.scenario, history.query, view)
 
     def check_lag(self, query_id, sequence, attached_at):
@@ -229,7 +229,8 @@ class Checker:
         self._check_status(history, previous and previous.info.status, state, subject)
         history.saved_times.update(dict.fromkeys(state.coverage - previous_coverage, now))
         history.commits.append(Commit(now, state))
-        self.progressed_at = now
+        if previous is None or (state.info.status, state.coverage) != (previous.info.status, previous_coverage):
+            self.progressed_at = now
 
     def _check_status(self, history, previous_status, state, subject):
         status, query = state.info.status, history.query
@@ -245,6 +246,9 @@ class Checker:
             self._world.counts["query failed because no worker could start it"] += 1
             if not is_unstartable(self._world, history, state):
                 raise Violation("P4", f"{subject} fails a correct analysis: {state.info.error}")
+        if self.derived is not None and reports_lost_files(query, state):
+            self.derived.check_lost_files(history, state, subject)
+            return
         # A query with derived files completes in a commit of its own, after it has published them.
         may_be_unpublished = self.derived is not None and status not in (Status.COMPLETE, Status.INCOMPLETE)
         is_covered = state.coverage == query.plan.all_chunks

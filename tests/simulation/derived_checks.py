@@ -3,15 +3,22 @@
 import json
 from collections import defaultdict
 
+from pyroaring import BitMap
+
 from livehist.model.codec import decode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, list_part_files
 from livehist.model.files import Manifest
 from livehist.model.queries import Status
 from tests.simulation.kernel import Violation
+from tests.simulation.missing_data import was_detached
 
 
 def _list_rows(ranges):
     return [(name, entry) for *_, name, start, stop in ranges for entry in range(start, stop)]
+
+
+def reports_lost_files(query, state):
+    return state.info.status is Status.INCOMPLETE and state.coverage == query.plan.all_chunks
 
 
 class DerivedChecker:
@@ -51,6 +58,24 @@ class DerivedChecker:
         files = decode(manifest_content, Manifest).files
         self._check_files(files, query.plan.list_ranges(query.plan.all_chunks), f"the data set of {query.id}")
         self._dataset_files_by_query_id[query.id] = files
+
+    def check_lost_files(self, history, state, subject):
+        """A saved chunk may be reported missing only if one of its files had no reachable copy."""
+        self._world.counts["lost files reported"] += 1
+        files, hosts = self._files_by_query_id[history.query.id], self._world.hosts
+
+        def is_reachable(file, host):
+            return file.name in host.store.files and not was_detached(self._world, host, history.started_at)
+
+        lost_rows = {
+            row
+            for file in files
+            if not any(is_reachable(file, hosts[root.removeprefix(DERIVED_ROOT_PREFIX)]) for root in file.replicas)
+            for row in _list_rows(self._ranges_by_name[file.name])
+        }
+        chunks = [BitMap([index]) for chunks in state.missing_chunks_by_reason.values() for index in chunks]
+        if not chunks or any(lost_rows.isdisjoint(_list_rows(history.query.plan.list_ranges(item))) for item in chunks):
+            raise Violation("P4", f"{subject} reports {chunks} as missing, but their files were reachable")
 
     def forget_query(self, query_id):
         self._files_by_query_id.pop(query_id, None)

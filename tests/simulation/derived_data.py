@@ -5,6 +5,7 @@ A file holds the JSON list of the [file name, start, stop] ranges that its rows 
 
 import asyncio
 import errno
+import functools
 import json
 
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from livehist.model.derived import DERIVED_ROOT_PREFIX, Encoding, Target, parse_
 from livehist.model.files import FileRecord, StorageRoot
 from livehist.outputs.partial import Partial
 from livehist.transport.interface import Reply
-from livehist.worker.derived.combination import combine_parts
+from livehist.worker.derived.executor_requests import write_parts
 from livehist.worker.derived.packet_files import DerivedStorage, PacketFiles
 from livehist.worker.derived.replication import Replicator
 from livehist.worker.executors.interface import PacketResult
@@ -53,7 +54,7 @@ class MemoryStore:
         self.files = {}
         self._world, self._host, self._checker = world, host, checker
 
-    def create_upload(self):
+    def create_upload(self, user):
         return MemoryUpload(self)
 
     async def write_file(self, name, content):
@@ -86,7 +87,7 @@ class DerivedNode:
         self._directory = RootDirectory(network, lambda: host.server.get_parent_address())
         self._storage = DerivedStorage(host.store, Replicator(host.name, network, self._directory).replicate_file)
         self.root_names = [*host.root_names, host.store.root.name]
-        self.service = DerivedService(self, host.store, network, lambda request: combine_parts(self, request))
+        self.service = DerivedService(self, host.store, network, functools.partial(write_parts, self, self._directory))
 
     async def handle_request(self, request):
         message, store = request.message, self._host.store
@@ -121,4 +122,17 @@ class DerivedNode:
         result = await self.write_rows(packet.job, chunk, ranges, PacketResult(Partial(BitMap([chunk.index]))))
         self._world.counts["parts combined"] += result.partial is not None
         self._world.reach_step("parts combined", self._host)
+        return result
+
+    def set_splits(self, job_id, splits):
+        """The rows of a simulated chunk do not depend on its splits."""
+
+    async def run_packet(self, job, chunks, servers, run_id):
+        """Recompute the only chunk."""
+        (chunk,) = chunks
+        if (chunk.file.name, chunk.file.replicas[0]) in self._world.scenario.corrupt_replicas:
+            return PacketResult(printed_text="the replica is corrupt")
+        ranges = [(chunk.file.name, chunk.start, chunk.stop)]
+        result = await self.write_rows(job, chunk, ranges, PacketResult(Partial(BitMap([chunk.index]))))
+        self._world.counts["chunk recomputed"] += result.partial is not None
         return result

@@ -77,7 +77,7 @@ def is_unstartable(world, history, state):
         "cannot start an executor" in state.info.error
         and world.kernel.now >= history.started_at + timeout
         and all(
-            host.name in query.unstartable_workers or _was_detached(world, host, history.started_at) for host in workers
+            host.name in query.unstartable_workers or was_detached(world, host, history.started_at) for host in workers
         )
     )
 
@@ -92,10 +92,10 @@ def _was_unreachable(world, replica, since):
     """Return whether every server of `replica`, or every worker, may have been detached at some time after `since`."""
     servers = [host for host in world.hosts.values() if replica in host.root_names]
     groups = [world.list_hosts("worker")] if is_url(replica) else [world.list_hosts("worker"), servers]
-    return any(all(_was_detached(world, host, since) for host in hosts) for hosts in groups)
+    return any(all(was_detached(world, host, since) for host in hosts) for hosts in groups)
 
 
-def _was_detached(world, host, since):
+def was_detached(world, host, since):
     path = [host, world.hosts[host.site], *world.list_hosts("master")]
     if host.role == "worker" and max(item.disturbed_until for item in path[:2]) > 0:
         path += world.list_hosts("submaster")  # It may have moved to another site.

@@ -55,8 +55,8 @@ ROUND_LIMITS = {
 DERIVED_SEEDS = range(2_000_000, 3_000_000)
 DERIVED_STEPS = ("derived file synced", "parts combined")
 DERIVED_LIMITS = {
-    "livehist.master.derived.collector.SWEEP_INTERVAL_SECONDS": 4.0,
-    "livehist.master.derived.relocation.MAX_ABSENCE_SECONDS": 2.0,
+    "livehist.master.derived.machine.SWEEP_INTERVAL_SECONDS": 4.0,
+    "livehist.master.derived.placement.MAX_ABSENCE_SECONDS": 2.0,
     "livehist.catalog.catalog.SUPERSEDED_RETENTION_SECONDS": 5.0,
     "livehist.catalog.derived.MAX_COMBINED_PART_COUNT": 6,
 }

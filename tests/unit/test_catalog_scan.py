@@ -151,7 +151,7 @@ async def test_node_that_goes_silent_during_a_scan_fails_it_by_name(address, mes
     with pytest.raises(RegistrationError, match=message):
         await cluster.register_dataset()
     with pytest.raises(NotFoundError):
-        cluster.catalog.get_dataset("dy")
+        cluster.catalog.get_dataset("dy", "analyst")
 
 
 @pytest.mark.parametrize("request_type", [RegisterDataset, RefreshDataset])
@@ -176,12 +176,12 @@ async def test_repeated_registration_undoes_no_later_change():
     await cluster.start_leader()
     first, second = await cluster.register_dataset("first"), await cluster.register_dataset("second")
     assert await cluster.register_dataset("first") == first
-    assert cluster.catalog.get_dataset("dy") == second != first
+    assert cluster.catalog.get_dataset("dy", "analyst") == second != first
     await cluster.send_request(DeleteDataset("dy"))
     await cluster.start_leader()
     assert await cluster.register_dataset("first") == first
     with pytest.raises(NotFoundError):
-        cluster.catalog.get_dataset("dy")
+        cluster.catalog.get_dataset("dy", "analyst")
 
 
 @run_with_virtual_clock
@@ -212,7 +212,7 @@ async def test_repeated_deletion_spares_a_later_registration_whether_or_not_it_w
     await cluster.send_request(applied)
     with pytest.raises(NotFoundError, match="no data set is called 'dy'"):
         await cluster.send_request(refused)
-    assert cluster.catalog.get_dataset("dy") == expected
+    assert cluster.catalog.get_dataset("dy", "analyst") == expected
 
 
 @run_with_virtual_clock
@@ -247,7 +247,7 @@ async def test_manifests_load_on_demand_through_a_cache_smaller_than_they_are(mo
     await cluster.start_leader()
     cluster.blob_store.blobs = stored_blobs
     for name in [*expected, *expected]:
-        manifest = await cluster.catalog.get_manifest(cluster.catalog.get_dataset(name).manifest_blob)
+        manifest = await cluster.catalog.get_manifest(cluster.catalog.get_dataset(name, "analyst").manifest_blob)
         assert manifest.files == expected[name]
 
 
@@ -281,7 +281,7 @@ async def test_entry_of_format_1_loses_the_credentials_in_its_names():
     del entry["index_table_blob"]
     await store.commit({"datasets/dy": encode(entry | {"format_version": 1})})
     await cluster.start_leader()
-    info = cluster.catalog.get_dataset("dy")
+    info = cluster.catalog.get_dataset("dy", "analyst")
     assert (info.owner, info.metadata) == ("owner", {"year": 2018})
     expected = replace(file, name="https://host.invalid/a.root")
     assert (await cluster.catalog.get_manifest(info.manifest_blob)).files == [expected]

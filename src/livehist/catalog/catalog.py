@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import difflib
 import functools
 import itertools
-import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
@@ -13,7 +11,6 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache, TTLCache
-from msgspec import Struct
 from msgspec.structs import replace
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
@@ -26,6 +23,14 @@ from livehist.catalog.manifests import (
     inherit_revisions,
     raise_problems,
     truncate_problems,
+)
+from livehist.catalog.names import (
+    ADMIN_USER,
+    DATASET_PREFIX,
+    ENTRY_FORMAT_VERSION,
+    MAX_NAME_LENGTH,
+    CatalogEntry,
+    EntryTable,
 )
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.catalog.url_indexes import RETENTION_SECONDS, UrlCache, UrlIndexes
@@ -57,15 +62,16 @@ from livehist.model.client_messages import (
 )
 from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.derived import is_derived_root
+from livehist.model.derived_messages import ShareDataset
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Manifest, Origin
 from livehist.model.urls import strip_credentials
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit, RequestLog
-from livehist.tasks import run_gil_bound
+from livehist.tasks import run_all, run_gil_bound
 from livehist.transport.interface import Network, Reply, Request
 
-__all__ = ["REQUEST_TYPES", "Catalog", "CatalogEntry", "SiteLocation"]
+__all__ = ["ADMIN_USER", "REQUEST_TYPES", "Catalog", "CatalogEntry", "SiteLocation"]
 
 REQUEST_TYPES = (
     RegisterDataset,
@@ -73,6 +79,7 @@ REQUEST_TYPES = (
     RefreshDataset,
     VerifyDataset,
     DeleteDataset,
+    ShareDataset,
     CheckFiles,
     AwaitScan,
     ListDatasets,
@@ -80,34 +87,15 @@ REQUEST_TYPES = (
     ForgetStorageRoot,
 )
 
-ADMIN_USER = "admin"
-DATASET_PREFIX = "datasets/"
 ROOT_PREFIX = "storage_roots/"
-ENTRY_FORMAT_VERSION = 2
-MAX_NAME_LENGTH = 512
 MAX_METADATA_BYTES = 64 << 10
 MAX_VERIFICATION_PROBLEMS = 1000
 MAX_UNREGISTERED_COUNT = 10_000
 ROOTS_PER_COMMIT = 50
-UNLIMITED_VALUE_BY_OPTION = {"max_events": math.inf, "fraction": 1.0, "sample": 1.0}
 # Counts encoded bytes; a decoded manifest takes about five times as many.
 MANIFEST_CACHE_BYTES = 96 << 20
 # A submission that has looked up a manifest gets this long to pin it before a replacement lets it be collected.
 SUPERSEDED_RETENTION_SECONDS = 120.0
-
-
-class CatalogEntry(Struct, frozen=True):
-    """`patterns_blob` holds the encoded `list[FilePattern]` that a refresh repeats. See also `UrlIndexes`.
-
-    `index_version` is the `INTERPRETATION_VERSION` of the files' stored indexes.
-    """
-
-    info: DatasetInfo
-    patterns_blob: str
-    allow_duplicates: bool
-    index_table_blob: str = ""
-    format_version: int = ENTRY_FORMAT_VERSION
-    index_version: int = 0
 
 
 def _check_registration(message: RegisterDataset) -> None:
@@ -115,6 +103,13 @@ def _check_registration(message: RegisterDataset) -> None:
         raise InvalidRequestError(f"name {message.name[:100]!r} must have 1 to {MAX_NAME_LENGTH} printable characters")
     if (byte_count := len(encode(message.metadata))) > MAX_METADATA_BYTES:
         raise InvalidRequestError(f"metadata takes {byte_count} bytes; the limit is {MAX_METADATA_BYTES}")
+
+
+def _authorize_change(info: DatasetInfo, user: str) -> None:
+    if user not in (info.owner, ADMIN_USER):
+        raise AuthenticationError(
+            f"only its owner {info.owner!r} or the administrator may change data set {info.name!r}"
+        )
 
 
 def _normalize_item(item: FilePattern) -> FilePattern:
@@ -145,7 +140,7 @@ class Catalog:
         self.create_scan = functools.partial(ClusterScan, network, get_sites)
         self._scans = ScanTable(store.term, requests, self.create_scan)
         self.url_indexes = UrlIndexes(blobs)
-        self._entries: dict[str, CatalogEntry] = {}
+        self._entries = EntryTable()
         self._unregistered_by_blob = TTLCache[str, DatasetInfo](MAX_UNREGISTERED_COUNT, RETENTION_SECONDS)
         self._requests = requests
         self._known_roots: set[str] = set()
@@ -157,12 +152,13 @@ class Catalog:
         datasets, roots = await asyncio.gather(*map(self._store.get_prefix, (DATASET_PREFIX, ROOT_PREFIX)))
         for key, value in datasets.items():
             entry = decode(value, CatalogEntry)
-            self._entries[entry.info.name] = entry
+            self._entries[entry.key] = entry
             if entry.format_version == 1:
                 with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
                     await self._migrate_entry(entry)
                 continue
-            check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
+            if entry.format_version != 2:
+                check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)
         self._known_roots = {key.removeprefix(ROOT_PREFIX) for key in roots}
@@ -172,26 +168,31 @@ class Catalog:
         self._scans.close()
 
     async def handle_request(self, request: Request) -> Reply:
+        user = str(request.user)
         match request.message:
-            case ListDatasets(name):
-                names = sorted(self._entries) if name is None else [name]
-                return Reply(Datasets([self.get_dataset(name) for name in names]))
+            case ListDatasets(None):
+                return Reply(Datasets(self._entries.list_datasets(user)))
+            case ListDatasets(str(name)):
+                return Reply(Datasets([self.get_dataset(name, user)]))
             case GetManifest(blob):
                 # Decoding proves that the blob is a manifest, and not another user's code or result.
                 return Reply(payload=[(await self._load_manifest(blob)).content])
             case DeleteDataset() as message:
-                handler = functools.partial(self._delete_dataset, message.name, request.user)
-                return Reply(await self._requests.execute_once(str(request.user), message, handler))
+                handler = functools.partial(self._delete_dataset, message.name, user)
+                return Reply(await self._requests.execute_once(user, message, handler))
+            case ShareDataset() as message:
+                handler = functools.partial(self._share_dataset, message, user)
+                return Reply(await self._requests.execute_once(user, message, handler))
             case ForgetStorageRoot() as message:
-                handler = functools.partial(self._forget_root, message.name, request.user)
-                return Reply(await self._requests.execute_once(str(request.user), message, handler))
+                handler = functools.partial(self._forget_root, message.name, user)
+                return Reply(await self._requests.execute_once(user, message, handler))
             case AwaitScan(scan_id):
                 return Reply(await self._scans.await_scan(scan_id, request.user))
-        scan_id = self._scans.start_scan(request, self._prepare_scan(request))
+        scan_id = self._scans.start_scan(request, self._prepare_scan(request, user))
         return Reply(await self._scans.await_scan(scan_id, request.user))
 
-    def get_dataset(self, name: str) -> DatasetInfo:
-        return self._get_entry(name).info
+    def get_dataset(self, name: str, user: str) -> DatasetInfo:
+        return self._entries.describe_entry(self._entries.resolve_name(name, user), user)
 
     def get_unregistered_dataset(self, name: str, manifest_blob: str, user: str) -> DatasetInfo:
         """Return a result of `user`'s `ResolveFiles`."""
@@ -207,7 +208,7 @@ class Catalog:
 
     def is_current(self, entry: CatalogEntry) -> bool:
         """Return whether the registration of `entry` has been neither deleted nor replaced."""
-        current = self._entries.get(entry.info.name)
+        current = self._entries.get(entry.key)
         return current is not None and current.patterns_blob == entry.patterns_blob
 
     async def get_manifest(self, blob: str) -> Manifest:
@@ -223,28 +224,47 @@ class Catalog:
         allow_duplicates: bool = False,
         commit: Commit | None = None,
         index_table_blob: str = "",
-        origin: Origin | None = None,
     ) -> DatasetInfo:
-        """Store a data set durably, replacing any other called `name`."""
+        """Store a public data set durably, replacing any other called `name`."""
+        async with self.prepare_entry(name, owner, files, metadata or {}, patterns) as entry:
+            await self._commit_entry(
+                replace(entry, allow_duplicates=allow_duplicates, index_table_blob=index_table_blob), commit
+            )
+        return entry.info
+
+    @contextlib.asynccontextmanager
+    async def prepare_entry(
+        self,
+        name: str,
+        owner: str,
+        files: Sequence[FileRecord],
+        metadata: Mapping[str, Any],
+        patterns: Sequence[FilePattern] = (),
+    ) -> AsyncIterator[CatalogEntry]:
+        """Store the blobs of a new entry. They are not collected inside the context."""
         patterns_blob = await self._blobs.put("catalog", [encode(patterns)])
         try:
             async with self._store_manifest(name, owner, files) as info:
-                info = replace(info, metadata=dict(metadata or {}), origin=origin)
-                entry = CatalogEntry(
-                    info, patterns_blob, allow_duplicates, index_table_blob, index_version=INTERPRETATION_VERSION
-                )
-                await self._commit_entry(entry, commit)
+                info = replace(info, metadata=dict(metadata))
+                yield CatalogEntry(info, patterns_blob, allow_duplicates=False, index_version=INTERPRETATION_VERSION)
         finally:
             self._blobs.release(patterns_blob)
-        return info
+
+    @contextlib.asynccontextmanager
+    async def lock_names(self, names: Iterable[str]) -> AsyncIterator[None]:
+        """Inside the context, no other task changes an entry that has one of `names`."""
+        async with contextlib.AsyncExitStack() as locks:
+            for name in sorted(names):
+                await locks.enter_async_context(self._get_lock(DATASET_PREFIX + name))
+            yield
 
     async def update_dataset(
         self, entry: CatalogEntry, files: Sequence[FileRecord], url_cache: UrlCache, index_version: int
     ) -> None:
         """Give `entry`, if it is current, other records of the same files."""
-        previous = entry.info
-        async with self._get_lock(DATASET_PREFIX + previous.name):
+        async with self.lock_names([entry.info.name]):
             if self.is_current(entry):
+                previous = self._entries[entry.key].info
                 table_blob = await self.url_indexes.store_table(url_cache, files)
                 async with self._store_manifest(previous.name, previous.owner, files) as info:
                     info = replace(
@@ -274,32 +294,32 @@ class Catalog:
     async def _commit_entry(self, entry: CatalogEntry, commit: Commit | None = None) -> None:
         writes = {DATASET_PREFIX + entry.info.name: encode(entry)}
         await (commit(writes, Datasets([entry.info])) if commit else self._store.commit(writes))
-        self._remove_entry(entry.info.name)
-        self._entries[entry.info.name] = entry
+        self._remove_entry(entry.key)
+        self._entries[entry.key] = entry
 
     def list_derived_datasets(self) -> list[tuple[DatasetInfo, Origin]]:
         return [(entry.info, entry.info.origin) for entry in self._entries.values() if entry.info.origin]
 
-    def check_derived_name(self, name: str, user: str, options: Mapping[str, Any]) -> None:
-        """A query with `options` may replace only a derived data set of its user that had no higher event limit."""
-        if (entry := self._entries.get(name)) is None:
-            return
-        advice = "choose another name, or delete that data set and resume the query"
-        if entry.info.owner != user or entry.info.origin is None:
-            raise OutputError(f"an output would replace the data set {name!r} of user {entry.info.owner!r}; {advice}")
-        for option, unlimited in UNLIMITED_VALUE_BY_OPTION.items():
-            if (options[option] or unlimited) < (entry.info.origin.options[option] or unlimited):
-                raise OutputError(
-                    f"an output of a query with {option}={options[option]} would replace the data set {name!r}, "
-                    f"which was made without that limit; {advice}"
-                )
+    def find_replaced_dataset(self, name: str, user: str) -> DatasetInfo | None:
+        """Return the derived data set `name` of `user`, if any. Raises `OutputError` if `name` is registered."""
+        if (own := self._entries.find_own_entry(name, user)) and own.info.origin:
+            return own.info
+        if (public := self._entries.find_public_entry(name)) and not public.info.origin:
+            raise OutputError(
+                f"an output would replace the data set {name!r}, which user {public.info.owner!r} has registered; "
+                "choose another name"
+            )
+        return None
 
-    async def add_derived_dataset(
-        self, name: str, user: str, files: Sequence[FileRecord], metadata: Mapping[str, Any], origin: Origin
-    ) -> None:
-        async with self._get_lock(DATASET_PREFIX + name):
-            self.check_derived_name(name, user, origin.options)
-            await self.add_dataset(name, user, files, metadata, origin=origin)
+    async def commit_derived_entries(self, entries: Iterable[CatalogEntry]) -> None:
+        """A new entry is private, and a replacement keeps its predecessor's readers. The caller locks their names."""
+
+        async def commit_entry(entry: CatalogEntry) -> None:
+            previous = self.find_replaced_dataset(entry.info.name, entry.info.owner)
+            info = replace(entry.info, shared_with=previous.shared_with if previous else ())
+            await self._commit_entry(replace(entry, info=info))
+
+        await run_all(map(commit_entry, entries))  # The store groups them into a few transactions.
 
     async def remember_roots(self, names: Iterable[str]) -> None:
         """Persist the new items of `names`. A registration fails while a remembered storage root is unreachable."""
@@ -328,28 +348,36 @@ class Catalog:
                     replace(entry, format_version=ENTRY_FORMAT_VERSION), files, url_cache, entry.index_version
                 )
 
-    def _get_entry(self, name: str) -> CatalogEntry:
-        if name not in self._entries:
-            name_by_key = {known_name.lower(): known_name for known_name in self._entries}
-            matches = [
-                name_by_key[key] for key in difflib.get_close_matches(name[:MAX_NAME_LENGTH].lower(), name_by_key)
-            ]
-            suggestion = f"; close matches: {', '.join(map(repr, matches))}" if matches else "; register it first"
-            raise NotFoundError(f"no data set is called {name!r}{suggestion}")
-        return self._entries[name]
-
-    def _remove_entry(self, name: str) -> None:
-        if previous := self._entries.pop(name, None):
+    def _remove_entry(self, key: str) -> None:
+        if previous := self._entries.pop(key, None):
             self.url_indexes.expire_table(previous.index_table_blob)
             blob = previous.info.manifest_blob
             self._superseded_blobs.add(blob)
             asyncio.get_running_loop().call_later(SUPERSEDED_RETENTION_SECONDS, self._superseded_blobs.discard, blob)
 
-    async def _delete_dataset(self, name: str, user: str | None, commit: Commit) -> None:
-        async with self._get_lock(DATASET_PREFIX + name):
-            self._authorize_change(self.get_dataset(name).name, user)
-            await commit({DATASET_PREFIX + name: None})
-            self._remove_entry(name)
+    @contextlib.asynccontextmanager
+    async def _lock_own_entry(self, name: str, user: str) -> AsyncIterator[CatalogEntry]:
+        async with self.lock_names([self._entries.resolve_name(name, user).info.name]):
+            entry = self._entries.resolve_name(name, user)
+            _authorize_change(entry.info, user)
+            yield entry
+
+    async def _delete_dataset(self, name: str, user: str, commit: Commit) -> None:
+        async with self._lock_own_entry(name, user) as entry:
+            await commit({entry.key: None})
+            self._remove_entry(entry.key)
+
+    async def _share_dataset(self, request: ShareDataset, user: str, commit: Commit) -> None:
+        async with self._lock_own_entry(request.name, user) as entry:
+            if entry.info.shared_with is None:
+                if not request.may_read:
+                    raise InvalidRequestError(f"data set {request.name!r} is public, so every user can read it")
+                return
+            readers = set(entry.info.shared_with)
+            readers = readers | {request.user} if request.may_read else readers - {request.user}
+            entry = replace(entry, info=replace(entry.info, shared_with=tuple(sorted(readers))))
+            await commit({entry.key: encode(entry)})
+            self._entries[entry.key] = entry
 
     def _get_lock(self, key: str) -> asyncio.Lock:
         return self._locks.setdefault(key, asyncio.Lock())
@@ -366,39 +394,42 @@ class Catalog:
         if len(loaded.content) <= self._manifests.maxsize:
             self._manifests[blob] = loaded
 
-    async def _forget_root(self, root: str, user: str | None, commit: Commit) -> None:
+    async def _forget_root(self, root: str, user: str, commit: Commit) -> None:
         if user != ADMIN_USER:
             raise AuthenticationError("only the administrator may forget a storage root")
         await commit({ROOT_PREFIX + root[:MAX_NAME_LENGTH]: None})
         self._known_roots.discard(root)
 
-    def _authorize_change(self, name: str, user: str | None) -> str:
+    def _authorize_registration(self, name: str, user: str) -> str:
         """Return the owner that data set `name` has after `user` registers it."""
-        owner = self._entries[name].info.owner if name in self._entries else user
-        if owner is None or user not in (owner, ADMIN_USER):
-            raise AuthenticationError(f"only its owner {owner!r} or the administrator may change data set {name!r}")
-        return owner
+        entry = self._entries.find_public_entry(name) or self._entries.find_own_entry(name, user)
+        if entry is None:
+            return user
+        _authorize_change(entry.info, user)
+        if entry.info.origin is not None:
+            raise InvalidRequestError(f"data set {name!r} was written by a query; delete it, or choose another name")
+        return entry.info.owner
 
-    def _prepare_scan(self, request: Request) -> RunScan:
+    def _prepare_scan(self, request: Request, user: str) -> RunScan:
         """Return the function that carries out `request`. Mutations are checked there, as they may be repetitions."""
         match request.message:
             case RegisterDataset() as message:
-                return functools.partial(self._register_dataset, message, request.payload, request.user, None)
+                return functools.partial(self._register_dataset, message, request.payload, user, None)
             case RefreshDataset() as refresh:
-                return functools.partial(self._refresh_dataset, refresh, request.user)
+                return functools.partial(self._refresh_dataset, refresh, user)
             case ResolveFiles(name):
-                return functools.partial(self._resolve_files, name, request.payload, str(request.user))
+                return functools.partial(self._resolve_files, name, request.payload, user)
             case CheckFiles():
                 return functools.partial(self._check_files, request.payload)
             case VerifyDataset(name):
-                return functools.partial(self._verify_dataset, self.get_dataset(name))
+                return functools.partial(self._verify_dataset, self.get_dataset(name, user))
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
     async def _register_dataset(
         self,
         message: RegisterDataset,
         payload: Buffer,
-        user: str | None,
+        user: str,
         expected: CatalogEntry | None,
         scan: ClusterScan,
         commit: Commit,
@@ -407,9 +438,9 @@ class Catalog:
         """With `expected`, fail if another registration has replaced that entry during the scan."""
         name, allow_duplicates = message.name, message.allow_duplicates
         _check_registration(message)
-        self._authorize_change(name, user)
+        self._authorize_registration(name, user)
         patterns = await run_gil_bound(_decode_patterns, payload)
-        previous = self._entries.get(name)
+        previous = self._entries.find_public_entry(name)
         previous_files = [] if previous is None else await self._load_previous_files(previous, patterns)
         depth = ScanDepth.CONTENT if message.wait_for_hashes else ScanDepth.REFRESH if expected else ScanDepth.HEADER
         with self.url_indexes.open_cache(previous.index_table_blob if previous else "", previous_files) as url_cache:
@@ -422,10 +453,10 @@ class Catalog:
             files = await run_gil_bound(inherit_revisions, previous_files, files)
             if not allow_missing:
                 raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files, scan.list_roots()))
-            async with self._get_lock(DATASET_PREFIX + name):
+            async with self.lock_names([name]):
                 if expected is not None and not self.is_current(expected):
                     raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
-                owner = self._authorize_change(name, user)
+                owner = self._authorize_registration(name, user)
                 table_blob = await self.url_indexes.store_table(url_cache, files)
                 info = await self.add_dataset(
                     name, owner, files, message.metadata, patterns, allow_duplicates, commit, table_blob
@@ -441,10 +472,8 @@ class Catalog:
         except UnavailableError:  # Registering again is the only way to replace a lost blob.
             return []
 
-    async def _refresh_dataset(
-        self, request: RefreshDataset, user: str | None, scan: ClusterScan, commit: Commit
-    ) -> Datasets:
-        entry = self._get_entry(request.name)
+    async def _refresh_dataset(self, request: RefreshDataset, user: str, scan: ClusterScan, commit: Commit) -> Datasets:
+        entry = self._entries.resolve_name(request.name, user)
         if entry.info.origin is not None:
             raise InvalidRequestError(
                 f"data set {request.name!r} was made by a query, so it has no patterns to refresh"

@@ -1,6 +1,5 @@
 """Aligns the files of friends with those of a data set, and refuses a friend that does not fit."""
 
-import itertools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any
@@ -47,36 +46,3 @@ async def find_files_with_friends(
         friend = ListedFiles(friend_patterns, await find_files(friend_patterns))
         files = await run_gil_bound(attach_files, ListedFiles(main_patterns, files), name, friend)
     return files
-
-
-class ComputedFriend:
-    """The files that `Friend` outputs with `name` have written. `versions` has those of each query, newest first."""
-
-    def __init__(self, name: str, versions: Sequence[Sequence[FileRecord]]) -> None:
-        self._name = name
-        self._versions: list[dict[bytes, dict[int, FileRecord]]] = []  # By content key and first entry.
-        self._schema_files = [files[0] for files in versions if files][:1]
-        for files in versions:
-            self._versions.append(defaultdict(dict))
-            for file in files:
-                assert file.alignment is not None
-                self._versions[-1][file.alignment[0]].setdefault(file.alignment[1], file)
-
-    def attach_parts(self, file: FileRecord, entry_count: int) -> FileRecord:
-        """Return `file` with the parts for its first `entry_count` entries, all from one version."""
-        if any(part.name == self._name for part in file.friends):
-            raise InvalidRequestError(f"{file.name} was registered with another friend called {self._name!r}")
-        if not file.entry_count:  # It reads no row of the part, only its branches.
-            parts = [FriendPart(self._name, item, 0) for item in self._schema_files]
-            return replace(file, friends=(*file.friends, *parts))
-        for version, content_key in itertools.product(self._versions, file.list_content_keys()):
-            parts, stop, file_by_start = [], 0, version.get(content_key, {})
-            while stop < entry_count and stop in file_by_start and file_by_start[stop].entry_count:
-                parts.append(FriendPart(self._name, file_by_start[stop], stop))
-                stop = parts[-1].stop
-            if stop >= entry_count:
-                return replace(file, friends=(*file.friends, *parts))
-        raise InvalidRequestError(
-            f"friend {self._name!r} does not cover the entries [0, {entry_count}) of {file.name}: that file was added "
-            "or changed since, or the friend's query had max_events or fraction; compute the friend again"
-        )

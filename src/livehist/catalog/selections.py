@@ -8,7 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.catalog.friends import ComputedFriend
+from livehist.catalog.computed_friends import ComputedFriend
 from livehist.errors import InvalidRequestError
 from livehist.model.derived import check_target_name
 from livehist.model.derived_values import SelectedEntries
@@ -85,11 +85,11 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
 
 
 def attach_friends(
-    files: list[FileRecord], friends: Sequence[ComputedFriend], options: QueryOptions
+    dataset: str, files: list[FileRecord], friends: Sequence[ComputedFriend], options: QueryOptions
 ) -> list[FileRecord]:
-    """Return `files` with the friends' parts for the entries that a query with `options` reads."""
+    """Return the `files` of `dataset` with the friends' parts for the entries that a query with `options` reads."""
     chunks = options.build_plan({"": files}).chunks if friends else []
     stop_by_name = {chunk.file.name: chunk.stop for chunk in sorted(chunks, key=operator.attrgetter("rank"))}
     for friend in friends:
-        files = [friend.attach_parts(file, stop_by_name.get(file.name, 0)) for file in files]
+        files = friend.attach_parts(dataset, files, stop_by_name)
     return files

@@ -132,6 +132,22 @@ def delete_datasets(client: "Client", names: list[str]) -> None:
         print_line(f"Deleted {name} from the catalog")
 
 
+@dataset_app.command("share")
+@pass_client
+def share_dataset(client: "Client", name: str, user: str) -> None:
+    """Let another user read a data set that your query wrote, under the name OWNER/NAME."""
+    client.share_dataset(name, user)
+    print_line(f"Shared {name} with {user}")
+
+
+@dataset_app.command("unshare")
+@pass_client
+def unshare_dataset(client: "Client", name: str, user: str) -> None:
+    """Withdraw the access that `share` gave."""
+    client.unshare_dataset(name, user)
+    print_line(f"{name} is not shared with {user}")
+
+
 @dataset_app.command("download")
 @pass_client
 def download_dataset(client: "Client", name: str, output_directory: Path) -> None:
@@ -142,7 +158,7 @@ def download_dataset(client: "Client", name: str, output_directory: Path) -> Non
 @dataset_app.command("list")
 @pass_client
 def list_datasets(client: "Client") -> None:
-    """List the registered data sets."""
+    """List the data sets that you can read."""
     rows = [
         (info.name, info.file_count, info.event_count, format_quantity(info.byte_count, "B"), info.owner)
         for info in client.list_datasets()
@@ -164,6 +180,8 @@ def show_dataset(
     print_line(f"Registered by {info.owner} at {format_time(info.registered_at)}")
     if (origin := info.origin) is not None:
         print_line(f"Written by query {origin.query_id} ({origin.code}) from {', '.join(origin.sources)}")
+    if info.shared_with is not None:
+        print_line(f"Shared with: {', '.join(info.shared_with) or 'no other user'}")
     print_line(f"Metadata: {info.metadata}")
     print_line(f"Replicas: {', '.join(f'{count:,} in {root}' for root, count in sorted(counts.items()))}\n")
     rows = [

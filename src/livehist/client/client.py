@@ -35,6 +35,7 @@ from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
 from livehist.model.chunks import PLAN_VERSION, SPLIT_VERSION
 from livehist.model.codec import Buffer, encode
+from livehist.model.derived_messages import ShareDataset
 from livehist.model.derived_values import SelectedEntries
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Origin
 from livehist.model.html import format_properties, format_table
@@ -156,6 +157,14 @@ class Client:
         """
         self._connection.call(messages.DeleteDataset(check_string("name", name)))
 
+    def share_dataset(self, name: str, user: str) -> None:
+        """Let `user` read the derived data set `name`, and its replacements, under the name "OWNER/NAME"."""
+        self._connection.call(ShareDataset(check_string("name", name), check_string("user", user), may_read=True))
+
+    def unshare_dataset(self, name: str, user: str) -> None:
+        """Withdraw the access that `share_dataset` gave to `user`. Queries that were submitted keep their input."""
+        self._connection.call(ShareDataset(check_string("name", name), check_string("user", user), may_read=False))
+
     def check_files(self, patterns: Any, tree: str = "Events") -> messages.CheckedFiles:
         """Scan without registering. Return the readable files as `patterns`, and a message per other in `problems`."""
         payload = _encode_patterns(parse_dataset("patterns", patterns, tree).patterns)
@@ -181,7 +190,7 @@ class Client:
         """Copy the files that a query wrote for the data set `name`. Return their paths, in sequential order."""
         _get_origin(info := self.get_dataset(name))
         files = self._plans.get_manifest(info.manifest_blob).files
-        return download_files(self._connection, files, output_directory)
+        return download_files(self._connection, info.name, files, output_directory, is_published=True)
 
     def list_source_ranges(self, name: str) -> list[EventRange]:
         """Return the coverage of the derived data set `name`: the events that its rows were computed from."""

@@ -181,7 +181,8 @@ class Query:
     def download_files(self, dataset: str, output_directory: str | os.PathLike[str]) -> list[Path]:
         """Like `Client.download_dataset`, for the files that a query that is not complete has saved for `dataset`."""
         listing = self._connection.call(ListQueryFiles(self.id, check_string("dataset", dataset))).payload
-        return download_files(self._connection, decode(listing, list[FileRecord]), output_directory)
+        files = decode(listing, list[FileRecord])
+        return download_files(self._connection, dataset, files, output_directory, is_published=False)
 
     def stop(self) -> QueryInfo:
         """End the query, and keep what is saved as its result."""

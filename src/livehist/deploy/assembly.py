@@ -20,14 +20,13 @@ from livehist.file_service.derived_store import DirectoryStore
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
-from livehist.model.derived_messages import CombineParts
-from livehist.model.files import FileRecord, StorageRoot
+from livehist.model.files import StorageRoot
 from livehist.storage.blobs.directory import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.system.disk_reserve import maintain_ballast
 from livehist.transport.interface import Handler, Network
-from livehist.worker.derived.combination import combine_parts
+from livehist.worker.derived.executor_requests import write_parts
 from livehist.worker.derived.packet_files import DerivedStorage
 from livehist.worker.derived.replication import Replicator
 from livehist.worker.executors.interface import FetchArtifacts
@@ -114,7 +113,12 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             root_directory=root_directory,
             network=network,
             scratch_directory=Path(config.state_directory) / "scratch",
-            hidden_paths=[*_list_hidden_paths(config), *list_credential_paths(), str(cache_directory)],
+            hidden_paths=[
+                *_list_hidden_paths(config),
+                *list_credential_paths(),
+                str(cache_directory),
+                *store.root.list_local_paths(),
+            ],
             column_cache=column_cache,
             environment_store=EnvironmentStore(
                 environment_directory, config.package_index, config.environment_cache_bytes
@@ -131,9 +135,6 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         pools.append(pool)
         return pool
 
-    async def combine(request: CombineParts) -> FileRecord:
-        return await combine_parts(pool, request)
-
     await file_service.start()
     server: WorkerServer = WorkerServer(
         name=config.name,
@@ -143,7 +144,9 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         slot_count=slot_count,
         profile=get_profile(),
         network=network,
-        file_service=DerivedService(file_service, store, network, combine),
+        file_service=DerivedService(
+            file_service, store, network, lambda request: write_parts(pool, root_directory, request)
+        ),
         create_executors=create_executors,
         column_cache_bytes=config.column_cache_bytes,
     )
@@ -165,7 +168,11 @@ def _select_url_policy(config: SiteNodeConfig) -> UrlPolicy:
 
 
 def _open_derived_store(config: SiteNodeConfig) -> DirectoryStore:
-    return DirectoryStore(config.name, Path(config.derived_directory or Path(config.state_directory, "derived")))
+    return DirectoryStore(config.name, _get_derived_directory(config))
+
+
+def _get_derived_directory(config: SiteNodeConfig) -> Path:
+    return Path(config.derived_directory or Path(config.state_directory, "derived"))
 
 
 def _create_file_service(
@@ -187,7 +194,9 @@ def _create_file_service(
 
 
 def _list_hidden_paths(config: SiteNodeConfig) -> list[str]:
-    return [*config.hidden_paths, os.path.abspath(get_settings_path()), os.path.expanduser("~/.config/livehist")]
+    """Derived files are private, so an executor reads those of its query through the daemon."""
+    settings_paths = os.path.abspath(get_settings_path()), os.path.expanduser("~/.config/livehist")
+    return [*config.hidden_paths, *settings_paths, str(_get_derived_directory(config))]
 
 
 def _count_cores() -> int:

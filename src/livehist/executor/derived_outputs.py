@@ -108,7 +108,7 @@ class DerivedOutputs:
         self._store_table(target, encoding, concatenate_tables(tables))
 
     def _store_rows(self, rows: Rows, columns: ChunkColumns) -> StoredRows:
-        target, records = Target(rows.kind, rows.name, self._chunk.dataset), rows.records
+        target, records = Target(rows.kind, rows.name, self._chunk.dataset, rows.replace), rows.records
         if rows.kind == "friend":
             self._check_friend(rows, columns)
         tree = rows.encoding.tree

@@ -1,6 +1,6 @@
 """Adds the replication, listing and deletion of derived files to a node's file service."""
 
-from collections import Counter
+import itertools
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
@@ -12,14 +12,16 @@ from livehist.file_service.remote import read_remote_index, read_remote_ranges
 from livehist.file_service.store_calls import reply_when_done
 from livehist.model.catalog_messages import ReadRanges
 from livehist.model.codec import Buffer, encode
-from livehist.model.derived import parse_query_id, split_blocks
+from livehist.model.derived import PartsByTarget, compute_listing_digest, parse_query_id, split_blocks
 from livehist.model.derived_messages import (
     CombineParts,
     CopyFile,
-    CountStoredFiles,
     DeleteStoredFiles,
+    DigestStoredFiles,
     DownloadBlock,
+    ExecutorRequest,
     ListStoredFiles,
+    RecomputeChunk,
     StoreRequest,
 )
 from livehist.model.files import ColumnPrediction, FileRecord
@@ -33,20 +35,20 @@ class FileServer(Protocol):
 
 
 class DerivedService:
-    """`files` serves the root of `store`, among others. Only a worker has `combine_parts`."""
+    """`files` serves the root of `store`, among others. Only a worker has `write_parts`."""
 
     def __init__(
         self,
         files: FileServer,
         store: DerivedStore,
         network: Network,
-        combine_parts: Callable[[CombineParts], Awaitable[FileRecord]] | None = None,
+        write_parts: Callable[[ExecutorRequest], Awaitable[PartsByTarget]] | None = None,
     ) -> None:
         self.root_names = files.root_names
         self._files = files
         self._store = store
         self._network = network
-        self._combine_parts = combine_parts
+        self._write_parts = write_parts
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, StoreRequest):
@@ -55,10 +57,11 @@ class DerivedService:
 
     async def _execute_request(self, message: StoreRequest) -> Buffer:
         match message:
-            case CopyFile(file, address):
-                await self._copy_file(file, address)
-            case CountStoredFiles():
-                return encode(Counter(map(parse_query_id, await self._store.list_files())))
+            case CopyFile(file, address, user):
+                await self._copy_file(file, address, user)
+            case DigestStoredFiles():
+                groups = itertools.groupby(sorted(await self._store.list_files()), parse_query_id)
+                return encode({query_id: compute_listing_digest(names) for query_id, names in groups})
             case ListStoredFiles(query_id):
                 return encode(await self._store.list_files(query_id))
             case DeleteStoredFiles(names):
@@ -66,18 +69,18 @@ class DerivedService:
             case DownloadBlock(file, byte_range):
                 request = Request(ReadRanges(self._store.root.name, file), encode([byte_range]), None)
                 return b"".join((await self._files.handle_request(request)).payload)
-            case CombineParts():
-                if self._combine_parts is None:
+            case CombineParts() | RecomputeChunk():
+                if self._write_parts is None:
                     raise UnavailableError(f"the node of {self._store.root.name} has no executors")
-                return encode(await self._combine_parts(message))
+                return encode(await self._write_parts(message))
         return b""
 
-    async def _copy_file(self, file: FileRecord, address: str) -> None:
+    async def _copy_file(self, file: FileRecord, address: str, user: str) -> None:
         source = self._network, address, file.replicas[0], file
         encoded_index, *_ = await read_remote_index(*source, ColumnPrediction(frozenset(), 0, 0))
         # An upgrade may have outdated the index. Executors ignore an empty one, and build their own.
         index = decode_record(encoded_index, FileIndex) or IndexBuilder().build_index(b"", tree="")
-        upload = self._store.create_upload()
+        upload = self._store.create_upload(user)
         for byte_range in split_blocks(file.size):
             await upload.append_block(await read_remote_ranges(*source, [byte_range]))
         if (await upload.seal_file(file.name, index)).revisions != file.revisions:

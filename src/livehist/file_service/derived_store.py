@@ -16,6 +16,7 @@ from livehist.events.formats.parser import translate_errors
 from livehist.events.index import FileIndex
 from livehist.events.index_store import IndexStore
 from livehist.events.sources import join_location
+from livehist.file_service.derived_usage import DiskUsage
 from livehist.model.codec import Buffer
 from livehist.model.derived import DERIVED_ROOT_PREFIX, parse_tree_name
 from livehist.model.files import FileRecord, StorageRoot
@@ -36,7 +37,7 @@ class DerivedStore(Protocol):
 
     root: StorageRoot
 
-    def create_upload(self) -> Upload: ...
+    def create_upload(self, user: str) -> Upload: ...
 
     async def list_files(self, query_id: str | None = None) -> list[str]: ...
 
@@ -44,8 +45,10 @@ class DerivedStore(Protocol):
 
 
 class _DirectoryUpload:
-    def __init__(self, root: StorageRoot, directory: Path) -> None:
+    def __init__(self, root: StorageRoot, directory: Path, usage: DiskUsage, user: str) -> None:
         self._root = root
+        self._usage = usage
+        self._user = user
         self._file = tempfile.NamedTemporaryFile(dir=directory)  # noqa: SIM115
 
     def __del__(self) -> None:
@@ -53,20 +56,22 @@ class _DirectoryUpload:
             self._file.close()
 
     async def append_block(self, block: Buffer) -> None:
-        await asyncio.to_thread(self._file.write, block)
+        await asyncio.to_thread(self._append_block, block)
 
     async def seal_file(self, name: str, index: FileIndex) -> FileRecord:
         return await asyncio.to_thread(self._seal_file, name, index)
+
+    def _append_block(self, block: Buffer) -> None:
+        self._usage.check_space(self._user, self._file.tell(), len(block))
+        self._file.write(block)
 
     def _seal_file(self, name: str, index: FileIndex) -> FileRecord:
         path = Path(join_location(self._root.location, name))
         with self._file:
             self._file.flush()
             os.fsync(self._file.fileno())
-            create_directory(path.parent)
-            with contextlib.suppress(FileExistsError):  # A repeated copy must not replace the first.
-                path.hardlink_to(self._file.name)
-        for directory in path.parents[:2]:  # Another thread may have created the parent, and not yet flushed it.
+            self._usage.link_file(path, self._file.name, self._user)
+        for directory in path.parents[:2]:
             sync_path(directory)
 
         def adopt_index(_read_ranges: object, _size: int, fingerprint: bytes) -> FileIndex:
@@ -88,11 +93,12 @@ class DirectoryStore:
         self._files_directory, self._upload_directory = directory / "files", directory / "uploads"
         self.root = StorageRoot(DERIVED_ROOT_PREFIX + node_name, str(self._files_directory), str(directory / "indexes"))
         shutil.rmtree(self._upload_directory, ignore_errors=True)
-        for path in (self._files_directory, self._upload_directory):
+        for path in (self._files_directory, self._upload_directory, directory / "owners"):
             create_directory(path)
+        self._usage = DiskUsage(self._files_directory, directory / "owners")
 
-    def create_upload(self) -> Upload:
-        return _DirectoryUpload(self.root, self._upload_directory)
+    def create_upload(self, user: str) -> Upload:
+        return _DirectoryUpload(self.root, self._upload_directory, self._usage, user)
 
     async def list_files(self, query_id: str | None = None) -> list[str]:
         return await asyncio.to_thread(glob.glob, f"{query_id or '*'}/*", root_dir=self._files_directory)
@@ -104,6 +110,4 @@ class DirectoryStore:
         for name in names:
             path = Path(join_location(self.root.location, name))
             IndexStore(str(path), parse_tree_name(name), self.root.index_directory).delete()
-            path.unlink(missing_ok=True)
-            with contextlib.suppress(OSError):  # It has other files.
-                path.parent.rmdir()
+            self._usage.unlink_file(path)

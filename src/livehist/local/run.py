@@ -2,7 +2,6 @@
 
 import asyncio
 import atexit
-import contextlib
 import functools
 import itertools
 import os
@@ -20,9 +19,15 @@ import psutil
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.catalog.derived import build_product_files, group_products
+from livehist.catalog.derived import PartGroup
 from livehist.catalog.file_lists import DatasetSpec, check_metadata
-from livehist.catalog.selections import attach_friends, parse_entries, parse_friend_names, select_entries
+from livehist.catalog.selections import (
+    FilesByDataset,
+    attach_friends,
+    parse_entries,
+    parse_friend_names,
+    select_entries,
+)
 from livehist.environment.requirements import RequirementsArgument, load_requirements
 from livehist.environment.resolver import Resolver
 from livehist.environment.store import EnvironmentStore
@@ -32,15 +37,13 @@ from livehist.file_service.derived_store import DirectoryStore
 from livehist.local.derived import (
     DEFAULT_DERIVED_DIRECTORY,
     attach_existing_friends,
-    export_dataset,
+    export_datasets,
     load_friend,
-    locate_dataset,
 )
 from livehist.local.files import Patterns, describe_datasets, index_file, locate_file, parse_paths
 from livehist.local.splits import assign_splits
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, SPLIT_VERSION, Chunk, ChunkPlan
-from livehist.model.derived import DerivedPart, PartsByTarget, Target
-from livehist.model.derived_messages import CombineParts
+from livehist.model.derived import PartsByTarget
 from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import FailureKind, Job, Lock, QueryInfo, QueryOptions, Status, Usage
 from livehist.model.view import Split, View
@@ -50,7 +53,7 @@ from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
 from livehist.shipping.query_environment import Variables
 from livehist.system.access_rules import get_user_cache_directory
-from livehist.worker.derived.combination import combine_parts
+from livehist.worker.derived.executor_requests import combine_parts
 from livehist.worker.derived.packet_files import DerivedStorage
 from livehist.worker.executors.interface import PacketResult
 from livehist.worker.executors.pool import ExecutorPool
@@ -105,18 +108,13 @@ class _LocalPool:
     def set_splits(self, job_id: str, splits: Splits) -> None:
         self._loop.call_soon_threadsafe(self._pool.set_splits, job_id, splits)
 
-    def export_datasets(self, job: Job, parts_by_target: PartsByTarget, derived_directory: Path) -> None:
-        lock = asyncio.Lock()  # The pool has one slot.
+    def export_datasets(
+        self, job: Job, inputs: FilesByDataset, parts_by_target: PartsByTarget, derived_directory: Path
+    ) -> None:
+        def combine_group(group: PartGroup) -> PartsByTarget:
+            return self._run_coroutine(combine_parts(self._pool, group.build_request(job)))
 
-        async def combine(target: Target, parts: list[DerivedPart]) -> FileRecord | None:
-            async with lock:
-                with contextlib.suppress(UnavailableError):
-                    return await combine_parts(self._pool, CombineParts(job, target, parts))
-            return None
-
-        for name, product in group_products(parts_by_target, LOCAL_NAME).items():
-            files = self._run_coroutine(build_product_files(product, combine))
-            export_dataset(files, self._store.root, locate_dataset(derived_directory, name))
+        export_datasets(job, inputs, parts_by_target, combine_group, self._store.root, derived_directory)
 
     def end_job(self, job: Job) -> None:
         self._loop.call_soon_threadsafe(self._pool.end_jobs, [job.id])
@@ -257,9 +255,9 @@ def run_local(
     if entries is not None:
         files_by_dataset = select_entries(files_by_dataset, parse_entries(entries))
     if not isinstance(friends, Mapping) and (names := parse_friend_names(friends)):
+        computed_friends = [load_friend(name, LOCAL_NAME, derived_path) for name in names]
         for dataset, dataset_files in files_by_dataset.items():
-            computed_friends = [load_friend(name, dataset, LOCAL_NAME, derived_path) for name in names]
-            files_by_dataset[dataset] = attach_friends(dataset_files, computed_friends, options)
+            files_by_dataset[dataset] = attach_friends(dataset, dataset_files, computed_friends, options)
     plan = options.build_plan(files_by_dataset)
     job_id = uuid.uuid4().hex
     job = Job(job_id, job_id, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
@@ -270,7 +268,7 @@ def run_local(
         pool.prepare_environment(job)
         run.process_chunks()
         if not run.missing_chunks_by_reason:
-            pool.export_datasets(job, run.partial.derived, derived_path)
+            pool.export_datasets(job, files_by_dataset, run.partial.derived, derived_path)
     finally:
         del pool.artifacts_by_run[id(run)]
         pool.end_job(job)

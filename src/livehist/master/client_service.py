@@ -8,10 +8,9 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from livehist.catalog import catalog
-from livehist.catalog.derived import group_products
 from livehist.environment.resolver import Resolver
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
-from livehist.master.derived.stores import SiteStores
+from livehist.master.derived.downloads import DownloadService
 from livehist.master.machine import MasterMachine
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import StoredQuery
@@ -21,9 +20,9 @@ from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
 from livehist.master.workers import WorkerTable
 from livehist.model import client_messages as messages
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.codec import Buffer, decode
 from livehist.model.derived import is_derived_root
-from livehist.model.derived_messages import DownloadBlock, ListQueryFiles
+from livehist.model.derived_messages import DownloadBlock, ListQueryFiles, ShareDataset
 from livehist.model.message import Message
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.storage.metadata.request_log import Commit, RequestLog
@@ -46,7 +45,7 @@ class ClientService:
         table: QueryTable,
         runner: QueryRunner,
         machine: MasterMachine,
-        stores: SiteStores,
+        downloads: DownloadService,
     ) -> None:
         self._settings = settings
         self._term = term
@@ -57,7 +56,7 @@ class ClientService:
         self._table = table
         self._runner = runner
         self._machine = machine
-        self._stores = stores
+        self._downloads = downloads
         self._submission_permits: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_SUBMISSIONS_PER_USER)
         )
@@ -65,6 +64,8 @@ class ClientService:
         self._resolver = Resolver(settings.package_index)
 
     async def handle_request(self, request: Request, user: str) -> Reply:
+        if isinstance(request.message, ShareDataset) and request.message.may_read:
+            self._check_user_exists(request.message.user)
         if isinstance(request.message, catalog.REQUEST_TYPES):
             return await self._catalog.handle_request(request)
         match message := request.message:
@@ -96,9 +97,13 @@ class ClientService:
                 )
                 return Reply(messages.UnreadableChunks(reasons))
             case ListQueryFiles(query_id, name):
-                return await self._list_query_files(await self._table.get_query(query_id, user), name)
+                query = await self._table.get_query(query_id, user, is_change=True)
+                reply = await self._downloads.list_query_files(query, name)
+                if query.status.is_final:
+                    self._runner.retain_result(query)
+                return reply
             case DownloadBlock():
-                return Reply(payload=[await self._stores.download_block(message)])
+                return await self._downloads.download_block(message, user)
             case messages.GetClusterStatus():
                 return Reply(self._describe_cluster(user))
             case messages.GetClusterUsage():
@@ -161,19 +166,6 @@ class ClientService:
             for query in queries or self._table.queries.values()
             if not query.status.is_final and query.user not in users
         )
-
-    async def _list_query_files(self, query: StoredQuery, name: str) -> Reply:
-        async with query.lock:
-            if query.status in (Status.COMPLETE, Status.CANCELLED):
-                raise InvalidRequestError(
-                    f"query {query.id} is {query.status}, so only its data sets, if any, have files"
-                )
-            products = group_products((await query.load_total()).derived, query.user)
-        if query.status.is_final:
-            self._runner.retain_result(query)
-        if name not in products:
-            raise NotFoundError(f"query {query.id} has saved nothing for {name[:200]!r}, only for {list(products)}")
-        return Reply(payload=[encode([part.file for part in products[name].parts])])
 
     async def _describe_query(self, query_id: str, user: str) -> Reply:
         return Reply(messages.Queries([(await self._table.get_query(query_id, user)).info]))

@@ -11,8 +11,10 @@ from livehist.control.commands import Send
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
-from livehist.master.derived.collector import Collector
+from livehist.master.derived import manager
+from livehist.master.derived.downloads import DownloadService
 from livehist.master.derived.publisher import Publisher
+from livehist.master.derived.references import ReferenceIndex
 from livehist.master.derived.stores import SiteStores
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.queries.plans import PlanCache
@@ -66,10 +68,12 @@ class Leader:
         storage = QueryStorage(store, blobs, settings.retention_seconds)
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
         self._stores = SiteStores(network, self._machine.children)
+        references = ReferenceIndex(self.catalog, self._table)
+        self._derived = manager.DerivedManager(store, references, self._stores, self.tasks)
         self._runner = QueryRunner(
             self._table,
             self._machine,
-            Publisher(self.catalog, self._stores),
+            Publisher(self.catalog, self._derived),
             self.tasks,
             settings.profile,
             settings.memory_limit_bytes,
@@ -87,7 +91,7 @@ class Leader:
             self._table,
             self._runner,
             self._machine,
-            self._stores,
+            DownloadService(self.catalog, self._table, self._derived, self._stores),
         )
         self._topology_version = 0
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
@@ -112,7 +116,7 @@ class Leader:
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
         self.tasks.spawn(run_background_scans(self.catalog))
-        self.tasks.spawn(Collector(self._store, self.catalog, self._table, self._stores).run())
+        self.tasks.spawn(call_periodically(self._derived.tick, manager.TICK_SECONDS))
 
     def receive_report(self, report: Report) -> None:
         """A handshake needs no record, so it overlaps with loading."""

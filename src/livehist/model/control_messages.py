@@ -25,6 +25,7 @@ class Capacity(Struct):
     slots_by_worker: dict[str, int]
     servers_by_root: dict[str, list[str]]
     column_cache_bytes: int = 0
+    incarnations_by_worker: dict[str, str] = {}  # Only a sub-master reports them.
 
 
 class Backlog(Struct, array_like=True):

@@ -3,10 +3,11 @@
 import posixpath
 import secrets
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal
 from urllib.parse import quote, unquote
 
+import xxhash
 from msgspec import Meta, Struct
 
 from livehist.errors import InvalidRequestError
@@ -30,11 +31,12 @@ class Encoding(Struct, frozen=True, array_like=True):
 
 
 class Target(Struct, frozen=True, array_like=True, order=True):
-    """What the chunks of the data set `source` write to."""
+    """What the chunks of the data set `source` write to. With `replace`, it may replace a larger data set."""
 
     kind: DerivedKind
     name: Annotated[str, Meta(min_length=1, max_length=MAX_NAME_LENGTH)]
     source: str
+    replace: bool = False
 
 
 class DerivedPart(Struct, frozen=True, array_like=True):
@@ -101,6 +103,10 @@ def build_file_name(query_id: str, position: tuple[int, int, int], tree: str, la
 
 def parse_query_id(file_name: str) -> str:
     return file_name.partition("/")[0]
+
+
+def compute_listing_digest(file_names: Iterable[str]) -> int:
+    return xxhash.xxh3_64_intdigest("\n".join(sorted(file_names)).encode())
 
 
 def parse_tree_name(file_name: str) -> str:

@@ -1,5 +1,7 @@
-"""Calls that replicate, combine, download and delete derived files."""
+"""Calls that replicate, combine, recompute, share, download and delete derived files."""
 
+from livehist.model.chunks import Chunk
+from livehist.model.client_messages import Mutation
 from livehist.model.derived import DerivedPart, Target
 from livehist.model.files import FileRecord
 from livehist.model.message import Message
@@ -17,22 +19,31 @@ class RootServers(Message):
 
 
 class CopyFile(Message):
-    """Fetch `file` from its first replica, which `address` serves, and make it durable."""
+    """Fetch `file` from its first replica, which `address` serves, and make it durable. `user` owns it."""
 
     file: FileRecord
     address: str
+    user: str
 
 
 class CombineParts(Message):
-    """To a worker: write the rows of `parts` to one new file. The result is its encoded `FileRecord`."""
+    """To a worker: write the rows of `parts` to one new file. The result is an encoded `PartsByTarget`."""
 
     job: Job
     target: Target
-    parts: list[DerivedPart]
+    parts: tuple[DerivedPart, ...]
 
 
-class CountStoredFiles(Message):
-    """The result is an encoded `dict[str, int]`, by query ID."""
+class RecomputeChunk(Message):
+    """To a worker: run the saved `chunk` again, with its `splits`. The result is an encoded `PartsByTarget`."""
+
+    job: Job
+    chunk: Chunk
+    splits: tuple[int, ...]
+
+
+class DigestStoredFiles(Message):
+    """The result is an encoded `dict[str, int]`: the `compute_listing_digest` of each query's files."""
 
 
 class ListStoredFiles(Message):
@@ -46,19 +57,27 @@ class DeleteStoredFiles(Message):
 
 
 class DownloadBlock(Message):
-    """The result is the (offset, size) `byte_range` of the file's first replica. A client gets it as a payload."""
+    """The result is the (offset, size) `byte_range` of the file's first replica.
+
+    A client gets it as the payload of a `StoreResult`. It names the file's `dataset`, unless the file is unpublished.
+    """
 
     file: FileRecord
     byte_range: tuple[int, int]
+    dataset: str | None = None
 
 
+ExecutorRequest = CombineParts | RecomputeChunk
 # The requests that a derived store answers with `StoreResult`.
-StoreRequest = CopyFile | CombineParts | CountStoredFiles | ListStoredFiles | DeleteStoredFiles | DownloadBlock
+StoreRequest = CopyFile | ExecutorRequest | DigestStoredFiles | ListStoredFiles | DeleteStoredFiles | DownloadBlock
 
 
 class StoreResult(Message):
+    """With `is_read_error`, a file is missing or damaged. After any other `error`, a repetition may succeed."""
+
     content: memoryview = memoryview(b"")
     error: str | None = None
+    is_read_error: bool = False
 
 
 class RelayCall(Message):
@@ -73,3 +92,11 @@ class ListQueryFiles(Message):
 
     query_id: str
     name: str
+
+
+class ShareDataset(Mutation):
+    """From a client: give `user` access to the derived data set `name`, or withdraw it."""
+
+    name: str
+    user: str
+    may_read: bool

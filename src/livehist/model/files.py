@@ -130,11 +130,17 @@ class Origin(Struct, frozen=True):
     sources: dict[str, str]
     options: dict[str, Any]
 
+    @property
+    def key(self) -> str:
+        """Identifies one version of a data set, under any name and with any replicas."""
+        return f"{self.query_id} {self.kind} {self.name} {min(self.sources)}"
+
 
 class DatasetInfo(Struct, frozen=True):
     """The catalog entry of a data set. `manifest_blob` names the blob that holds its `Manifest`.
 
-    In a query that has `friends=`, `friend_query_ids` are the queries that computed them.
+    In a query that has `friends=`, `friend_query_ids` are the queries that computed them, and `friend_byte_counts`
+    has their sizes by `Origin.key`. `shared_with` is None for a public data set.
     `unhashed_file_count` files are identified only by their stamps until a background scan has hashed them.
     """
 
@@ -149,6 +155,8 @@ class DatasetInfo(Struct, frozen=True):
     origin: Origin | None = None
     friend_query_ids: tuple[str, ...] = ()
     unhashed_file_count: int = 0
+    shared_with: tuple[str, ...] | None = None
+    friend_byte_counts: dict[str, int] = {}
 
     def list_producer_ids(self) -> tuple[str, ...]:
         """Return the queries that wrote files of the manifest."""

@@ -27,20 +27,26 @@ def _convert_records(records: Any) -> Any:
 class Rows:
     """Records that the executor writes to a file. A view has a `StoredRows` in their place."""
 
-    def __init__(self, kind: DerivedKind, name: str, records: Any, encoding: Encoding) -> None:
+    def __init__(self, kind: DerivedKind, name: str, records: Any, encoding: Encoding, replace: bool) -> None:
         for field in _ENCODING_FIELDS:
             try:
                 msgspec.convert(value := getattr(encoding, field.name), field.type)
             except msgspec.ValidationError as error:
                 raise InvalidRequestError(f"{field.name}={value!r} is not supported: {error}") from None
+        if not isinstance(replace, bool):
+            raise InvalidRequestError(f"replace must be True or False, not {replace!r:.200}")
         self.kind = kind
         self.name = name
         self.records = _convert_records(records)
         self.encoding = encoding
+        self.replace = replace
 
 
 class Snapshot(Rows):
-    """Rows for the new data set `dataset`. `records` is an array with fields, or a dict of columns."""
+    """Rows for the new data set `dataset`. `records` is an array with fields, or a dict of columns.
+
+    With `replace`, the query may replace a data set of its user that was made from events which it does not cover.
+    """
 
     def __init__(
         self,
@@ -51,16 +57,20 @@ class Snapshot(Rows):
         tree: str = "Events",
         compression: Compression = "zstd",
         compression_level: int = 1,
+        replace: bool = False,
     ) -> None:
         encoding = Encoding(format, tree, compression, compression_level)
-        super().__init__("snapshot", check_target_name("dataset", dataset), records, encoding)
+        super().__init__("snapshot", check_target_name("dataset", dataset), records, encoding, replace)
 
 
 class Friend(Rows):
-    """One row per event. A later query that is submitted with `friends=[name]` reads the fields as branches."""
+    """One row per event. A later query that is submitted with `friends=[name]` reads the fields as branches.
 
-    def __init__(self, records: Any, name: str) -> None:
-        super().__init__("friend", check_target_name("name", name), records, Encoding())
+    `replace` is as for `Snapshot`.
+    """
+
+    def __init__(self, records: Any, name: str, *, replace: bool = False) -> None:
+        super().__init__("friend", check_target_name("name", name), records, Encoding(), replace)
 
 
 class EntryList:

@@ -263,7 +263,8 @@ class SubmasterMachine:
             slots = {name: worker.slot_count for name, worker in self.packetizer.children.items()}
             servers = {root: items[:MAX_SERVERS_PER_ROOT] for root, items in self.list_servers_by_root().items()}
             cache_bytes = sum(worker.capacity.column_cache_bytes for worker in self.packetizer.children.values())
-            self.uplink.set_capacity(Capacity(self._own_capacity.site, slots, servers, cache_bytes))
+            incarnations = {name: worker.report.incarnation for name, worker in self.packetizer.children.items()}
+            self.uplink.set_capacity(Capacity(self._own_capacity.site, slots, servers, cache_bytes, incarnations))
         job_reports = {}
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id])

@@ -1,1 +1,1 @@
-"""Derived data on the leader: its publication, its use as input, its download and its collection."""
+"""Derived data on the leader: its repair, publication and collection, its use as input, and its download."""

@@ -2,19 +2,19 @@
 
 import contextlib
 import itertools
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Mapping
 
 from msgspec.structs import replace
 
 from livehist.catalog.catalog import Catalog
-from livehist.catalog.friends import ComputedFriend
+from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
 from livehist.catalog.selections import FilesByDataset, attach_friends, select_entries
 from livehist.errors import InvalidRequestError, NotFoundError
 from livehist.model.client_messages import Submit
 from livehist.model.codec import decode, encode
-from livehist.model.derived import parse_query_id
 from livehist.model.entries import FileSelection
-from livehist.model.files import DatasetInfo, Manifest
+from livehist.model.files import DatasetInfo, Manifest, Origin
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.tasks import run_gil_bound
 
@@ -41,39 +41,64 @@ class InputResolver:
                     f"data set {info.name!r} is an output_directory, which can only be downloaded"
                 )
         versions_by_friend = {name: self._list_versions(name, user) for name in request.friends}
+        friend_versions = list(itertools.chain(*versions_by_friend.values()))
         with contextlib.ExitStack() as resources:
-            self._open_inputs[resources] = [*datasets, *itertools.chain(*versions_by_friend.values())]
+            self._open_inputs[resources] = [*datasets, *friend_versions]
             resources.callback(self._open_inputs.pop, resources)
             if request.friends or request.entries_digest is not None:
                 files_by_dataset = await self._select_files(datasets, request, artifacts)
+                friends = [await self._load_friend(*item) for item in versions_by_friend.items()]
+                origin_by_file = await self._index_versions(friend_versions)
                 for index, info in enumerate(datasets):
-                    friends = [await self._load_friend(*item, info.name) for item in versions_by_friend.items()]
                     manifest = Manifest(
-                        await run_gil_bound(attach_friends, files_by_dataset[info.name], friends, request.options)
+                        await run_gil_bound(
+                            attach_friends, info.name, files_by_dataset[info.name], friends, request.options
+                        )
                     )
                     blob = await self._blobs.put(request.query_id, [await run_gil_bound(encode, manifest)])
                     resources.callback(self._blobs.release, blob)
-                    datasets[index] = replace(info, manifest_blob=blob, friend_query_ids=_list_producers(manifest))
+                    datasets[index] = _pin_friends(replace(info, manifest_blob=blob), manifest, origin_by_file)
             yield datasets
 
     def _get_dataset(self, name: str, request: Submit, user: str) -> DatasetInfo:
         if name in request.manifest_by_dataset:
             return self._catalog.get_unregistered_dataset(name, request.manifest_by_dataset[name], user)
-        return self._catalog.get_dataset(name)
+        return replace(self._catalog.get_dataset(name, user), name=name)
 
     def _list_versions(self, name: str, user: str) -> list[DatasetInfo]:
-        friends = [item for item in self._catalog.list_derived_datasets() if item[1].kind == "friend"]
-        origins = [(info, origin) for info, origin in friends if info.owner == user]
-        if not (versions := [info for info, origin in origins if origin.name == name]):
-            known_names = ", ".join(sorted({repr(origin.name) for _, origin in origins})) or "none"
+        """Return the data sets of the friend `name`, newest first. Another user's friend is called USER/NAME."""
+        versions_by_name = defaultdict[str, list[DatasetInfo]](list)
+        for entry in self._catalog.list_entries():
+            info = entry.info
+            if info.origin and info.origin.kind == "friend" and entry.is_readable_by(user):
+                qualified_name = f"{info.owner}/{info.origin.name}"
+                is_qualified = info.owner != user or name == qualified_name
+                versions_by_name[qualified_name if is_qualified else info.origin.name].append(info)
+        if (versions := versions_by_name.get(name)) is None:
+            known_names = ", ".join(map(repr, sorted(versions_by_name))) or "none"
             raise NotFoundError(f"user {user!r} has no friend called {name[:200]!r}; complete friends: {known_names}")
+        if len(owners := sorted({info.owner for info in versions})) > 1:
+            raise InvalidRequestError(
+                f"the friend name {name!r} is ambiguous: it matches friends of the users {owners}"
+            )
         return sorted(versions, key=lambda info: -info.registered_at)
 
-    async def _load_friend(self, name: str, versions: list[DatasetInfo], dataset: str) -> ComputedFriend:
-        """Use the version that was computed on `dataset` if there is one, and else any with the same files."""
-        versions = [info for info in versions if info.origin and dataset in info.origin.sources] or versions
-        manifests = [await self._catalog.get_manifest(info.manifest_blob) for info in versions]
-        return await run_gil_bound(ComputedFriend, name, [manifest.files for manifest in manifests])
+    async def _load_friend(self, name: str, infos: list[DatasetInfo]) -> ComputedFriend:
+        versions = []
+        for info in infos:
+            assert info.origin is not None
+            files = (await self._catalog.get_manifest(info.manifest_blob)).files
+            versions.append(await run_gil_bound(FriendVersion, info.name, min(info.origin.sources), files))
+        return ComputedFriend(name, versions)
+
+    async def _index_versions(self, versions: list[DatasetInfo]) -> dict[str, Origin]:
+        """Return the origin of each file of `versions`, by its name."""
+        return {
+            file.name: info.origin
+            for info in versions
+            if info.origin
+            for file in (await self._catalog.get_manifest(info.manifest_blob)).files
+        }
 
     async def _select_files(
         self, datasets: list[DatasetInfo], request: Submit, artifacts: Mapping[str, bytes]
@@ -85,6 +110,9 @@ class InputResolver:
         return await run_gil_bound(select_entries, files, selections)
 
 
-def _list_producers(manifest: Manifest) -> tuple[str, ...]:
-    files = (part.file for file in manifest.files for part in file.friends)
-    return tuple(sorted({parse_query_id(file.name) for file in files if file.alignment is not None}))
+def _pin_friends(info: DatasetInfo, manifest: Manifest, origin_by_file: Mapping[str, Origin]) -> DatasetInfo:
+    query_ids, byte_counts = set(), Counter[str]()
+    for file in (part.file for main in manifest.files for part in main.friends if part.file.alignment is not None):
+        query_ids.add(origin_by_file[file.name].query_id)
+        byte_counts[origin_by_file[file.name].key] += file.size
+    return replace(info, friend_query_ids=tuple(sorted(query_ids)), friend_byte_counts=dict(byte_counts))

@@ -1,75 +1,63 @@
 """The leader's calls to the derived stores of the sites. They pass through the sub-masters."""
 
-import logging
+import asyncio
+import contextlib
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from livehist.control.parent import Child
-from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
-from livehist.file_service.remote import READ_TIMEOUT
-from livehist.file_service.store_calls import OPERATION_TIMEOUT, call_store
+from livehist.errors import UnavailableError
+from livehist.file_service.store_calls import call_store
+from livehist.master.derived.placement import StoreNode
 from livehist.model.codec import Buffer
 from livehist.model.derived import DERIVED_ROOT_PREFIX, is_derived_root
-from livehist.model.derived_messages import CombineParts, CopyFile, DownloadBlock, RelayCall, StoreRequest
+from livehist.model.derived_messages import CopyFile, DownloadBlock, ExecutorRequest, RelayCall, StoreRequest
 from livehist.model.files import FileRecord
 from livehist.transport.interface import Network
 
-logger = logging.getLogger(__name__)
+MAX_CONCURRENT_CALLS = 8  # Of one type, to one site.
 
 
 class SiteStores:
     """`sites` is the state machine's live table of attached sites."""
 
     def __init__(self, network: Network, sites: Mapping[str, Child]) -> None:
-        self.unswept_query_ids: set[str] = set()  # They have saved files since the collector last checked them.
         self._network = network
         self._sites = sites
+        self._permits = defaultdict[tuple[str, type], asyncio.Semaphore](
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+        )
 
-    def list_roots(self) -> list[str]:
-        roots = {root for site in self._sites.values() for root in site.capacity.servers_by_root}
-        return sorted(filter(is_derived_root, roots))
-
-    def list_neighbors(self, root: str) -> list[str]:
-        """Return the other roots of the site of `root`: those on another host, if there are any."""
-        servers = site.capacity.servers_by_root if (site := self._find_site(root)) else {}
-        roots = sorted(filter(is_derived_root, servers.keys() - {root}))
-        host_by_root = {item: addresses[0].rpartition(":")[0] for item, addresses in servers.items()}
-        return [item for item in roots if host_by_root[item] != host_by_root[root]] or roots
-
-    def count_slots(self) -> dict[str, int]:
-        """Return the slot count of each worker, by the root of its derived store."""
-        workers = (item for site in self._sites.values() for item in site.capacity.slots_by_worker.items())
-        return {DERIVED_ROOT_PREFIX + name: slot_count for name, slot_count in workers if slot_count}
+    def list_nodes(self) -> dict[str, StoreNode]:
+        nodes = {}
+        for site in self._sites.values():
+            capacity = site.capacity
+            for root in filter(is_derived_root, capacity.servers_by_root):
+                name, address = root.removeprefix(DERIVED_ROOT_PREFIX), capacity.servers_by_root[root][0]
+                incarnation = capacity.incarnations_by_worker.get(name, site.report.incarnation)
+                nodes[root] = StoreNode(site.name, address, incarnation, capacity.slots_by_worker.get(name, 0))
+        return nodes
 
     def locate_roots(self, roots: Iterable[str]) -> dict[str, list[str]]:
         return {root: site.capacity.servers_by_root[root] for root in roots if (site := self._find_site(root))}
 
     async def call_store(self, root: str, message: StoreRequest) -> Buffer:
+        """Publications and clients limit their own calls. The other calls wait for a permit."""
+        site = self._get_site(root)
+        is_exempt = isinstance(message, ExecutorRequest | DownloadBlock)
+        async with contextlib.nullcontext() if is_exempt else self._permits[site.name, type(message)]:
+            return await call_store(self._network, self._get_site(root).report.address, RelayCall(root, message))
+
+    async def copy_file(self, file: FileRecord, source_root: str, target_root: str, user: str) -> None:
+        address = self._get_site(source_root).capacity.servers_by_root[source_root][0]
+        await self.call_store(target_root, CopyFile(replace(file, replicas=(source_root,)), address, user))
+
+    def _get_site(self, root: str) -> Child:
         if (site := self._find_site(root)) is None:
             raise UnavailableError(f"storage root {root} is unreachable")
-        timeout = OPERATION_TIMEOUT if isinstance(message, CombineParts | CopyFile) else READ_TIMEOUT
-        return await call_store(self._network, site.report.address, RelayCall(root, message), timeout)
-
-    async def copy_file(self, file: FileRecord, source_root: str, target_root: str) -> bool:
-        """Return whether `target_root` has a durable copy."""
-        try:
-            if addresses := self.locate_roots([source_root]).get(source_root):
-                await self.call_store(target_root, CopyFile(replace(file, replicas=(source_root,)), addresses[0]))
-                return True
-        except LivehistError as error:
-            logger.warning("cannot copy %s from %s to %s: %s", file.name, source_root, target_root, error)
-        return False
-
-    async def download_block(self, request: DownloadBlock) -> Buffer:
-        """A client learns a file's random name and its checksums only from a data set or a query that it may read."""
-        file = request.file
-        if not file.replicas or not is_derived_root(root := file.replicas[0]):
-            raise InvalidRequestError(f"{file.name} was not written by a query, so it cannot be downloaded")
-        try:
-            return await self.call_store(root, request)
-        except UnavailableError as error:  # A client takes that class for the loss of the leader.
-            raise ReadError(str(error)) from error
+        return site
 
     def _find_site(self, root: str) -> Child | None:
         return next((site for site in self._sites.values() if root in site.capacity.servers_by_root), None)

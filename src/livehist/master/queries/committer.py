@@ -6,6 +6,8 @@ import math
 from collections import Counter
 from collections.abc import Callable
 
+from pyroaring import BitMap
+
 from livehist import metrics
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
@@ -90,14 +92,14 @@ class Committer:
         await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
-            is_complete = not self._batches and not self._is_ending() and await self._publish_datasets()
+            missing = None if self._batches or self._is_ending() else await self._publish_datasets()
             async with self.query.lock:
                 if self._end_command is not None:
                     self._machine.end_job(self.job.spec.id)
                 if self._batches and not self.is_suspended:
                     await self._commit_batches()
-                elif is_complete:
-                    await self.query.commit_status(Status.COMPLETE)
+                elif missing is not None:
+                    await self.query.commit_status(Status.INCOMPLETE if missing else Status.COMPLETE, missing=missing)
                 elif self._end_command is not None and self._is_ending():
                     await self._commit_end(self._end_command)
             self._queue.release(self._wakeup)
@@ -108,16 +110,17 @@ class Committer:
             self._end_command.status is not Status.INCOMPLETE or self.query.state.coverage != self.job.plan.all_chunks
         )
 
-    async def _publish_datasets(self) -> bool:
+    async def _publish_datasets(self) -> dict[str, BitMap] | None:
+        """Return the chunks whose derived files are lost, by reason, or None if the publication has not ended."""
         try:
-            return await self._publisher.publish_datasets(self.query, self.job.spec, self._is_ending)
+            return await self._publisher.publish_datasets(self.query, self.job, self._is_ending)
         except OutputError as error:
             if not self._is_ending():
                 self._end_command = EndQuery(self.job, Status.FAILED, str(error))
         except (UnavailableError, ProtocolError) as error:
             self.query.record_event(f"waiting to publish data sets: {error}")
             await asyncio.sleep(LOAD_RETRY_SECONDS)
-        return False
+        return None
 
     async def _load_total(self) -> None:
         """While no master has one of its blobs, this query alone waits. It can still be stopped or cancelled."""
@@ -197,7 +200,7 @@ class Committer:
                 draft = await self.query.create_draft()
                 byte_count = await self._fill_draft(draft)
                 await self._save_draft(draft)
-            self._publisher.record_targets(self.query)
+            await self._publisher.check_targets(self.query)
         except OutputError as error:
             await self.query.commit_status(Status.FAILED, str(error))
             return

@@ -199,6 +199,28 @@ class StoredQuery:
         )
         await self._commit_state(state, self.total, commit, status=status, error=error)
 
+    async def commit_progress(self) -> None:
+        """Publish a view with the same coverage, and the current usage and timeline."""
+        await self._commit_state(self.state, self.total)
+
+    async def replace_manifest(self, old_blob: str, content: bytes) -> None:
+        """Unless the query has been resumed, give it a manifest that differs from `old_blob` only in its replicas."""
+        blob = await self._blobs.put("catalog", [content])
+        try:
+            async with self.lock:
+                self.check_valid()
+                if self.status.is_final:
+                    datasets = [
+                        replace(info, manifest_blob=blob) if info.manifest_blob == old_blob else info
+                        for info in self.definition.datasets
+                    ]
+                    definition = replace(self.definition, datasets=datasets)
+                    await self._store.commit({DEFINITION_PREFIX + self.id: encode(definition)})
+                    self.definition = definition
+                    vars(self).pop("_datasets_with_metadata", None)
+        finally:
+            self._blobs.release(blob)
+
     async def set_reader(self, user: str, may_read: bool, commit: Commit) -> None:
         """The view stays the same, and so does its sequence number."""
         async with self.lock:

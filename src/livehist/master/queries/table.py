@@ -119,12 +119,7 @@ class QueryTable:
 
     def _measure_storage(self, user: str) -> StorageUsage:
         byte_counts = [query.stored_byte_count for query in self._queries_by_user[user].values()]
-        dataset_byte_count = sum(
-            info.byte_count
-            for info, origin in self._catalog.list_derived_datasets()
-            if info.owner == user and not self.is_running(origin.query_id)
-        )
-        usage = StorageUsage(len(byte_counts), sum(byte_counts) + dataset_byte_count)
+        usage = StorageUsage(len(byte_counts), sum(byte_counts) + self._count_dataset_bytes(user))
         return functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
 
     def list_users(self) -> set[str]:
@@ -148,6 +143,21 @@ class QueryTable:
                 f"{used_bytes:,} while {available_bytes:,.0f} are available; delete results with query.delete() or "
                 "`livehist query delete`"
             )
+
+    def _count_dataset_bytes(self, user: str) -> int:
+        """Count the derived data sets of `user`, and the deleted or replaced ones that the user's queries pin."""
+        pinned_byte_counts: dict[str, int] = {}
+        for query in self._queries_by_user[user].values():
+            for info in query.definition.datasets if query.holds_derived_files else ():
+                pinned_byte_counts |= info.friend_byte_counts | (
+                    {info.origin.key: info.byte_count} if info.origin else {}
+                )
+        byte_count = 0
+        for info, origin in self._catalog.list_derived_datasets():
+            pinned_byte_counts.pop(origin.key, None)
+            if info.owner == user and not self.is_running(origin.query_id):
+                byte_count += info.byte_count
+        return byte_count + sum(pinned_byte_counts.values())
 
     async def list_queries(self, user: str, limit: int) -> Queries:
         infos = [query.info for query in self.queries.values() if user in (query.state.info.user, ADMIN_USER)]

@@ -16,6 +16,7 @@ from livehist.file_service.derived_store import DerivedStore, Upload
 from livehist.model.chunks import Chunk
 from livehist.model.derived import DerivedPart, Target, build_file_name, check_target_name, merge_parts
 from livehist.model.files import FileRecord
+from livehist.model.queries import Job
 from livehist.worker.executors.interface import PacketResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS
 
@@ -28,7 +29,7 @@ class DerivedStorage(NamedTuple):
     """`run_local` has no other node, and so no `replicate_file`."""
 
     store: DerivedStore
-    replicate_file: Callable[[FileRecord], Awaitable[FileRecord]] | None = None
+    replicate_file: Callable[[FileRecord, str], Awaitable[FileRecord]] | None = None
 
 
 class PacketFiles:
@@ -47,15 +48,16 @@ class PacketFiles:
             raise InvalidRequestError("this node has no directory for derived files")
         try:
             if isinstance(request, AppendBlock):
-                self._upload = self._upload or self._storage.store.create_upload()
+                self._upload = self._upload or self._storage.store.create_upload(packet.job.user)
                 await self._upload.append_block(request.block)
             else:
                 chunk = packet.get_chunk(request.position)
-                target = Target(request.target.kind, check_target_name("name", request.target.name), chunk.dataset)
+                check_target_name("name", request.target.name)
+                target = replace(request.target, source=chunk.dataset)
                 parts = self._parts.setdefault((chunk.index, target), [])
                 if isinstance(request, SealFile):
                     chunk = replace(chunk, start=min(max(chunk.start, request.part_start), chunk.stop))
-                    self._start_sealing(self._storage, packet.job.query_id, chunk, request, parts)
+                    self._start_sealing(self._storage, packet.job, chunk, request, parts)
         except OSError as error:
             self._error = error
         await self._wait_for_files(MAX_PENDING_FILE_COUNT)
@@ -77,12 +79,12 @@ class PacketFiles:
         return result
 
     def _start_sealing(
-        self, storage: DerivedStorage, query_id: str, chunk: Chunk, request: SealFile, parts: list[DerivedPart]
+        self, storage: DerivedStorage, job: Job, chunk: Chunk, request: SealFile, parts: list[DerivedPart]
     ) -> None:
-        upload, self._upload = self._upload or storage.store.create_upload(), None
+        upload, self._upload = self._upload or storage.store.create_upload(job.user), None
         tree = request.encoding.tree if request.encoding else ""
         position = chunk.rank, chunk.start, next(self._file_numbers)
-        name = build_file_name(query_id, position, tree, request.label)
+        name = build_file_name(job.query_id, position, tree, request.label)
         index = request.index or IndexBuilder().build_index(b"", tree)
 
         async def seal_file() -> None:
@@ -90,7 +92,7 @@ class PacketFiles:
                 file = await upload.seal_file(name, index)
                 type_key = compute_type_key(index)
                 if storage.replicate_file is not None:
-                    file = await storage.replicate_file(file)
+                    file = await storage.replicate_file(file, job.user)
             except Exception as error:  # After any failure, the partial must not be delivered without this file.
                 self._error = error
             else:

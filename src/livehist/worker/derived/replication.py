@@ -14,8 +14,6 @@ from livehist.transport.interface import Network
 from livehist.worker.root_directory import RootDirectory
 
 MAX_ATTEMPT_COUNT = 4
-MIN_COPY_TIMEOUT = 30.0
-MIN_BYTES_PER_SECOND = 1e6
 AVOIDANCE_SECONDS = 30.0  # After a failure, a node is the last choice for this long.
 
 
@@ -28,12 +26,12 @@ class Replicator:
         self._directory = directory
         self._failed_at_by_root: dict[str, float] = {}
 
-    async def replicate_file(self, file: FileRecord) -> FileRecord:
+    async def replicate_file(self, file: FileRecord, user: str) -> FileRecord:
         """Return `file` with a second replica, once that is durable."""
-        errors, timeout = [], MIN_COPY_TIMEOUT + file.size / MIN_BYTES_PER_SECOND
+        errors = []
         for root, address in (await self._list_candidates(file.replicas[0]))[:MAX_ATTEMPT_COUNT]:
             try:
-                await call_store(self._network, address, CopyFile(file, self._address), timeout)
+                await call_store(self._network, address, CopyFile(file, self._address, user))
                 return replace(file, replicas=(*file.replicas, root))
             except LivehistError as error:
                 self._failed_at_by_root[root] = get_time()

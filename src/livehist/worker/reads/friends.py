@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Container
 
+from cachetools import TTLCache
 from msgspec.structs import replace
 
 from livehist.errors import LivehistError, ReadError
@@ -11,6 +12,9 @@ from livehist.model.files import FileRecord, is_url
 from livehist.worker.reads.service import ReadService
 from livehist.worker.root_directory import RootDirectory
 
+AVOIDANCE_SECONDS = 30.0  # After a failure, a replica is the last choice at its site for this long.
+MAX_FAILED_REPLICAS = 1024
+
 
 class FriendReader:
     """Without a `directory`, as in `run_local`, a replica that is not one of `own_roots` is a path or a URL."""
@@ -19,6 +23,7 @@ class FriendReader:
         self._reads = reads
         self._own_roots = own_roots
         self._directory = directory
+        self._failed_replicas = TTLCache[str, None](MAX_FAILED_REPLICAS, AVOIDANCE_SECONDS)
 
     async def serve_read(self, packet: RunPacket, request: ReadRemote) -> list[Buffer]:
         chunk = packet.get_chunk(request.position)
@@ -34,12 +39,13 @@ class FriendReader:
                 friend_packet = RunPacket(packet.job, [friend_chunk], [location])
                 return await self._reads.serve_read(friend_packet, servers, replace(request, position=0))
             except LivehistError as error:
-                reason = str(error)
+                reason, self._failed_replicas[replica] = str(error), None
         raise ReadError(f"cannot read {part.file.name} of friend {part.name!r}: {reason}")
 
     async def _iter_replicas(self, file: FileRecord) -> AsyncIterator[tuple[str, dict[str, str]]]:
         """Yield each replica with its server, if it needs one: this node's first, then the site's, then the others."""
         remaining = [item for item in file.replicas if item not in self._own_roots and not is_url(item)]
+        remaining.sort(key=self._failed_replicas.__contains__)
         for replica in file.replicas:
             if replica not in remaining or self._directory is None:
                 yield replica, {}

@@ -1,0 +1,85 @@
+"""Chooses among the stored versions of a `Friend`, and aligns its files with those of a query."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from livehist.errors import InvalidRequestError
+from livehist.model.files import FileRecord, FriendPart
+
+# What a cluster and `run_local` call files that are given without a name. Equal names then imply nothing.
+_UNNAMED_DATASETS = ("files", "local")
+
+
+class FriendVersion:
+    """The data set `name`, with the `files` that one query has computed on the data set `source`."""
+
+    def __init__(self, name: str, source: str, files: Sequence[FileRecord]) -> None:
+        self.name = name
+        self.source = source
+        self.first_file = next(iter(files), None)
+        self.row_count = sum(file.entry_count for file in files)
+        self._files = defaultdict[bytes, dict[int, FileRecord]](dict)  # By content key and first entry.
+        for file in files:
+            assert file.alignment is not None
+            self._files[file.alignment[0]].setdefault(file.alignment[1], file)
+
+    def find_parts(self, friend_name: str, file: FileRecord, entry_count: int) -> list[FriendPart] | None:
+        """Return the parts for the first `entry_count` entries of `file`, or None if some are missing."""
+        if not file.entry_count and self.first_file:  # It reads no row of the part, only its branches.
+            return [FriendPart(friend_name, self.first_file, 0)]
+        for content_key in file.list_content_keys():
+            parts, stop, file_by_start = [], 0, self._files.get(content_key, {})
+            while stop < entry_count and stop in file_by_start and file_by_start[stop].entry_count:
+                parts.append(FriendPart(friend_name, file_by_start[stop], stop))
+                stop = parts[-1].stop
+            if stop >= entry_count:
+                return parts
+        return None
+
+
+class ComputedFriend(NamedTuple):
+    """What `Friend` outputs with `name` have written. The newest of `versions` is first."""
+
+    name: str
+    versions: list[FriendVersion]
+
+    def attach_parts(self, dataset: str, files: list[FileRecord], stop_by_name: Mapping[str, int]) -> list[FileRecord]:
+        """Return the `files` of `dataset`, each with the parts for the entries before its item of `stop_by_name`."""
+        versions = self._select_versions(dataset, files, stop_by_name)
+        return [self._attach_to_file(file, stop_by_name.get(file.name, 0), versions) for file in files]
+
+    def _select_versions(
+        self, dataset: str, files: list[FileRecord], stop_by_name: Mapping[str, int]
+    ) -> list[FriendVersion]:
+        """Select the version of `dataset`, or else the newest that covers all `files`, or else every version."""
+
+        def covers_files(version: FriendVersion) -> bool:
+            return all(
+                version.find_parts(self.name, file, stop_by_name.get(file.name, 0)) is not None for file in files
+            )
+
+        for index, own in enumerate(self.versions):
+            if own.source == dataset and dataset not in _UNNAMED_DATASETS:
+                for newer in self.versions[:index] if any(stop_by_name.values()) else ():
+                    if newer.row_count > own.row_count and covers_files(newer):
+                        raise InvalidRequestError(
+                            f"friend {self.name!r} of data set {dataset!r} may be outdated: it was computed again on "
+                            f"{newer.source!r}, which includes the same files; compute it on {dataset!r} too, or "
+                            f"delete the data set {own.name!r} to read the newer values"
+                        )
+                return [own]
+        return next(([version] for version in self.versions if covers_files(version)), self.versions)
+
+    def _attach_to_file(self, file: FileRecord, entry_count: int, versions: list[FriendVersion]) -> FileRecord:
+        if any(part.name == self.name for part in file.friends):
+            raise InvalidRequestError(f"{file.name} was registered with another friend called {self.name!r}")
+        for version in versions:
+            if (parts := version.find_parts(self.name, file, entry_count)) is not None:
+                return replace(file, friends=(*file.friends, *parts))
+        raise InvalidRequestError(
+            f"friend {self.name!r} does not cover the entries [0, {entry_count}) of {file.name}: that file was added "
+            "or changed since, or the friend's query had max_events or fraction; compute the friend again"
+        )

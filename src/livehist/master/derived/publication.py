@@ -1,0 +1,194 @@
+"""The stages between a query's last batch and its data sets: combine small parts, audit, and recompute lost parts."""
+
+import math
+from collections import Counter, deque
+from collections.abc import Container, Iterator, Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.catalog.derived import PartGroup, group_products, group_small_parts, list_group_files
+from livehist.master.derived.audit import Audit, ReplicasByName
+from livehist.model.chunks import ChunkPlan
+from livehist.model.derived import PartsByTarget, Target, list_part_files, merge_parts
+from livehist.model.derived_messages import CombineParts, RecomputeChunk
+from livehist.model.files import FileRecord
+from livehist.model.queries import Job
+from livehist.outputs.partial import Partial
+
+MAX_RUNNING_ATTEMPTS = 128
+MAX_ATTEMPTS_PER_TASK = 3
+DUPLICATION_DELAY_SECONDS = 3.0  # Multiplied by the number of a task's attempts.
+COMBINATION_TIMEOUT = 30.0  # After this long without a result, the remaining parts stay uncombined.
+MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader.
+LOST_FILES_REASON = "no copy of its derived files is reachable"
+
+
+@dataclass(eq=False)
+class Task:
+    """`byte_counts` has the size of its input on each root."""
+
+    request: CombineParts | RecomputeChunk
+    byte_counts: Counter[str]
+    group: PartGroup | None = None  # Of a combination.
+    tried_roots: set[str] = field(default_factory=set)
+    running_roots: set[str] = field(default_factory=set)
+    next_attempt_at: float = -math.inf
+    error: str = "no worker is attached"
+
+
+def _count_bytes_by_root(files: list[FileRecord]) -> Counter[str]:
+    return sum((Counter(dict.fromkeys(file.replicas, file.size)) for file in files), Counter())
+
+
+def _count_rows(parts_by_target: PartsByTarget) -> Counter[Target]:
+    return Counter({target: sum(part.file.entry_count for part in parts) for target, parts in parts_by_target.items()})
+
+
+class Publication:
+    """It ends with `files_by_name`, each of which has a confirmed copy, or with `missing_chunks_by_reason`.
+
+    `published_names` are the data sets that an earlier attempt has stored.
+    """
+
+    def __init__(self, job: Job, plan: ChunkPlan, total: Partial, published_names: Container[str], now: float) -> None:
+        self.job = job
+        self.unaudited_files: list[FileRecord] | None = None  # Set while no task is left.
+        self.files_by_name: dict[str, list[FileRecord]] | None = None
+        self.missing_chunks_by_reason: dict[str, BitMap] = {}
+        self.started_tasks: list[Task] = []
+        self._plan, self._parts, self._splits = plan, total.derived, total.splits
+        self._published_names = published_names
+        self._queued_tasks = deque[Task]()
+        self._groups_by_name: dict[str, list[PartGroup]] = {}
+        self._combined_files: dict[PartGroup, FileRecord | None] = {}
+        self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
+        self._unreachable_since = math.inf
+
+    @property
+    def has_ended(self) -> bool:
+        has_tasks = bool(self.started_tasks or self._queued_tasks)
+        return self.files_by_name is not None or (bool(self.missing_chunks_by_reason) and not has_tasks)
+
+    def start_attempts(
+        self, slots_by_root: Mapping[str, int], busy_counts: Counter[str], now: float
+    ) -> Iterator[tuple[Task, str]]:
+        """Yield tasks with the worker that should run each. `busy_counts` has the attempts of all publications."""
+        if now > self._progressed_at + self._timeout:
+            self.started_tasks += self._queued_tasks
+            self._queued_tasks.clear()
+            for task in self.started_tasks.copy():
+                self._abandon_task(task, f"no worker has finished within {self._timeout:g} s")
+        while self.unaudited_files is None and not self.has_ended:
+            yield from self._assign_tasks(slots_by_root, busy_counts, now)
+            if self.started_tasks or self._queued_tasks or self.has_ended:
+                return
+            self._plan_combinations(now)
+
+    def finish_attempt(self, task: Task, root: str, result: PartsByTarget | str, now: float) -> None:
+        """`result` has the new parts, or is an error message."""
+        task.running_roots.discard(root)
+        if task not in self.started_tasks:
+            return
+        if isinstance(result, str):
+            task.next_attempt_at, task.error = now, result
+            return
+        self._progressed_at = now
+        match task.request:
+            case CombineParts() if task.group:
+                self._combined_files[task.group] = list_part_files(result)[0]
+            case RecomputeChunk(_, chunk):
+                others = {
+                    target: tuple(part for part in parts if part.rank != chunk.rank)
+                    for target, parts in self._parts.items()
+                }
+                if _count_rows(new_parts := merge_parts(others, result)) != _count_rows(self._parts):
+                    self._abandon_task(task, "the analysis has returned another number of rows")
+                    return
+                self._parts = new_parts
+        self.started_tasks.remove(task)
+
+    def receive_audit(self, audit: Audit, moved: ReplicasByName, now: float) -> None:
+        """A file without a copy is recomputed: at once if all its replicas were listed, and else after a timeout."""
+        if self.unaudited_files is None or audit.new_files is not self.unaudited_files:
+            return
+        if not (lost_files := [file for file in self.unaudited_files if not audit.has_copy(file)]):
+            self.files_by_name = {
+                name: [replace(file, replicas=moved.get(file.name, file.replicas)) for file in self._list_files(groups)]
+                for name, groups in self._groups_by_name.items()
+            }
+            return
+        self._unreachable_since = min(self._unreachable_since, now)
+        if now < self._unreachable_since + max(self.job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT):
+            lost_files = [file for file in lost_files if audit.names_by_root.keys() >= set(file.replicas)]
+        else:
+            self._unreachable_since = math.inf
+        if lost_files:
+            self._plan_recomputations({file.name for file in lost_files}, now)
+
+    def _plan_combinations(self, now: float) -> None:
+        products = group_products(self._parts, self.job.user).items()
+        self._groups_by_name = {
+            name: group_small_parts(product) for name, product in products if name not in self._published_names
+        }
+        groups = [group for groups in self._groups_by_name.values() for group in groups]
+        for group in groups:
+            if group.needs_combination and group not in self._combined_files:
+                self._combined_files[group] = None
+                byte_counts = _count_bytes_by_root([part.file for part in group.parts])
+                self._queued_tasks.append(Task(group.build_request(self.job), byte_counts, group))
+        changes_types = any(group.templates for group in groups)  # Such a combination also rewrites large parts.
+        self._progressed_at, self._timeout = (
+            now,
+            self.job.options.chunk_timeout if changes_types else COMBINATION_TIMEOUT,
+        )
+        if not self._queued_tasks:
+            self.unaudited_files = self._list_files(groups)
+
+    def _plan_recomputations(self, lost_names: set[str], now: float) -> None:
+        self.unaudited_files, self._progressed_at, self._timeout = None, now, self.job.options.chunk_timeout
+        for group, file in self._combined_files.items():
+            if file is not None and file.name in lost_names:
+                self._combined_files[group] = None
+        ranks = {part.rank for parts in self._parts.values() for part in parts if part.file.name in lost_names}
+        for chunk in self._plan.chunks:
+            if chunk.rank in ranks:
+                request = RecomputeChunk(self.job, chunk, tuple(self._splits.get(chunk.index, ())))
+                self._queued_tasks.append(Task(request, _count_bytes_by_root([chunk.file])))
+
+    def _list_files(self, groups: list[PartGroup]) -> list[FileRecord]:
+        return [file for group in groups for file in list_group_files(group, self._combined_files.get(group))]
+
+    def _assign_tasks(
+        self, slots_by_root: Mapping[str, int], busy_counts: Counter[str], now: float
+    ) -> Iterator[tuple[Task, str]]:
+        """One attempt may always run, so that other publications cannot starve this one."""
+        running_count = sum(len(task.running_roots) for task in self.started_tasks)
+        due_tasks = deque(task for task in self.started_tasks if task.next_attempt_at <= now)
+        while due_tasks or (self._queued_tasks and running_count < MAX_RUNNING_ATTEMPTS):
+            if not due_tasks:
+                self.started_tasks.append(self._queued_tasks.popleft())
+            task = due_tasks.popleft() if due_tasks else self.started_tasks[-1]
+            roots = [root for root in slots_by_root if root not in task.tried_roots]
+            if not roots or len(task.tried_roots) >= MAX_ATTEMPTS_PER_TASK:
+                if not task.running_roots:
+                    self._abandon_task(task, task.error)
+                continue
+            root = min(roots, key=lambda root: (busy_counts[root] // slots_by_root[root], -task.byte_counts[root]))
+            if busy_counts[root] >= slots_by_root[root] and running_count:
+                if task.tried_roots:
+                    continue
+                return
+            task.tried_roots.add(root)
+            task.running_roots.add(root)
+            task.next_attempt_at = now + DUPLICATION_DELAY_SECONDS * len(task.tried_roots)
+            busy_counts[root] += 1
+            running_count += 1
+            yield task, root
+
+    def _abandon_task(self, task: Task, error: str) -> None:
+        self.started_tasks.remove(task)
+        if isinstance(task.request, RecomputeChunk):
+            reason = f"{LOST_FILES_REASON}, and they could not be recomputed: {error:.300}"
+            self.missing_chunks_by_reason.setdefault(reason, BitMap()).add(task.request.chunk.index)

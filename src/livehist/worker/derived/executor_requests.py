@@ -1,0 +1,59 @@
+"""What a publication asks of a worker's executors: to combine small parts, or to recompute lost ones."""
+
+import itertools
+
+from msgspec.structs import replace
+
+from livehist.errors import UnavailableError
+from livehist.executor.protocol import FileLocation, RunPacket
+from livehist.model.chunks import MAX_CHUNK_COUNT, Chunk
+from livehist.model.derived import PartsByTarget, list_part_files
+from livehist.model.derived_messages import CombineParts, ExecutorRequest, RecomputeChunk
+from livehist.model.files import FriendPart, is_url
+from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.pool import ExecutorPool
+from livehist.worker.root_directory import RootDirectory
+
+_CHUNK_INDEX = MAX_CHUNK_COUNT - 1  # The splits of the job's own chunks must not apply.
+_run_ids = itertools.count(-1, -1)  # The scheduler does not know these runs.
+
+
+def _describe_failure(result: PacketResult) -> str:
+    return result.failures[0].message if result.failures else result.printed_text
+
+
+async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: ExecutorRequest) -> PartsByTarget:
+    if isinstance(request, CombineParts):
+        return await combine_parts(pool, request)
+    return await _recompute_chunk(pool, directory, request)
+
+
+async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTarget:
+    """The executor reads the parts like friends, and writes the new file like any other."""
+    first = request.parts[0]
+    assert first.encoding is not None
+    file = replace(first.file, friends=tuple(FriendPart("", part.file, 0) for part in request.parts))
+    chunk = Chunk(_CHUNK_INDEX, first.rank, request.target.source, file, first.start, first.start + 1)
+    job = replace(request.job, combination=(request.target, first.encoding))
+    result = await pool.run_located_packet(
+        RunPacket(job, [chunk], [FileLocation(file.name, None)]), run_id=next(_run_ids)
+    )
+    parts = result.partial.derived if result.partial else {}
+    if [file.entry_count for file in list_part_files(parts)] != [sum(part.file.entry_count for part in request.parts)]:
+        reason = _describe_failure(result)
+        raise UnavailableError(f"cannot combine {len(request.parts)} parts of {request.target.name!r}: {reason}")
+    return parts
+
+
+async def _recompute_chunk(pool: ExecutorPool, directory: RootDirectory, request: RecomputeChunk) -> PartsByTarget:
+    """The chunk's other outputs are saved already, so they are discarded."""
+    job, chunk, reason = request.job, request.chunk, "no replica is reachable"
+    servers = {root: addresses[0] for root, addresses in (await directory.locate_roots(chunk.file.replicas)).items()}
+    pool.set_splits(job.id, {chunk.index: request.splits} if request.splits else {})
+    for replica in chunk.file.replicas:
+        if replica in servers or is_url(replica):
+            result = await pool.run_packet(job, [chunk.restrict_replicas((replica,))], servers, next(_run_ids))
+            if result.partial is not None:
+                return result.partial.derived
+            reason = _describe_failure(result)
+    raise UnavailableError(f"cannot process {chunk.file.name}: {reason}")
