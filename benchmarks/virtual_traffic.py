@@ -62,10 +62,11 @@ async def run_traffic(client: VirtualClient, arguments, datasets, rate_factor=1.
 
     arrivals = plan_arrivals(client.model.seed, datasets, arguments.rate * rate_factor, arguments.seconds)
     arrivals += [item._replace(cancel_after=arguments.seconds) for item in neighbors]
-    runs_by_group = defaultdict(list)
+    runs_by_group, gaps = defaultdict(list), defaultdict(float)
     for arrival, run in zip(arrivals, await asyncio.gather(*map(run_arrival, arrivals)), strict=True):
         if arrival.cancel_after == math.inf:
             runs_by_group["all"].append(run)
+            gaps[arrival.analysis] = max(gaps[arrival.analysis], run.max_gap)
             is_small = len(datasets[arrival.dataset]) <= SMALL_TRIAL_FILE_COUNT
             runs_by_group["trials" if is_small else f"{arrival.kind} {arrival.analysis}"].append(run)
     cells = []
@@ -74,8 +75,9 @@ async def run_traffic(client: VirtualClient, arguments, datasets, rate_factor=1.
         cells.append(f"{group} {median:.2f}/{p95:.2f}")
     runs = runs_by_group["all"]
     local_fraction = sum(run.usage.node_bytes for run in runs) / sum(run.byte_count for run in runs)
-    mean_seconds, max_gap = np.mean([run.seconds for run in runs]), max(run.max_gap for run in runs)
-    return f"{'; '.join(cells)}; mean {mean_seconds:.2f}; longest gap {max_gap:.1f}; {local_fraction:.0%} local"
+    mean_seconds = np.mean([run.seconds for run in runs])
+    max_gaps = ", ".join(f"{name} {gap:.1f}" for name, gap in sorted(gaps.items()))
+    return f"{'; '.join(cells)}; mean {mean_seconds:.2f}; longest gaps: {max_gaps}; {local_fraction:.0%} local"
 
 
 async def measure_shares(client: VirtualClient, arguments, datasets):

@@ -17,6 +17,8 @@ CERTIFICATE_EXPIRY = Gauge("livehist_certificate_expiry_timestamp_seconds", "Uni
 
 IS_LEADER = Gauge("livehist_is_leader", "1 if this master leads")
 QUERIES = Gauge("livehist_queries", "Queries that have not ended", ["status"])
+SLOT_SECONDS = Counter("livehist_slot_seconds", "Slot time of all queries")
+WAITING_SECONDS = Counter("livehist_waiting_seconds", "Time that queries waited, summed over workers", ["reason"])
 COMMIT_SECONDS = Histogram("livehist_commit_seconds", "Time to merge, replicate and commit batches", buckets=_BUCKETS)
 
 CHUNKS = Counter("livehist_chunks", "Chunks that this worker processed")

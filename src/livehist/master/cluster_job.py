@@ -6,6 +6,7 @@ from collections.abc import Hashable
 from pyroaring import BitMap
 
 from livehist.master.availability import Availability
+from livehist.master.job_times import JobTimes
 from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
 from livehist.model.queries import Job, Usage
 from livehist.scheduling.deliveries import DeliveryTimes
@@ -28,6 +29,7 @@ class ClusterJob(PlannedJob):
         self.costs = AnalysisCosts()
         self.deliveries = DeliveryTimes()
         self.startup_errors: dict[str, str] = {}  # By site.
+        self.times = JobTimes()
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.
         self.is_ending = False

@@ -63,6 +63,8 @@ class MasterMachine(Parent[ClusterJob]):
     def start_job(self, job: ClusterJob, now: float) -> None:
         self.jobs[job.spec.id] = job
         self._job_counts[job.spec.user] += 1
+        if self._sites_without_report:
+            self._record_stage(job, f"waiting for the sites to attach to the new leader {self._address}")
         job.costs = self._history.get_costs(job.spec.user, job.query_name)
         job.estimator.set_prior(job.costs.select_estimate())
         self.flush_schedules[job.spec.id] = FlushSchedule(job, self._term)
@@ -112,6 +114,10 @@ class MasterMachine(Parent[ClusterJob]):
         return [*commands, *self.take_directives(math.inf, now)]
 
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
+        if child.capacity.slots_by_worker.keys() - capacity.slots_by_worker.keys():
+            text = f"failover: {child.name} lost workers" if capacity.site else f"failover: {child.name} was lost"
+            for job_id in child.job_ids:
+                self._record_stage(self.jobs[job_id], text)
         super()._set_capacity(child, capacity)
         self.topology_version += 1
         self._priorities.slot_count = max(1, self.slot_count)
@@ -140,6 +146,7 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _apply_events(self, job: ClusterJob, site: Child, events: JobEvents, now: float) -> None:
         job.usage.add(events.usage)
+        job.times.record_events(events)
         self._priorities.charge_user(job, events.active_seconds)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")

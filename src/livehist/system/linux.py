@@ -39,6 +39,12 @@ def create_memory_file(name: str) -> int:
     return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
 
 
+def measure_run_queue_time(pid: int) -> float:
+    """Return the seconds for which the main thread of `pid` has been runnable without a core."""
+    with open(f"/proc/{pid}/schedstat", "rb", buffering=0) as file:
+        return int(file.read().split()[1]) / 1e9
+
+
 def measure_process_time(pid: int) -> float:
     """Like `time.process_time` for another process. /proc has a resolution of only 10 ms."""
     clock = ctypes.c_int()

@@ -224,6 +224,7 @@ class ExecutorPool:
         history.expected_bytes = max(run.reservation.peak_bytes, history.expected_bytes // 2)
         history.has_own_timeout |= run.has_own_timeout
         run.record_times(result.usage)
+        result.waiting_seconds = run.waiting_seconds
         return result
 
     async def _run_ranges(
@@ -279,14 +280,13 @@ class ExecutorPool:
         max_other_count = self._compute_executor_limit() - 1
         if has_descriptors() and self._budget.can_admit(run.reservation):
             return
-        run.is_waiting_for_resources = True
         try:
-            self._update_executors()
-            await self._budget.wait_for_admission(run.reservation, has_descriptors)
+            with run.mark_waiting():
+                self._update_executors()
+                await self._budget.wait_for_admission(run.reservation, has_descriptors)
             if not has_descriptors():
                 self._enforce_limit(bool, max_other_count)
         finally:
-            run.is_waiting_for_resources = False
             self._update_executors()
 
     async def _supervise_packet(

@@ -20,7 +20,7 @@ from livehist.model.codec import Buffer
 from livehist.model.urls import strip_credentials
 from livehist.system.channel import AsyncChannel
 from livehist.system.disk_usage import measure_disk_usage
-from livehist.system.linux import create_memory_file, measure_process_time
+from livehist.system.linux import create_memory_file, measure_process_time, measure_run_queue_time
 from livehist.system.memory import measure_private_bytes, measure_process_memory
 from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
@@ -51,7 +51,7 @@ class ExecutorProcess:
         self._pid: int | None = None
         self._is_reaped = self._is_transferring = False
         self._child_bytes = 0
-        self._cpu_seconds = 0.0
+        self._cpu_seconds = self._contention_seconds = 0.0
         self._shared_memory_descriptor: int | None = None
         self._status_descriptor = create_memory_file("livehist-status")
         os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
@@ -120,6 +120,14 @@ class ExecutorProcess:
             with suppress(OSError):
                 self._cpu_seconds = measure_process_time(self._pid)
         return self._cpu_seconds
+
+    def take_contention_seconds(self) -> float:
+        """Return the time without a core since the last call, or 0 if the kernel does not count it."""
+        previous_seconds = self._contention_seconds
+        if self._pid is not None and not self._is_reaped:
+            with suppress(OSError):
+                self._contention_seconds = measure_run_queue_time(self._pid)
+        return self._contention_seconds - previous_seconds
 
     def set_stopped(self, is_stopped: bool) -> None:
         if is_stopped != self.is_stopped and not self._is_transferring:

@@ -9,6 +9,7 @@ from pyroaring import BitMap
 
 from livehist.executor.protocol import RunPacket
 from livehist.model.chunks import Chunk
+from livehist.model.control_messages import WaitReason
 from livehist.model.queries import Usage
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.shares import Reservation
@@ -33,6 +34,7 @@ class Run:
         self._resumed.set()
         self._resumed_at = time.monotonic()
         self._slot_seconds = self._cpu_seconds = 0.0
+        self.waiting_seconds = {WaitReason.MEMORY: 0.0, WaitReason.CONTENTION: 0.0}
 
     @property
     def is_suspended(self) -> bool:
@@ -59,11 +61,22 @@ class Run:
         executor.prepare_packet(len(self.ranges))
         self.executor = executor
         self._cpu_seconds -= executor.measure_cpu_seconds()
+        executor.take_contention_seconds()
         try:
             yield
         finally:
             self._started_count = executor.status.chunk_position + 1
+            self.waiting_seconds[WaitReason.CONTENTION] += executor.take_contention_seconds()
             self._cpu_seconds, self.executor = self.measure_cpu_seconds(), None
+
+    @contextmanager
+    def mark_waiting(self) -> Iterator[None]:
+        self.is_waiting_for_resources, start_seconds = True, self._measure_slot_seconds()
+        try:
+            yield
+        finally:
+            self.is_waiting_for_resources = False
+            self.waiting_seconds[WaitReason.MEMORY] += self._measure_slot_seconds() - start_seconds
 
     def truncate_chunks(self) -> BitMap:
         """End after the current chunk, and return the chunks that will not run."""
