@@ -76,6 +76,15 @@ failed, the fallback was plain zstd, and the result missed the required speedup 
 | With headers: rejected | 12.9 MB | 32 ms | 53 ms |
 | **Without headers** | 8.3 MB | 7 ms | 61 ms |
 
+## Cold reads
+
+In `benchmarks.read_matrix`, a remote file of 32 MB takes 45 to 60 ms to transfer, and an estimated 45 ms more to pass from the reader
+through the daemon's cache to the executor. Prefetching 32 instead of 16 MiB, into 96 instead of 32 MiB per slot, made remote cells
+about 20% faster, while the peer's varied by 10%. Not kept: it triples the daemon's cache, and left most of those cells over 20% slower than the peer.
+
+For Parquet, converting numbers without `ak.from_arrow` took a file of 20 row groups from 0.14 to 0.08 s in a warm process, and avoiding
+the import of `pyarrow.compute` saves each executor 70 ms.
+
 ## Gain of each change
 
 | Change | Before | After |

@@ -120,10 +120,10 @@ def test_failure_is_named_and_keeps_the_previous_registration(storage, client):
 
 def test_file_outside_the_storage_roots_is_refused(storage, client):
     path = write_events(storage / "outside.root", [1])
-    for pattern in ("../outside.root", f"file://{path}"):
+    for pattern in ("../outside.root", f"zip://{path}"):
         with pytest.raises(InvalidRequestError, match=r"outside\.root"):
             client.register_dataset("outside", pattern)
-    for pattern in (path, storage / "cern/../outside.root"):
+    for pattern in (path, f"file://{path}", storage / "cern/../outside.root"):
         with pytest.raises(RegistrationError, match="matches no file"):
             client.register_dataset("outside", pattern)
 

@@ -257,12 +257,22 @@ def test_work_items_equal_coffea_and_select_events(client, public_files):
         assert runner.run(iter(selected_items), process) == reference.run(selected_items, process)
 
 
+def test_runner_writes_a_skim_with_its_metadata_and_reads_it(client):
+    runner, metadata = livehist.coffea.Runner(client, nanoevents.BaseSchema), {"cross_section": 2.5}
+    fileset = {"dy": {"files": ["nano_dy.root"], "metadata": metadata | {"function": len}}}
+    runner(fileset, lambda events: {"skim": livehist.Snapshot(events[["event"]][:5], "dy_skim")})
+    assert client.get_dataset("dy_skim").metadata == metadata
+    names = [file.name for file in client.list_files("dy_skim")]
+    for inputs in ({"dy": ["dy_skim"]}, {"dy": names}, runner.preprocess({"dy": ["dy_skim"]})):
+        assert runner(inputs, lambda events: {events.metadata["dataset"]: len(events.event)}) == {"dy": 5}
+
+
 def test_query_keeps_fileset_names_and_can_be_attached_to(cluster, client):
     fileset = {"SingleMuon": {"files": ["nano_dimuon.root"], "metadata": {"weight": 1.0, "is_data": np.True_}}}
     query_id = livehist.coffea.Runner(client, savemetrics=True).submit(fileset, NanoProcessor()).query.id
     view = livehist.coffea.Runner(cluster.connect(), savemetrics=True).get_query(query_id, NanoProcessor()).result()
     assert (view.outputs["cutflow"]["all"], view.event_counts_by_dataset) == (400, {"SingleMuon": (40, 40)})
-    assert view.info.datasets[0].metadata == {"is_data": True}
+    assert view.info.datasets[0].metadata == {"weight": 1.0, "is_data": True}
     assert not any("SingleMuon" in info.name for info in client.list_datasets())
 
 

@@ -33,6 +33,7 @@ from livehist.catalog.names import (
     EntryTable,
 )
 from livehist.catalog.scan_table import RunScan, ScanTable
+from livehist.catalog.skim_patterns import match_skim
 from livehist.catalog.url_indexes import RETENTION_SECONDS, UrlCache, UrlIndexes
 from livehist.errors import (
     AuthenticationError,
@@ -485,13 +486,16 @@ class Catalog:
     async def _resolve_files(self, name: str, payload: Buffer, user: str, scan: ClusterScan) -> Datasets:
         _check_registration(RegisterDataset(name))
         patterns = await run_gil_bound(_decode_patterns, payload)
-        with self.url_indexes.open_cache() as url_cache:
-            files = await scan.find_files(
-                patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache, needs_all_replicas=False
-            )
-            self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
+        datasets = self._entries.list_datasets(user)
+        files, origin = await match_skim(patterns, datasets, self.get_manifest)
+        if origin is None:
+            with self.url_indexes.open_cache() as url_cache:
+                files = await scan.find_files(
+                    patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache, needs_all_replicas=False
+                )
+                self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
         async with self._store_manifest(name, user, files) as info:
-            self._unregistered_by_blob[info.manifest_blob] = info
+            self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         return Datasets([info])
 
     async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:
