@@ -3,9 +3,10 @@ import random
 
 import pytest
 
-from livehist.errors import AuthenticationError, NotLeaderError, UnavailableError
+from livehist.errors import AuthenticationError, DiskFullError, NotLeaderError, UnavailableError
 from livehist.model.blob_messages import DeleteBlobs, ListBlobs
 from livehist.storage.blobs.maintenance import FULL_REPLICATION_AGE_SECONDS
+from livehist.storage.blobs.names import ARCHIVE_OWNER
 from livehist.storage.blobs.replication import ReplicatedBlobStore, handle_blob_request
 from livehist.storage.metadata.election import Election
 from livehist.transport.interface import Request
@@ -222,3 +223,17 @@ async def test_concurrent_large_blobs_use_the_links_to_both_peers():
     await asyncio.sleep(0.1)
     names = [await blobs.put("query", [LARGE_CONTENT]), await first_put]
     assert sorted("".join(sorted(masters.list_holders(name))) for name in names) == ["ab", "ac"]
+
+
+@pytest.mark.parametrize("addresses", ["a", "abc"])
+@run_with_virtual_clock
+async def test_only_archive_blobs_use_the_reserve(addresses):
+    masters = Masters(addresses)
+    for address in addresses[:2]:
+        masters.stores[address].available_bytes = 100
+    blobs = await masters.start_leader("a", set())
+    await asyncio.sleep(2)
+    assert blobs.available_bytes == 100
+    with pytest.raises(DiskFullError, match="no space for 101 bytes"):
+        await blobs.put("query", [bytes(101)])
+    assert await blobs.get(await blobs.put(ARCHIVE_OWNER, [bytes(101)])) == bytes(101)

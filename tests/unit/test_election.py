@@ -1,12 +1,14 @@
 import asyncio
 import contextlib
 import random
+import time
 
 import pytest
 
 from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
 from livehist.storage.metadata.election import LEASE_SECONDS, RESIGNATION_BACKOFF_SECONDS, Election
 from livehist.storage.metadata.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from livehist.tasks import cancel_tasks, run_in_own_loop
 from tests.unit.storage_fakes import MemoryMetadataStore, get_time, run_with_virtual_clock
 
 
@@ -224,3 +226,20 @@ async def test_concurrent_confirmations_return_in_one_loop_iteration():
     confirmations = [asyncio.create_task(fenced.confirm_leadership()) for _ in range(300)]
     await confirmations[0]
     assert all(confirmation.done() for confirmation in confirmations)
+
+
+@pytest.mark.parametrize(("max_stall_seconds", "keeps_lease"), [(1000, True), (0.1, False)])
+def test_lease_is_renewed_while_the_event_loop_is_blocked(monkeypatch, max_stall_seconds, keeps_lease):
+    monkeypatch.setattr("livehist.storage.metadata.election.MAX_STALL_SECONDS", max_stall_seconds)
+    store = MemoryMetadataStore({})
+
+    async def block_event_loop():
+        election = Election(store, "a", "a:1", False, lambda send: run_in_own_loop(lambda: send(store)))
+        holding = asyncio.create_task(election.hold(await election.acquire()))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        time.sleep(LEASE_SECONDS + 0.5)
+        assert election.has_lease == keeps_lease
+        await cancel_tasks([holding])
+
+    asyncio.run(block_event_loop())
