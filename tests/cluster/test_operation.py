@@ -76,6 +76,20 @@ def test_drained_worker_stops_without_repeated_chunks_and_is_not_lost(data_direc
         assert client.get_cluster_status().sites[0].lost_workers == []
 
 
+def test_skim_outlives_all_workers_that_were_drained(data_directory):
+    with livehist.LocalCluster({"cern": data_directory}) as cluster:
+        client = cluster.connect()
+        query = client.submit(
+            lambda events: livehist.Snapshot({"x": events.x}, dataset="skim"), "events.root", chunk_size=100
+        )
+        query.result(TIMEOUT)
+        cluster.add_worker("cern")
+        for name in ("worker-cern-0", "worker-cern-1"):
+            run_command(cluster, "cluster", "drain", name)
+            cluster.kill_node(name)
+        assert client.submit(build_analysis(0), "skim").result(TIMEOUT).outputs == sum(range(EVENT_COUNT))
+
+
 def test_queries_beyond_a_share_wait_and_usage_names_their_owner(data_directory):
     with livehist.LocalCluster({"cern": data_directory}) as cluster:
         admin, client, other_client = map(cluster.connect, ("admin", "user_a", "user_b"))

@@ -1,25 +1,22 @@
 """Seeds whose only lasting fault is that every disk of one role is full."""
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
 from livehist.errors import DiskFullError
-from livehist.tasks import TaskSet
+from livehist.master.queries.runner import QueryRunner
+from livehist.tasks import TaskSet, get_time
 from tests.simulation.faults import FaultInjector
 from tests.simulation.runner import run_seed
+from tests.simulation.scenario import Scenario
 
 SEED_COUNT = 20
 FULL_SECONDS = 15.0
 
 
-@pytest.mark.parametrize(
-    ("role", "expected_label"),
-    [("master", "query incomplete because of full disks"), ("submaster", "batch kept in memory on a full disk")],
-)
-def test_full_disks_end_no_term_and_lose_nothing(monkeypatch, role, expected_label):
-    fail_tasks, errors = TaskSet.fail, []
-
+def inject_full_disks(monkeypatch, role):
     def fill_disks(world):
         world.disturb_hosts(world.list_hosts(role), FULL_SECONDS)
         for host in world.list_hosts(role):
@@ -31,8 +28,34 @@ def test_full_disks_end_no_term_and_lose_nothing(monkeypatch, role, expected_lab
         world.loop.call_later(1, fill_disks, world)
 
     monkeypatch.setattr(FaultInjector, "start_faults", start_faults)
+
+
+@pytest.mark.parametrize(
+    ("role", "expected_label"),
+    [("master", "query incomplete because of full disks"), ("submaster", "batch kept in memory on a full disk")],
+)
+def test_full_disks_end_no_term_and_lose_nothing(monkeypatch, role, expected_label):
+    fail_tasks, errors = TaskSet.fail, []
+
+    inject_full_disks(monkeypatch, role)
     monkeypatch.setattr(TaskSet, "fail", lambda tasks, error: errors.append(error) or fail_tasks(tasks, error))
     outcomes = list(map(run_seed, range(SEED_COUNT)))
     assert [outcome.error for outcome in outcomes if outcome.error] == []
     assert not any(isinstance(error, DiskFullError) for error in errors)
     assert sum((outcome.counts for outcome in outcomes), Counter())[expected_label]
+
+
+def test_query_that_waits_for_disk_space_is_cancelled_at_once(monkeypatch):
+    build_query, end_query, durations = Scenario._build_query, QueryRunner.end_query, []
+
+    async def measure_cancellation(runner, query, *arguments, **options):
+        started_at = get_time()
+        await end_query(runner, query, *arguments, **options)
+        if any("waiting for disk space" in text for _, text in query.timeline):
+            durations.append(get_time() - started_at)
+
+    inject_full_disks(monkeypatch, "master")
+    monkeypatch.setattr(Scenario, "_build_query", lambda *items: replace(build_query(*items), actions=[(4, "cancel")]))
+    monkeypatch.setattr(QueryRunner, "end_query", measure_cancellation)
+    assert [outcome.error for outcome in map(run_seed, range(SEED_COUNT)) if outcome.error] == []
+    assert durations and max(durations) < 2

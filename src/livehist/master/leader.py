@@ -80,7 +80,7 @@ class Leader:
             self._execute_commands,
             self._send_artifacts,
         )
-        self._workers = WorkerTable(store, network, self._machine.children)
+        self._workers = WorkerTable(store, network, self._machine.children, self._derived)
         self._clients = ClientService(
             settings,
             store.term,

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from livehist.control.parent import Child
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
 from livehist.errors import NotFoundError
+from livehist.master.derived.manager import DerivedManager
 from livehist.model.client_messages import DrainProgress, DrainWorker
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.metadata.fenced import FencedStore
@@ -30,10 +31,13 @@ class _WorkerRecord(Struct, frozen=True):
 class WorkerTable:
     """`sites` is the state machine's live table of attached sites."""
 
-    def __init__(self, store: FencedStore, network: Network, sites: Mapping[str, Child]) -> None:
+    def __init__(
+        self, store: FencedStore, network: Network, sites: Mapping[str, Child], derived: DerivedManager
+    ) -> None:
         self._store = store
         self._network = network
         self._sites = sites
+        self._derived = derived
         self._records: dict[str, _WorkerRecord] = {}  # By name.
 
     async def load(self) -> None:
@@ -42,6 +46,7 @@ class WorkerTable:
             check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
 
     async def run(self) -> None:
+        self._publish_draining_workers()
         while True:
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             if records := dict(itertools.islice(self._iter_changed_records(), MAX_RECORDS_PER_UPDATE)):
@@ -64,7 +69,7 @@ class WorkerTable:
             raise NotFoundError(f"no worker is named {name[:200]!r}; masters and sub-masters restart without a drain")
         if record != self._records.get(name):
             await self._commit_records({name: record})
-        return True
+        return self._derived.is_drained(name)
 
     def _find_site(self, name: str) -> Child | None:
         return next((site for site in self._sites.values() if name in site.capacity.slots_by_worker), None)
@@ -80,3 +85,7 @@ class WorkerTable:
     async def _commit_records(self, records: dict[str, _WorkerRecord]) -> None:
         await self._store.commit({WORKER_PREFIX + name: encode(record) for name, record in records.items()})
         self._records |= records
+        self._publish_draining_workers()
+
+    def _publish_draining_workers(self) -> None:
+        self._derived.set_draining_nodes(name for name, record in self._records.items() if record.is_draining)

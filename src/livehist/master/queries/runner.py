@@ -127,10 +127,11 @@ class QueryRunner:
     async def end_query(
         self, query: StoredQuery, status: Status, error: str | None = None, commit: Commit | None = None
     ) -> None:
-        async with query.lock:
-            if not query.status.is_final and query.id not in self.committers:
-                self._queued_by_user[query.user].pop(query.id, None)
-                await query.commit_status(status, error, commit=commit)
+        if query.id not in self.committers:  # A committer holds the lock while it waits for disk space.
+            async with query.lock:
+                if not query.status.is_final and query.id not in self.committers:
+                    self._queued_by_user[query.user].pop(query.id, None)
+                    await query.commit_status(status, error, commit=commit)
         if committer := self.committers.get(query.id):
             committer.request_end(EndQuery(committer.job, status, error), commit)
             while self.committers.get(query.id) is committer and not query.status.is_final:
