@@ -14,12 +14,14 @@ from livehist.master.derived.manager import DerivedManager
 from livehist.model.client_messages import DrainProgress, DrainWorker
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.metadata.fenced import FencedStore
+from livehist.tasks import get_time
 from livehist.transport.interface import Network
 
 WORKER_PREFIX = "workers/"
 RECORD_FORMAT_VERSION = 1
 UPDATE_INTERVAL_SECONDS = 1.0
 MAX_RECORDS_PER_UPDATE = 1000
+REATTACH_TIMEOUT_SECONDS = 10.0  # A worker is briefly absent after a restart of its sub-master or the leader.
 
 
 class _WorkerRecord(Struct, frozen=True):
@@ -39,6 +41,7 @@ class WorkerTable:
         self._sites = sites
         self._derived = derived
         self._records: dict[str, _WorkerRecord] = {}  # By name.
+        self._reattach_deadlines: dict[str, float] = {}  # Of the absent workers whose drain was requested.
 
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(WORKER_PREFIX)).items():
@@ -59,11 +62,14 @@ class WorkerTable:
     async def drain_worker(self, name: str) -> bool:
         """Start or continue the drain of a worker, which may be lost. Return whether it can now be stopped."""
         if site := self._find_site(name):
+            self._reattach_deadlines.pop(name, None)
             response = await self._network.call(site.report.address, DrainWorker(name), timeout=CALL_TIMEOUT_SECONDS)
             if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name):
                 return False
             record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, is_draining=True)
         elif name in self._records:
+            if get_time() < self._reattach_deadlines.setdefault(name, get_time() + REATTACH_TIMEOUT_SECONDS):
+                return False
             record = replace(self._records[name], is_draining=True)
         else:
             raise NotFoundError(f"no worker is named {name[:200]!r}; masters and sub-masters restart without a drain")
