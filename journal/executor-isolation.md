@@ -47,3 +47,11 @@ calling code contains a withheld name or its prefix.
 An early version left an analysis's child processes running after the daemon was killed. The template saw its socket
 close and began to kill the executors' process groups; the parent-death signal then raised `SystemExit` inside that
 loop. The signal handler now does the killing itself.
+
+## A private /tmp, and keyrings
+
+An empty /tmp would hide input files in it. A plain overlay caches failed lookups, and a Landlock rule on its root would
+cover the hidden files below it. So the overlay has only the top-level files, and links to the host's directories. A user
+namespace refuses the overlay if /tmp has a nested mount; the files are then linked too.
+
+Joining a new session keyring would leave the account's user keyring readable, so a seccomp filter denies the three calls.

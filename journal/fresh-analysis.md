@@ -45,6 +45,11 @@ see a trial's value that no chunk modifies, which looks like a constant. A runni
 `Max` that equals a client's number would refuse a constant floor, so that number is set to minus infinity for one call: only
 a running maximum is then overwritten with the new output.
 
+The probe also refused `self.luminosity *= 1000`, which coffea accepts. Whether `process` has run in the client does not
+separate the two cases, since coffea's iterative executor runs it on a copy. A processor's attribute is therefore probed
+only if it is of a type that counts or is returned. A plain number that a trial call raised, and of which only a derived
+value is returned, now counts again in each chunk, as it does in coffea.
+
 ## Executors per query
 
 Executors that were kept per code version held files read by earlier queries. They now belong to one job. A worker lists

@@ -56,3 +56,33 @@ the last 3 s are not cached, since a second write could leave their timestamps e
 A repeated `build_bundle` of a package of 53 files went from 1,095 file system calls to 75, and from 13.2 to 15.9 ms to
 1.1 to 1.8 ms (medians of 50 calls; three alternating runs against 04acd23). inotify could remove the rest, but it misses
 edits from other hosts of a network file system, and was not built.
+
+## Edits after the import
+
+Shipping the edited files with the client's objects combined an instance from the old `__init__` with the new `process`:
+20 instead of 10 or 60. An assignment of the value that the first import had given was dropped.
+
+| Option | Verdict |
+| --- | --- |
+| Apply the edit if the analysis is a plain function and the client has changed nothing | Not built: an assignment of an equal value cannot be seen. |
+| Ship the files as they were at the import | Not built: the user's edit would be ignored without a message. |
+| Ship modules by value | Not built: it loses the effects of an import on libraries, and fails for a model that cannot be pickled. |
+| Compare with an import of the current files, and refuse a difference after an edit | Chosen. |
+
+This removed the history of file contents, both AST passes, the import without the environment, and the repeated imports
+for nondeterministic values, which the sections above describe. The child assigns literals between its imports instead,
+and the executor's test for trial calls ignores timestamps. A reload keeps the definitions that an edit removed, so those
+are not differences.
+
+## Files and variables that were not sent
+
+| Option | Verdict |
+| --- | --- |
+| Send all variables, or each file that a string in the code names | Not built: tokens would be stored with the query. |
+| Create a placeholder for each file | Not built: C code would read an empty file, and root can open any mode. |
+| An audit hook | Not built: `os.stat` raises no event, and each `id()` would call the hook. |
+| Send the names, and patch `open`, `os.stat` and the directory listings | Chosen. Only a failed lookup consults them. |
+
+Refusing every listing of a directory with a withheld file would refuse `glob("*.json")` beside a README, so listings show
+the names and only an access is refused. At first livehist's own listing of the scratch directory saw them too. The names
+are part of the code version, so a new file in the working directory costs one more numba compilation.
