@@ -104,7 +104,7 @@ def test_executor_is_reused_only_within_its_job(node):
 
 
 def test_packet_that_waits_for_a_fork_takes_a_released_executor(node, monkeypatch):
-    monkeypatch.setattr("livehist.worker.executors.pool.SPARE_DELAY_SECONDS", 600)  # The spare is not replaced.
+    monkeypatch.setattr(node.pool._launcher, "_spare_count", 0)  # The spare is not replaced.
     for user in ("alex", "carol"):
         (pid,) = node.compute_outputs(collect_pids, user=user)
     job, template = node.build_job(collect_pids, user="carol"), psutil.Process(pid).parent()

@@ -20,6 +20,7 @@ from typing import Any, NoReturn
 from livehist.executor import numba_cache, protocol, warm_up
 from livehist.executor.executor import Executor
 from livehist.executor.object_graph import LibraryObjects
+from livehist.executor.sample_run import SampleRun
 from livehist.system import access_rules, isolation
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc, set_parent_death_signal
@@ -75,6 +76,7 @@ class Template:
         if self._settings.execution_log is not None:
             self._log_descriptor = os.open(self._settings.execution_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         warm_up.warm_up_libraries()
+        self._sample = SampleRun(self._library_objects)
         self._freeze_heap()
         if self._settings.is_confined:
             os.dup2(sys.stdout.fileno(), sys.stderr.fileno())  # The daemon reads errors only during the start.
@@ -110,6 +112,7 @@ class Template:
 
     def _freeze_heap(self) -> None:
         """Keep the executors' garbage collections away from the pages that they share with this process."""
+        self._sample.specialize_code()
         self._library_objects.add_modules()
         gc.collect()
         gc.freeze()
@@ -156,7 +159,7 @@ class Template:
             status = protocol.SharedStatus.from_buffer(memory)
             packet_channel, read_channel = map(BlockingChannel, channel_descriptors)
             if is_spare:
-                warm_up.prefault_memory(packet_channel.wait_until_readable)
+                warm_up.prefault_memory(self._sample, packet_channel.wait_until_readable)
             assignment = packet_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment)
             self._send_shared_memory_directory(packet_channel)

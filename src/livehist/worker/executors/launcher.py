@@ -46,7 +46,7 @@ class ExecutorLauncher:
         self._spare_count = min(slot_count, MAX_SPARE_COUNT)
         self._spares: list[ExecutorProcess] = []
         self._assigned: list[ExecutorProcess] = []
-        self._spare_removed = asyncio.Event()
+        self.spare_check_due = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def start(self, can_start_spare: Callable[[], bool]) -> None:
@@ -112,7 +112,7 @@ class ExecutorLauncher:
         return await templates.get_template(libraries)
 
     def _take_spare(self) -> ExecutorProcess | None:
-        self._spare_removed.set()
+        self.spare_check_due.set()
         while self._spares:
             if (executor := self._spares.pop()).is_alive:
                 return executor
@@ -124,10 +124,9 @@ class ExecutorLauncher:
 
     async def _replace_spares(self, can_start_spare: Callable[[], bool]) -> None:
         while True:
-            if len(self._spares) >= self._spare_count:
-                self._spare_removed.clear()
-                await self._spare_removed.wait()
-            elif not can_start_spare():
+            if len(self._spares) >= self._spare_count or not can_start_spare():
+                self.spare_check_due.clear()
+                await self.spare_check_due.wait()
                 await asyncio.sleep(SPARE_DELAY_SECONDS)
             else:
                 try:

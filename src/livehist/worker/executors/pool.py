@@ -34,7 +34,7 @@ from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
 from livehist.worker.executors.idle import IdleExecutors
 from livehist.worker.executors.interface import FetchArtifacts, PacketResult
-from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, SPARE_DELAY_SECONDS, ExecutorLauncher
+from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, ExecutorLauncher
 from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.node_memory import WorkerMemory
 from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess
@@ -128,7 +128,6 @@ class ExecutorPool:
             self._launcher, idle_executors_per_slot * slot_count, lambda: (run.job for run in self._runs)
         )
         self._transfer_limit = TransferLimit(slot_count)
-        self._last_used_at = -math.inf
         self._runs: list[Run] = []
         self._history_by_job_id: defaultdict[str, _JobHistory] = defaultdict(_JobHistory)
         self._lease_deadline = math.inf
@@ -212,7 +211,6 @@ class ExecutorPool:
         """Like `run_packet`, for files whose locations the caller has resolved."""
         self._reads.prefetch_packet(packet, servers)
         history = self._history_by_job_id[packet.job.id]
-        self._last_used_at = time.monotonic()
         self._runs.append(run := Run(run_id, packet, history.expected_bytes, history.has_own_timeout))
         try:
             run_ranges = functools.partial(self._run_ranges, run, servers)
@@ -220,7 +218,7 @@ class ExecutorPool:
                 result = await run_with_bisection(packet.chunks, history.splits, run_ranges)
         finally:
             self._runs.remove(run)
-            self._last_used_at = time.monotonic()
+            self._launcher.spare_check_due.set()
         history.expected_bytes = max(run.reservation.peak_bytes, history.expected_bytes // 2)
         history.has_own_timeout |= run.has_own_timeout
         run.record_times(result.usage)
@@ -375,7 +373,6 @@ class ExecutorPool:
     def _can_start_spare(self) -> bool:
         return (
             2 * len(self._runs) < self._slot_count
-            and time.monotonic() - self._last_used_at >= SPARE_DELAY_SECONDS
             and self._memory.measure_headroom() > self._memory.max_executor_bytes // 2
         )
 
@@ -386,6 +383,7 @@ class ExecutorPool:
     async def _inspect_executors(self) -> None:
         while True:
             await asyncio.sleep(SCAN_INTERVAL_SECONDS)
+            self._launcher.spare_check_due.set()  # Memory may have become free.
             if executors := self._list_executors():
                 with suppress(RuntimeError, OSError):  # The interpreter is exiting, or no descriptor is free.
                     await asyncio.to_thread(_scan_executors, executors)

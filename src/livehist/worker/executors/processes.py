@@ -26,6 +26,7 @@ from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
 
 DESCRIPTOR_COUNT = 5  # Those that the daemon holds for one executor.
+_MAX_UNTRIMMED_BYTES = 8 << 20  # Trimming a smaller heap costs more page faults than it saves.
 _FILE_REQUEST_TYPES: Any = protocol.FileRequest
 
 ReadHandler = Callable[[protocol.FileRequest], Awaitable[list[Buffer]]]
@@ -94,7 +95,7 @@ class ExecutorProcess:
 
     def trim_heap(self) -> None:
         """Only allowed between packets."""
-        if not self.is_trimmed:
+        if not self.is_trimmed and self.memory_bytes > _MAX_UNTRIMMED_BYTES:
             self.is_trimmed = True
             self.channel.send_hint(protocol.TrimHeap())
 
