@@ -86,3 +86,15 @@ are not differences.
 Refusing every listing of a directory with a withheld file would refuse `glob("*.json")` beside a README, so listings show
 the names and only an access is refused. At first livehist's own listing of the scratch directory saw them too. The names
 are part of the code version, so a new file in the working directory costs one more numba compilation.
+
+## Cost of these rules
+
+Ranges of the medians of three alternating runs on a shared machine, with the ADL example as the edited module:
+
+| Milliseconds | 0b0f531 | With these rules |
+| --- | --- | --- |
+| `build_bundle` after an edit and a reload | 43 to 44 | 22 to 26 |
+| The same call again | 1.9 to 2.5 | 3.0 to 3.4 |
+| `run_local` of one chunk, which starts an executor | 25 to 30 | 25 to 29 |
+| CPU time of an empty chunk | 0.13 to 0.14 | 0.14 to 0.16 |
+| First and second `build_bundle` of WrCoffea, in one run | 1,393 and 111 | 517 and 90 |

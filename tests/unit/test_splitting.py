@@ -110,6 +110,12 @@ def hold_temporary_files(events):
         path.unlink()
 
 
+def hold_file_at_a_literal_path(events):
+    (path := Path(f"/tmp/intermediate-{os.getpid()}")).touch(exist_ok=False)
+    allocate_per_event(events)
+    path.unlink()
+
+
 def hold_thread(events):
     assert threading.active_count() == 1
     (thread := threading.Thread(target=(ended := threading.Event()).wait)).start()
@@ -131,6 +137,7 @@ SPLIT_CASES = [
     catch_memory_error,
     modify_state_and_columns,
     hold_temporary_files,
+    hold_file_at_a_literal_path,
     hold_thread,
 ]
 

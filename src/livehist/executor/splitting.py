@@ -136,7 +136,8 @@ class _Attempt:
 
     def _can_interrupt(self) -> bool:
         """A call that has threads to join or files to delete runs to its end instead."""
-        paths = (path for path in self._scratch_directory.glob("*/**/*") if not path.is_symlink())
+        paths = [path for path in self._scratch_directory.glob("*/**/*") if not path.is_symlink()]
+        paths.append(Path("/tmp"))  # A new file changes the time of its directory.
         return threading.active_count() == 1 and all(path.stat().st_ctime_ns < self._started_at_ns for path in paths)
 
 
