@@ -21,12 +21,13 @@ from livehist.model.urls import strip_credentials
 from livehist.system.channel import AsyncChannel
 from livehist.system.disk_usage import measure_disk_usage
 from livehist.system.linux import create_memory_file, measure_process_time, measure_run_queue_time
-from livehist.system.memory import measure_private_bytes, measure_process_memory
+from livehist.system.memory import ProcessMemory, measure_private_bytes, measure_process_memory
 from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
 
 DESCRIPTOR_COUNT = 5  # Those that the daemon holds for one executor.
 _MAX_UNTRIMMED_BYTES = 8 << 20  # Trimming a smaller heap costs more page faults than it saves.
+_EXIT_POLL_SECONDS = 0.005
 _FILE_REQUEST_TYPES: Any = protocol.FileRequest
 
 ReadHandler = Callable[[protocol.FileRequest], Awaitable[list[Buffer]]]
@@ -158,7 +159,11 @@ class ExecutorProcess:
         """Kill the executor with its children. Return its exit code if that is known within `wait_seconds`."""
         self.kill()
         if self._pid is not None and not self._is_reaped:
-            self._is_reaped = True
+            self._is_reaped, deadline = True, time.monotonic() + wait_seconds
+            # Freeing gigabytes takes long, and a template that waited for it could not fork for other users.
+            while time.monotonic() < deadline and measure_process_memory(self._pid) != ProcessMemory():
+                await asyncio.sleep(_EXIT_POLL_SECONDS)
+            wait_seconds = deadline - time.monotonic()
             with suppress(OSError):
                 return (await self._template.call(protocol.ReapExecutor(self._pid, wait_seconds))).exit_code
         return None
