@@ -168,6 +168,14 @@ def test_value_from_a_data_file_is_the_one_that_the_client_loaded(project):
     assert project.compute_outputs(analysis, files=["scale.txt"]) == 3 * analysis(None) == 3
 
 
+def test_module_may_register_with_a_library_that_refuses_duplicates(project, monkeypatch):
+    source = "NAMES = []\ndef register(name):\n assert name not in NAMES\n NAMES.append(name)"
+    project.write_file("site-packages/strict_registry.py", source)
+    monkeypatch.syspath_prepend(project.directory / "site-packages")
+    analysis = load_analysis(project, "import strict_registry\nstrict_registry.register('a')", "config.PRELUDE")
+    assert [path for path, _ in build_bundle(analysis)[0].files] == ["analysis.py", "config.py"]
+
+
 def test_reference_import_leaves_the_working_directory_unchanged(project):
     analysis = load_analysis(project, "pathlib.Path('results.txt').write_text('')", "1")
     project.write_file("results.txt", "saved")

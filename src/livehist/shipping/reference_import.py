@@ -23,12 +23,15 @@ from cachetools import LRUCache, cached
 
 from livehist.errors import InvalidRequestError
 from livehist.shipping.bundle_files import BundleFiles
-from livehist.shipping.local_modules import get_module_name, list_import_roots
+from livehist.shipping.local_modules import get_module_name, is_local_path, list_import_roots
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
 _ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR", "USER"})  # A worker has its own.
+
+# Packages that raised in a child. They are imported again too, since a library may refuse a second registration.
+_stateful_packages: set[str] = set()
 
 
 class Comparison(NamedTuple):
@@ -55,6 +58,11 @@ class _Request(NamedTuple):
     digests: tuple[tuple[Variable, bytes], ...]
 
 
+class _Failure(NamedTuple):
+    traceback: str
+    package: str  # Of the function that raised.
+
+
 def _is_literal(value: Any) -> bool:
     return type(value) in (bool, int, str) or (type(value) is float and math.isfinite(value))
 
@@ -68,6 +76,7 @@ def _evaluate_cached_properties(value: Any, client_value: Any) -> None:
 
 def _import_modules(request: _Request, client_values: Mapping[Variable, Any], directory: str) -> Comparison:
     packages = {get_module_name(path).partition(".")[0] for path, _ in request.file_digests if path.endswith(".py")}
+    packages |= _stateful_packages
     for name in [name for name in sys.modules if name.partition(".")[0] in packages]:
         del sys.modules[name]
     for name in request.withheld_names - _ACCOUNT_VARIABLES:
@@ -109,7 +118,7 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     return comparison
 
 
-def _run_child(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | str:
+def _run_child(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | _Failure:
     gc.disable()  # The finalizers of the client's garbage must not run twice.
     logging.disable()
     sys.stdin = sys.stdout = sys.stderr = open(os.devnull, "r+")  # noqa: SIM115
@@ -121,10 +130,11 @@ def _run_child(import_modules: Callable[[str], Comparison], directory: str) -> C
     except BaseException as error:
         frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename.startswith(directory)]
         lines = [*traceback.format_list(frames), *traceback.format_exception_only(error)]
-        return "".join(lines).replace(directory + os.sep, "").rstrip()
+        module_name = [*traceback.walk_tb(error.__traceback__)][-1][0].f_globals.get("__name__", "")
+        return _Failure("".join(lines).replace(directory + os.sep, "").rstrip(), module_name.partition(".")[0])
 
 
-def _fork_import(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | str:
+def _fork_import(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | _Failure:
     """A fork has the client's libraries loaded already; a new interpreter would take seconds."""
     receiver, sender = Pipe(duplex=False)
     if (pid := os.fork()) == 0:
@@ -135,15 +145,23 @@ def _fork_import(import_modules: Callable[[str], Comparison], directory: str) ->
     sender.close()
     try:
         if not receiver.poll(IMPORT_TIMEOUT_SECONDS):
-            return f"the import took more than {IMPORT_TIMEOUT_SECONDS} s"
-        result: Comparison | str = receiver.recv()
+            return _Failure(f"the import took more than {IMPORT_TIMEOUT_SECONDS} s", "")
+        result: Comparison | _Failure = receiver.recv()
         return result
     except EOFError:
-        return "the import crashed"
+        return _Failure("the import crashed", "")
     finally:
         receiver.close()
         os.kill(pid, signal.SIGKILL)
         threading.Thread(target=os.waitpid, args=(pid, 0)).start()  # Freeing its memory takes as long as the fork.
+
+
+def _can_import_again(package: str) -> bool:
+    """Return whether `package` is an installed one in pure Python that the last child took from the client."""
+    modules = [module for name, module in sys.modules.copy().items() if name.partition(".")[0] == package]
+    paths = [path for module in modules if (path := getattr(module, "__file__", None))]
+    is_candidate = bool(paths) and package not in {"livehist", *sys.stdlib_module_names, *_stateful_packages}
+    return is_candidate and all(path.endswith(".py") and not is_local_path(package, path) for path in paths)
 
 
 @cached(LRUCache(64), key=lambda request, *_: request, condition=threading.Condition())
@@ -153,11 +171,13 @@ def _run_comparison(request: _Request, contents: Mapping[str, bytes], values: Ma
             path = Path(directory, relative_path)
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(content)
-        result = _fork_import(functools.partial(_import_modules, request, values), os.path.realpath(directory))
-    if isinstance(result, str):
+        arguments = functools.partial(_import_modules, request, values), os.path.realpath(directory)
+        while isinstance(result := _fork_import(*arguments), _Failure) and _can_import_again(result.package):
+            _stateful_packages.add(result.package)
+    if isinstance(result, _Failure):
         raise InvalidRequestError(
             "the analysis's modules cannot be imported from the shipped files; files=[...] ships data files, "
-            f"modules=[...] further modules and environment={{...}} variables:\n{result}"
+            f"modules=[...] further modules and environment={{...}} variables:\n{result.traceback}"
         )
     return result
 
