@@ -282,14 +282,14 @@ class Client:
         return Query(self, self._connection, self._plans, info)
 
     def list_queries(self, limit: int = 100) -> list[QueryInfo]:
-        """Return the caller's queries, newest first. Warns if some are unreadable."""
+        """Return the caller's queries and those shared with the caller, newest first. Warns if some are unreadable."""
         listing = self.fetch_query_listing(limit)
         _warn_if_unreadable(listing.unreadable_count, "listed")
         return listing.queries
 
-    def fetch_query_listing(self, limit: int = 100) -> messages.Queries:
+    def fetch_query_listing(self, limit: int = 100, search: str = "") -> messages.Queries:
         """Like `list_queries`, with the number of unreadable queries in place of the warning."""
-        return self._connection.call(messages.ListQueries(limit=limit)).get_message(messages.Queries)
+        return self._connection.call(messages.ListQueries(limit=limit, search=search)).get_message(messages.Queries)
 
     def delete_queries(self, *, older_than: timedelta, user: str | None = None) -> int:
         """Delete the caller's queries that ended more than `older_than` ago, and return their number.

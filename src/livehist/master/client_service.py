@@ -78,8 +78,8 @@ class ClientService:
                 if query.status.is_final:
                     self._runner.retain_result(query)
                 return reply
-            case messages.ListQueries(None, limit):
-                return Reply(await self._table.list_queries(user, limit))
+            case messages.ListQueries(None, limit, search):
+                return Reply(await self._table.list_queries(user, limit, search))
             case messages.ListQueries(str(query_id)):
                 return await self._describe_query(query_id, user)
             case messages.GetLogs(query_id):
@@ -199,7 +199,7 @@ class ClientService:
         for status in sites.values():
             status.lost_workers = self._workers.list_lost_workers(status.name)
         infos = [_redact_info(query.info, user) for query in self._runner.list_active()]
-        return messages.ClusterStatus(self._settings.name, self._term, list(sites.values()), infos)
+        return messages.ClusterStatus(self._settings.name, self._term, list(sites.values()), infos, user)
 
 
 def _redact_info(info: QueryInfo, user: str) -> QueryInfo:

@@ -116,10 +116,11 @@ class MissingArtifacts(Message):
 
 
 class ListQueries(Message):
-    """Answered with `Queries`: the caller's, newest first, or the one with `query_id`."""
+    """Answered with `Queries`: those that the caller may read, newest first, or the one with `query_id`."""
 
     query_id: str | None = None
     limit: int = 100
+    search: str = ""  # See `QueryInfo.matches_search`.
 
 
 class Queries(Message):
@@ -241,6 +242,7 @@ class ClusterStatus(Message):
     term: int
     sites: list[SiteStatus]
     queries: list[QueryInfo]
+    caller: str = ""
 
 
 class GetClusterUsage(Message):

@@ -184,6 +184,11 @@ class QueryInfo(Struct, frozen=True):
     derived_byte_count: int = 0
     requirements: Lock = ()
 
+    def matches_search(self, search: str) -> bool:
+        """Return whether each word of `search` occurs in the ID, name, source, owner, status or a data set's name."""
+        names = [self.id, self.name, self.source, self.user, self.status, *(item.name for item in self.datasets)]
+        return all(map("\n".join(names).lower().__contains__, search.lower().split()))
+
     def _repr_html_(self) -> str:
         properties = {
             "Name": self.name,

@@ -1,18 +1,31 @@
 """The back end of the cluster page."""
 
+from cachetools.func import ttl_cache
+
 from livehist.client.client import Client
 from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
-from livehist.web.protocol import Publish
+from livehist.web.protocol import Command, Publish, Search
 from livehist.web.summaries import compute_queue_positions, summarize_query
+
+SEARCH_INTERVAL_SECONDS = 10.0  # A search can read the whole archive.
 
 
 class ClusterFeed(Feed):
     def __init__(self, client: Client, publish: Publish) -> None:
         super().__init__(publish)
         self._client = client
+        self._search = ""
+        self._search_queries = ttl_cache(1, SEARCH_INTERVAL_SECONDS)(client.fetch_query_listing)
+
+    def _dispatch_command(self, command: Command) -> None:
+        if isinstance(command, Search):
+            self._search = command.text.strip()
+        else:
+            super()._dispatch_command(command)
 
     def _poll_cluster(self) -> None:
-        status, listing = self._client.get_cluster_status(), self._client.fetch_query_listing()
+        status, search = self._client.get_cluster_status(), self._search
+        listing = self._search_queries(search=search) if search else self._client.fetch_query_listing()
         positions = compute_queue_positions(status)
         workers = [
             {
@@ -29,7 +42,9 @@ class ClusterFeed(Feed):
             "term": status.term,
             "sites": status.sites,
             "workers": workers,
-            "active_queries": [summarize_query(info, positions.get(info.id)) for info in status.queries],
+            "active_queries": [
+                summarize_query(info, positions.get(info.id)) for info in status.queries if info.matches_search(search)
+            ],
             "ended_queries": [summarize_query(info) for info in listing.queries if info.status.is_final],
             "unreadable_count": listing.unreadable_count,
         }

@@ -50,6 +50,12 @@ class Subscribe(Struct, tag="subscribe"):
     overlay_id: str | None = None
 
 
+class Search(Struct, tag="search"):
+    """Filter the queries of the cluster page."""
+
+    text: str
+
+
 class Control(Struct, tag="control"):
     action: Literal["stop", "cancel", "stop_superseded"]
 
@@ -64,7 +70,7 @@ class ExportPdf(Struct, tag="export_pdf"):
     scene: Scene
 
 
-Command = Subscribe | Control | GetRanges | ExportPdf
+Command = Subscribe | Search | Control | GetRanges | ExportPdf
 _COMMAND_DECODER: msgspec.json.Decoder[Command] = msgspec.json.Decoder(Command)
 
 

@@ -3,6 +3,7 @@
 import time
 from typing import Any
 
+from livehist.catalog.catalog import ADMIN_USER
 from livehist.client.client import Client
 from livehist.model.queries import Status
 from livehist.model.view import View
@@ -29,6 +30,7 @@ class QueryFeed(ViewFeed):
         self._client = client
         self._overlay_feed: ViewFeed | None = None
         self._superseded_ids: list[str] | None = None
+        self._may_control = False
         self._diagnosed_at = 0.0
 
     def start(self) -> None:
@@ -98,11 +100,12 @@ class QueryFeed(ViewFeed):
         queue_position = None
         if self._superseded_ids != [] or view.status == Status.QUEUED:
             status = self._client.get_cluster_status()
-            self._superseded_ids = list_superseded_ids(view.info, status)
+            self._may_control = status.caller in (view.info.user, ADMIN_USER)
+            self._superseded_ids = list_superseded_ids(view.info, status) if self._may_control else []
             queue_position = compute_queue_positions(status).get(self.query_id)
         unreadable = summarize_ranges(self._get_query().list_unreadable_ranges())
         message = {"queue_position": queue_position, "superseded_ids": self._superseded_ids, "unreadable": unreadable}
-        self._publish_message("diagnostics", message)
+        self._publish_message("diagnostics", message | {"may_control": self._may_control})
 
     def _publish_download(self, command: GetRanges | ExportPdf) -> None:
         if isinstance(command, ExportPdf):

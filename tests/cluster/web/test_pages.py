@@ -228,3 +228,24 @@ def test_command_serves_the_page_of_a_failed_query(cluster, client, page, slow_q
         page.reload()
         expect(page.locator("pre")).to_contain_text(f"ValueError: {MARKUP}")
     assert process.returncode != 0
+
+
+def test_reader_of_a_shared_query_has_no_controls_and_lists_it_after_its_end(cluster, page, slow_query):
+    with cluster.connect("reader") as reader, WebServer(reader) as server:
+        slow_query.share("reader")
+        page.goto(server.get_url(slow_query.id))
+        expect(page.locator(".lh-statistics")).to_contain_text("events/s")
+        expect(page.locator(".lh-statistics")).not_to_have_text(page.locator(".lh-statistics").text_content())
+        assert not page.get_by_role("button", name="Stop", exact=True).is_visible()
+        slow_query.stop()
+        page.goto(server.get_url())
+        expect(get_card(page, "Your recent queries")).to_contain_text(slow_query.id)
+
+
+def test_filter_finds_a_query_beyond_the_newest_100(client, server, page):
+    for name in ["oldest", *["newer"] * 100]:
+        client.submit(raise_markup_error, "dy", name=name).cancel()
+    page.goto(server.get_url())
+    expect(page.locator("td a")).to_have_text(["newer"] * 100)
+    page.get_by_label("Filter queries").fill("OLDEST dy")
+    expect(page.locator("td a")).to_have_text(["oldest"])

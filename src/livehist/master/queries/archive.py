@@ -3,7 +3,7 @@
 import asyncio
 import heapq
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import zstandard
 
@@ -107,19 +107,24 @@ class QueryArchive:
         self._segments[key] = segment
         return query
 
-    async def list_queries(self, user: str, limit: int, other_infos: list[QueryInfo]) -> Queries:
-        """Return the newest among `other_infos` and the archived queries that `user` may see."""
-        infos, unreadable_count = _select_newest(other_infos, limit), 0
+    async def list_queries(self, user: str, limit: int, search: str, others: Iterable[StoredQuery]) -> Queries:
+        """Return the newest among `others` and the archived queries that `user` may read and `search` matches."""
+
+        def select_infos(queries: Iterable[StoredQuery]) -> list[QueryInfo]:
+            readable = (item.info for item in queries if user in (item.user, ADMIN_USER, *item.state.info.shared_with))
+            return [info for info in readable if info.matches_search(search)]
+
+        infos, unreadable_count = _select_newest(select_infos(others), limit), 0
         for segment in sorted(self._segments.values(), key=lambda segment: -segment.last_submitted_at):
             if len(infos) >= limit and all(info.submitted_at >= segment.last_submitted_at for info in infos):
                 break
-            if user not in (ADMIN_USER, *segment.users):
+            if user not in (ADMIN_USER, *segment.users, *segment.readers):
                 continue
             if (records := await self._read_records_unless_lost(segment)) is None:
                 unreadable_count += segment.get_max_query_count(user)
                 continue
-            query_ids = [key for key, record in records.items() if user in (record.user, ADMIN_USER)]
-            infos += [self._decode_query(records[key]).info for key in query_ids if segment.has_query(key)]
+            query_ids = [key for key, record in records.items() if user in (record.user, ADMIN_USER, *segment.readers)]
+            infos += select_infos(self._decode_query(records[key]) for key in query_ids if segment.has_query(key))
             infos = _select_newest(infos, limit)
         return Queries(infos, unreadable_count)
 

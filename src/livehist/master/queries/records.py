@@ -83,6 +83,7 @@ class ArchiveSegment(Struct, frozen=True):
     names_blob: str
     usage_by_user: dict[str, StorageUsage] = {}
     is_compact: bool = False
+    readers: list[str] = []  # The users with whom any of its queries is shared.
     slot_seconds_by_user: dict[str, float] = {}
 
     @classmethod
@@ -102,6 +103,7 @@ class ArchiveSegment(Struct, frozen=True):
             names_blob,
             usages,
             is_compact=True,
+            readers=sorted({reader for info in infos for reader in info.shared_with}),
             slot_seconds_by_user=slot_seconds,
         )
 

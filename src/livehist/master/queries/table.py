@@ -159,9 +159,8 @@ class QueryTable:
                 byte_count += info.byte_count
         return byte_count + sum(pinned_byte_counts.values())
 
-    async def list_queries(self, user: str, limit: int) -> Queries:
-        infos = [query.info for query in self.queries.values() if user in (query.state.info.user, ADMIN_USER)]
-        return await self.archive.list_queries(user, limit, infos)
+    async def list_queries(self, user: str, limit: int, search: str = "") -> Queries:
+        return await self.archive.list_queries(user, limit, search, self.queries.values())
 
     def list_blobs(self) -> set[str]:
         queries = [*(submission.query for submission in self._submissions.values()), *self.queries.values()]

@@ -12,9 +12,10 @@ let socket;
 let subscription;
 
 function sendCommand(command) {
-  if (command.type === "subscribe") subscription = command;
-  if (socket.readyState === WebSocket.OPEN) socket.send(JSON.stringify(command));
-  else if (command.type !== "subscribe") alert(DISCONNECTED_MESSAGE);
+  const isRepeated = ["subscribe", "search"].includes(command.type); // On every new connection.
+  if (isRepeated) subscription = command;
+  if (socket?.readyState === WebSocket.OPEN) socket.send(JSON.stringify(command));
+  else if (!isRepeated) alert(DISCONNECTED_MESSAGE);
 }
 
 function connectPage(page) {

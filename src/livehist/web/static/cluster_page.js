@@ -9,7 +9,7 @@ import {
   createTable,
   patchChildren,
 } from "./dom.js";
-import { formatCount, formatTime, matchesSearch } from "./format.js";
+import { formatCount, formatTime } from "./format.js";
 import { createFraction } from "./query_summary.js";
 
 function createReachabilityBadge(isReachable, isKnown) {
@@ -51,16 +51,7 @@ function buildWorkerTable(workers, isKnown) {
   );
 }
 
-function buildQueryTable(allQueries, search) {
-  const listTexts = ({ id, name, source, user, status, dataset_names: names }) => [
-    id,
-    name,
-    source,
-    user,
-    status,
-    ...names,
-  ];
-  const queries = allQueries.filter((query) => matchesSearch(listTexts(query), search));
+function buildQueryTable(queries) {
   if (!queries.length) return createElement("p.lh-note", {}, "None.");
   const hasExpiry = queries.some((query) => query.expires_at);
   const wrapText = (child) => createElement("div.lh-text", {}, child);
@@ -89,11 +80,10 @@ export class ClusterPage {
   #leader = createElement("small");
   #contents = createElement("div.lh-notices");
   #messageByTopic = { error: "", heartbeat: "" };
-  #settings;
 
   constructor(root, send, settings) {
-    this.#settings = settings;
-    settings.onChange = () => this.#render();
+    settings.onChange = () => send({ type: "search", text: settings.values.search ?? "" });
+    settings.onChange();
     const title = [createElement("h1", {}, "Cluster"), this.#leader, createSearchInput("Filter queries", settings)];
     root.classList.add("livehist");
     root.append(createElement("div.lh-title", {}, title), this.#contents);
@@ -109,13 +99,12 @@ export class ClusterPage {
     const { error, heartbeat: outage, cluster } = this.#messageByTopic;
     const children = [createNotice("error", error), createNotice("error", outage)];
     if (cluster) {
-      const { search } = this.#settings.values;
       const lostCount = cluster.workers.filter((worker) => !worker.is_reachable).length;
       const unreadableText = `Up to ${formatCount(cluster.unreadable_count)} archived queries are unreadable and not listed.`;
       const tableByTitle = {
         Sites: buildSiteStatusTable(cluster.sites, !outage),
-        "Running and queued queries": buildQueryTable(cluster.active_queries, search),
-        "Your recent queries": buildQueryTable(cluster.ended_queries, search),
+        "Running and queued queries": buildQueryTable(cluster.active_queries),
+        "Your recent queries": buildQueryTable(cluster.ended_queries),
         Workers: buildWorkerTable(cluster.workers, !outage),
       };
       this.#leader.textContent = `leader ${cluster.leader} · term ${cluster.term}`;

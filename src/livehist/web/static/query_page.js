@@ -167,7 +167,7 @@ export class QueryPage {
     const supersededIds = diagnostics?.superseded_ids ?? [];
     this.#supersededNotice.hidden = !supersededIds.length;
     this.#supersededText.textContent = `Earlier runs of this analysis share your slots: ${supersededIds.join(", ")}. `;
-    for (const button of this.#controlButtons) button.hidden = !isLive;
+    for (const button of this.#controlButtons) button.hidden = !diagnostics?.may_control;
     this.#progressBar.value = summary.total_event_count ? summary.event_count / summary.total_event_count : 1;
   }
 }
