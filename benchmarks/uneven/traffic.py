@@ -33,6 +33,7 @@ def parse_arguments(argv):
     parser.add_argument("--min-replicas", type=int, default=1, help="2 lets queries complete while nodes are down")
     parser.add_argument("--neighbor", help="an analysis that one more user runs: endless, memory_hungry, ...")
     parser.add_argument("--processes", type=int, default=6)
+    parser.add_argument("--slowest", type=int, default=0, help="trials and scans whose timeline and usage to print")
     parser.add_argument("--list", action="store_true", help="print every query")
     return parser.parse_args(argv)
 
@@ -73,7 +74,7 @@ def print_group(label, runs):
     )
 
 
-def print_stages(runs):
+def print_stages(runs, slowest_count):
     times_by_stage = defaultdict(list)
     for run in runs:
         for seconds, stage in run.timeline:
@@ -84,6 +85,9 @@ def print_stages(runs):
         if 2 * len(times) > len(runs)
     )
     print(f"  median/p95: {', '.join(stages)}")
+    for run in sorted(runs, key=lambda run: -run.seconds)[:slowest_count]:
+        timeline = "; ".join(f"{seconds:.2f} {event}" for seconds, event in run.timeline)
+        print(f"  {run.seconds:.2f} s from {run.submitted_at:.0f}: {timeline}; {run.usage}")
 
 
 def print_summary(results, datasets, arguments):
@@ -106,7 +110,7 @@ def print_summary(results, datasets, arguments):
     for group in ("small trials", "large trials", *(f"whole {name}" for name in ANALYSIS_WEIGHTS), "burst", "all"):
         print_group(group, runs_by_group[group])
         if group in ("small trials", "whole scan"):
-            print_stages(runs_by_group[group])
+            print_stages(runs_by_group[group], arguments.slowest)
     print(f"answers correct; mean time: {np.mean([run.seconds for run in runs_by_group['all']]):.2f} s")
 
 
