@@ -28,11 +28,15 @@ class DerivedChecker:
         self._holders_by_name = defaultdict(set)  # The roots that have fsynced a file and have not deleted it.
         self._files_by_query_id = {}  # Of the queries that run or can be resumed.
         self._dataset_files_by_query_id = {}
+        self._lost_names = set()  # No disk had them when their query saved its last chunk, nor has had since.
 
     def record_sync(self, root, name, content):
         if self._ranges_by_name.setdefault(name, ranges := json.loads(content)) != ranges:
             raise Violation("invariant", f"{root} wrote different rows under the existing name {name}")
         self._holders_by_name[name].add(root)
+
+    def record_listing(self, names):
+        self._lost_names.difference_update(names)
 
     def record_deletion(self, root, names):
         self._world.counts["derived file deleted"] += 1
@@ -50,6 +54,8 @@ class DerivedChecker:
             return
         files = [file for partial in partials for file in list_part_files(partial.derived)]
         self._check_files(sorted(files, key=lambda file: file.name), query.plan.list_ranges(state.coverage), subject)
+        if files != self._files_by_query_id.get(query.id):
+            self._lost_names.update(file.name for file in files if not self._has_copy(file.name))
         self._files_by_query_id[query.id] = files
 
     def record_dataset(self, query, manifest_content):
@@ -57,6 +63,8 @@ class DerivedChecker:
         self._world.counts["data set relocated" if is_known else "data set published"] += 1
         files = decode(manifest_content, Manifest).files
         self._check_files(files, query.plan.list_ranges(query.plan.all_chunks), f"the data set of {query.id}")
+        if not is_known and (lost := self._lost_names.intersection(file.name for file in files)):
+            raise Violation("P2", f"the data set of {query.id} has {min(lost)}, which has had no copy since its commit")
         self._dataset_files_by_query_id[query.id] = files
 
     def check_lost_files(self, history, state, subject):
@@ -102,6 +110,9 @@ class DerivedChecker:
             ):
                 leaks.append(f"{file.name} has no new second copy")
         return leaks
+
+    def _has_copy(self, name):
+        return any(name in host.store.files for host in self._world.hosts.values() if host.store)
 
     def _list_referenced_files(self, root):
         file_lists = [*self._files_by_query_id.values(), *self._dataset_files_by_query_id.values()]

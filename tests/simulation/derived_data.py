@@ -67,6 +67,7 @@ class MemoryStore:
 
     async def list_files(self, query_id=None):
         await self._wait_for_disk()
+        self._checker.record_listing(self.files)
         return [name for name in self.files if query_id in (None, parse_query_id(name))]
 
     async def delete_files(self, names):

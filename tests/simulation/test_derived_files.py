@@ -1,11 +1,13 @@
 """Seeds in which every query writes a skim, and bugs that their checks must catch."""
 
+import asyncio
 from collections import Counter
 
 import pytest
 
 from livehist.master.queries.table import QueryTable
 from livehist.worker.derived.replication import Replicator
+from tests.simulation.faults import FaultInjector
 from tests.simulation.runner import Simulation, run_seed
 from tests.simulation.scenario import DERIVED_SEEDS
 
@@ -17,8 +19,50 @@ EXPECTED_LABELS = {
 }
 
 
-async def skip_replication(_, file):
+async def skip_replication(_, file, user):
     return file
+
+
+def add_disk_faults(monkeypatch):
+    """Add episodes in which nodes return with old or empty stores, several at once, or have full disks."""
+    start_faults = FaultInjector.start_faults
+
+    def start_with_disk_faults(injector):
+        start_faults(injector)
+        world, random = injector._world, injector._random
+        hosts = [host for host in world.hosts.values() if host.store]
+
+        async def run_episode(first_delay, second_delay):
+            selected = random.sample(hosts, random.randint(1, len(hosts)))
+            await asyncio.sleep(first_delay)
+            if random.random() < 0.25:
+                injector._affect_hosts("full disk", [host for host in selected if host.role == "worker"][:1])
+                return
+            snapshots = {host: random.choice([{}, host.store.files.copy()]) for host in selected}
+            await asyncio.sleep(second_delay - first_delay)
+            injector._crash_hosts(selected)
+            for host, files in snapshots.items():
+                host.store.files = files
+
+        for _ in range(3):
+            world.loop.create_task(
+                run_episode(*sorted(random.uniform(0, world.scenario.fault_seconds) for _ in range(2)))
+            )
+
+    monkeypatch.setattr(FaultInjector, "start_faults", start_with_disk_faults)
+
+
+def test_old_empty_and_full_disks_are_repaired_or_their_parts_recomputed(monkeypatch):
+    add_disk_faults(monkeypatch)
+    outcomes = list(map(run_seed, DERIVED_SEEDS[:QUICK_SEED_COUNT]))
+    assert [(outcome.seed, outcome.error) for outcome in outcomes if outcome.error] == []
+    assert any(outcome.counts["chunk recomputed"] for outcome in outcomes)
+
+
+def test_checker_catches_the_publication_of_lost_files(monkeypatch):
+    add_disk_faults(monkeypatch)
+    monkeypatch.setattr("livehist.master.derived.audit.Audit.has_copy", lambda *_: True)
+    assert any("has had no copy" in (run_seed(seed).error or "") for seed in DERIVED_SEEDS[:QUICK_SEED_COUNT])
 
 
 def test_rows_equal_coverage_under_faults():

@@ -1,0 +1,41 @@
+# Repair, publication and privacy of derived data
+
+## Problem
+
+A skim ended `complete` with its rows gone, and replaced its intact predecessor, after two disk losses 20 s apart. The
+collector skipped running queries, compared file counts, and looked only when the set of nodes changed or every 300 s.
+Publication never checked the stores, and waited 900 s for one paused worker.
+
+## Decisions
+
+The alternatives below were rejected by reasoning; only the chosen design was built.
+
+**Audits by name, triggered by digests.** Keeping every store's listing on the leader is simpler, but costs memory per
+file. The leader keeps one digest per query and store, and lists names when a digest or a reference changes. Repair,
+deletion, relocation, draining and the check before publication are all outcomes of that one audit. A running query is
+also audited after its commits, because a part that was sealed before a disk loss can be committed after the repair.
+
+**Recompute files, not chunks.** Removing a chunk from the coverage would break P3, and its histograms cannot be
+subtracted. So a worker runs the chunk again and only its files are kept, if their row counts match. If that fails, the
+query ends `incomplete`. Ending `failed` would keep coverage and missing ranges disjoint, but `result()` would then
+withhold correct histograms.
+
+**The replacement rule compares events, not options.** A trial can be limited by a file name, `entries` or a work item.
+Files match by name or content, so a refreshed or moved file is still the same source.
+
+**Share of a disk.** A reserve that is a fraction of the disk's size refuses every skim on a large, mostly full disk.
+The reserve and the shares are fractions of the space that derived files could take instead.
+
+**Executors do not see the store.** They could read every user's skims from it. Local derived files now pass through
+the daemon's reader processes. The cost of that was not measured.
+
+## Results
+
+One run each, on one shared machine.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Copy restored after a restart with an empty disk | up to 300 s | about 1 s |
+| The same, with an old disk of equal file count | never | under 1 s |
+| Friend query with 1 of 3 workers paused | 900 s | 5 s |
+| Skim with 1 of 4 workers cut off from its peers | over 60 s | 6 s |
