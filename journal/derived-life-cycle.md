@@ -23,8 +23,8 @@ withhold correct histograms.
 **The replacement rule compares events, not options.** A trial can be limited by a file name, `entries` or a work item.
 Files match by name or content, so a refreshed or moved file is still the same source.
 
-**Share of a disk.** A reserve that is a fraction of the disk's size refuses every skim on a large, mostly full disk.
-The reserve and the shares are fractions of the space that derived files could take instead.
+**Share of a disk.** A fixed share per user wastes the disk when few users write. A user gets three quarters of what the
+others leave instead, so the next user always finds some space.
 
 **Executors do not see the store.** They could read every user's skims from it. Local derived files now pass through
 the daemon's reader processes. The cost of that was not measured.
@@ -39,3 +39,9 @@ One run each, on one shared machine.
 | The same, with an old disk of equal file count | never | under 1 s |
 | Friend query with 1 of 3 workers paused | 900 s | 5 s |
 | Skim with 1 of 4 workers cut off from its peers | over 60 s | 6 s |
+| 400 data sets published with three masters and TLS, on two cores | no leader kept its term | 9 s, no leader change |
+
+## What failed
+
+Private entries were first written under the key of a public one, while memory used the new key. Every reproduction and
+the simulator passed; only a test that shared, replaced and then restarted the master read the old version.

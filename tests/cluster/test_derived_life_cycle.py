@@ -99,6 +99,7 @@ def test_ambiguous_name_is_refused_with_the_qualified_names(cluster):
     owner, other = cluster.connect("user_a"), cluster.connect("user_b")
     submit_skim(owner, "twice").result(120)
     other.register_dataset("twice", "0.root")
+    cluster.restart_node("master-0")
     with pytest.raises(InvalidRequestError, match="'user_b/twice' or 'user_a/twice'"):
         read_ids(owner, "twice")
     assert [read_ids(owner, f"{user}/twice") for user in ("user_a", "user_b")] == [IDS, IDS[:100]]
@@ -187,3 +188,26 @@ def test_deleted_skim_counts_towards_the_quota_while_a_query_pins_it(data_direct
         reader.delete()
         assert read_ids(client, "0.root") == IDS[:100]
         wait_until(lambda: not list_stored_paths(cluster, writer))
+
+
+def test_drained_workers_hand_over_published_saved_and_pinned_files(data_directory, tmp_path):
+    def read_slowly(events):
+        time.sleep(0.3)
+        return events.id.tolist()
+
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=3) as cluster:
+        client = cluster.connect()
+        client.register_dataset("main", "*.root")
+        submit_skim(client, "pinned").result(120)
+        (reader := client.submit(read_slowly, "pinned", chunk_size=20)).stop()
+        submit_skim(client, "pinned").result(120)
+        writer = submit_skim(client, "saved", delay=0.3, chunk_size=10, view_interval=0.1)
+        next(writer.iter_views())
+        saved_event_count = writer.stop().event_count
+        for name in WORKERS:
+            client.drain_worker(name)
+        for name in WORKERS:
+            cluster.kill_node(name)
+        assert len(read_rows(writer.download_files("saved", tmp_path))) == saved_event_count
+        reader.resume()
+        assert reader.result(120).outputs == read_ids(client, "pinned") == IDS

@@ -28,7 +28,7 @@ from tests.simulation.analysis import compute_checksum, compute_weight, decode_p
 from tests.simulation.derived_checks import DerivedChecker, reports_lost_files
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import EXECUTOR_LIMITS
-from tests.simulation.missing_data import check_missing_chunks, check_partition, is_unstartable
+from tests.simulation.missing_data import check_full_disk, check_missing_chunks, check_partition, is_unstartable
 from tests.simulation.scenario import DERIVED_SEEDS
 from tests.simulation.tracing import format_value
 
@@ -242,7 +242,10 @@ class Checker:
                 raise Violation("P3", f"{subject} changes the final status {previous_status} to {status}")
         if status in ACTION_BY_STATUS and ACTION_BY_STATUS[status] not in history.actions:
             raise Violation("P4", f"{subject} has the status {status}, which no client requested")
-        if status is Status.FAILED and not {"exception", "schema"}.intersection(query.defects.values()):
+        if status is Status.FAILED and state.info.error.startswith("cannot publish"):
+            timeout = query.options.unavailable_timeout / (1 + self._world.scenario.max_clock_drift)
+            check_full_disk(self._world, subject, history.started_at, timeout)
+        elif status is Status.FAILED and not {"exception", "schema"}.intersection(query.defects.values()):
             self._world.counts["query failed because no worker could start it"] += 1
             if not is_unstartable(self._world, history, state):
                 raise Violation("P4", f"{subject} fails a correct analysis: {state.info.error}")

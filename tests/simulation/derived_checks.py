@@ -89,26 +89,25 @@ class DerivedChecker:
         self._files_by_query_id.pop(query_id, None)
 
     def list_leaks(self):
-        """Return the files that no commit references, and the lost copies that could be restored."""
+        """Return the files that no commit references, and those that could have exactly two copies but do not."""
         world = self._world
         if all(host.is_destroyed for host in world.list_hosts("submaster")):
             return []
         hosts = [host for host in world.hosts.values() if host.store and not host.is_destroyed]
         names_by_root = {DERIVED_ROOT_PREFIX + host.name: host.store.files.keys() for host in hosts}
-        leaks = []
-        for root, names in names_by_root.items():
-            expected = {
-                name
-                for name, file in self._list_referenced_files(root).items()
-                if any(name in names_by_root.get(replica, ()) for replica in file.replicas)
-            }
-            if names != expected:
-                leaks.append(f"{root} has {sorted(names - expected)} and lacks {sorted(expected - names)}")
-        for file in (file for files in self._dataset_files_by_query_id.values() for file in files):
-            if len(names_by_root.keys() & file.replicas) == 1 and all(
-                host.role == "worker" for host in hosts if host.store.root.name in file.replicas
-            ):
-                leaks.append(f"{file.name} has no new second copy")
+        published = [file for files in self._dataset_files_by_query_id.values() for file in files]
+        files = [file for files in self._files_by_query_id.values() for file in files] + published
+        leaks = [
+            f"{root} has {sorted(surplus)}"
+            for root, names in names_by_root.items()
+            if (surplus := names - {file.name for file in files})
+        ]
+        for file in files:
+            holders = {root for root, names in names_by_root.items() if file.name in names}
+            replicas = names_by_root.keys() & file.replicas
+            is_recorded = holders == replicas if file in published else holders >= replicas
+            if holders and not (is_recorded and len(holders) == min(2, len(hosts))):
+                leaks.append(f"{file.name} is in {sorted(holders)}, and has the replicas {file.replicas}")
         return leaks
 
     def _has_copy(self, name):

@@ -36,7 +36,7 @@ def check_missing_chunks(world, history, state):
     query, job_id, now = history.query, f"{state.info.id}.{state.attempt}", world.kernel.now
     timeout = query.options.unavailable_timeout / (1 + world.scenario.max_clock_drift)
     if all("no space" in reason.lower() for reason in state.missing_chunks_by_reason):
-        _check_full_disk(world, job_id, history.started_at, timeout)
+        check_full_disk(world, job_id, history.started_at, timeout)
         return
     for index in query.plan.all_chunks - state.coverage:
         if history.crash_counts[job_id, index] >= MAX_CRASH_COUNT:
@@ -59,7 +59,7 @@ def check_missing_chunks(world, history, state):
                 raise Violation("P4", f"chunk {index} of {job_id} was reported missing, but {replica} is available")
 
 
-def _check_full_disk(world, job_id, started_at, timeout):
+def check_full_disk(world, job_id, started_at, timeout):
     world.counts["query incomplete because of full disks"] += 1
     if world.kernel.now < started_at + timeout:
         raise Violation("P4", f"{job_id} did not wait for disk space for unavailable_timeout")

@@ -1,28 +1,26 @@
 """Users' shares of the disk that holds derived files."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from livehist.file_service.derived_usage import DiskUsage
 
-DISK_BYTES = 1000
+DISK_BYTES = 800  # Without the reserve.
 
 
-def test_each_user_leaves_space_for_the_others_and_the_daemon_across_a_restart(tmp_path, monkeypatch):
+def test_each_user_leaves_space_for_the_others_across_a_restart(tmp_path, monkeypatch):
     files, owners = tmp_path / "files", tmp_path / "owners"
     files.mkdir()
     owners.mkdir()
 
     def measure_disk(_):
-        return SimpleNamespace(free=DISK_BYTES - sum(path.stat().st_size for path in files.glob("*/*")))
+        return DISK_BYTES - sum(path.stat().st_size for path in files.glob("*/*"))
 
     def check_limit(usage, user, expected_bytes):
         usage.check_space(user, 0, expected_bytes)
         with pytest.raises(OSError, match="no share of its disk left"):
             usage.check_space(user, 0, expected_bytes + 1)
 
-    monkeypatch.setattr("shutil.disk_usage", measure_disk)
+    monkeypatch.setattr("livehist.file_service.derived_usage.measure_available_bytes", measure_disk)
     (source := tmp_path / "upload").write_bytes(bytes(600))
     check_limit(usage := DiskUsage(files, owners), "user_a", 600)
     for _ in range(2):

@@ -293,7 +293,7 @@ class Catalog:
             self._blobs.release(blob)
 
     async def _commit_entry(self, entry: CatalogEntry, commit: Commit | None = None) -> None:
-        writes = {DATASET_PREFIX + entry.info.name: encode(entry)}
+        writes = {entry.key: encode(entry)}
         await (commit(writes, Datasets([entry.info])) if commit else self._store.commit(writes))
         self._remove_entry(entry.key)
         self._entries[entry.key] = entry

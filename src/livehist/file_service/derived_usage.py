@@ -2,20 +2,13 @@
 
 import contextlib
 import errno
-import shutil
 import threading
 from collections import Counter
 from pathlib import Path
 
-RESERVE_FRACTION = 0.2  # Of the space that derived files could take. It is left for code, spills and logs.
-MAX_RESERVE_BYTES = 20 << 30
-USER_FRACTION = 0.75  # Of what the reserve and the other users leave.
+from livehist.system.disk_reserve import measure_available_bytes
 
-
-def compute_user_limit(free_bytes: int, stored_bytes: int, user_bytes: int) -> int:
-    """Return how much a user may store on a disk on which all users have `stored_bytes`, and that one `user_bytes`."""
-    reserve_bytes = min(MAX_RESERVE_BYTES, RESERVE_FRACTION * (free_bytes + stored_bytes))
-    return int(USER_FRACTION * (free_bytes + user_bytes - reserve_bytes))
+USER_FRACTION = 0.75  # Of the space that the daemons' reserve and the other users leave.
 
 
 class DiskUsage:
@@ -30,10 +23,8 @@ class DiskUsage:
 
     def check_space(self, user: str, written_bytes: int, added_bytes: int) -> None:
         """Raise `OSError` unless an upload that has `written_bytes` may grow by `added_bytes`."""
-        free_bytes = shutil.disk_usage(self._owners_directory).free + written_bytes
-        with self._lock:
-            stored_bytes, user_bytes = self._byte_counts.total(), self._byte_counts[user]
-        if user_bytes + written_bytes + added_bytes > compute_user_limit(free_bytes, stored_bytes, user_bytes):
+        available_bytes, user_bytes = measure_available_bytes(self._owners_directory), self._byte_counts[user]
+        if user_bytes + written_bytes + added_bytes > USER_FRACTION * (user_bytes + written_bytes + available_bytes):
             raise OSError(
                 errno.EDQUOT,
                 f"user {user!r} has {user_bytes:,} bytes of derived files on this node, and no share of its disk "

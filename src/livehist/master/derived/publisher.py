@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 import msgspec
@@ -13,7 +13,7 @@ from pyroaring import BitMap
 from livehist.catalog.catalog import Catalog, CatalogEntry
 from livehist.catalog.derived import group_targets
 from livehist.catalog.replacement import SourceFile, check_replacement, list_source_files
-from livehist.errors import OutputError, ProtocolError, UnavailableError
+from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.manager import DerivedManager
 from livehist.master.derived.publication import Publication
@@ -26,6 +26,7 @@ from livehist.tasks import cancel_tasks, get_time, map_bounded, run_gil_bound
 MAX_DATASETS_PER_QUERY = 2000
 MAX_CONCURRENT_DATASETS = 4  # Of one query. Storing each needs a connection to every other master.
 POLL_SECONDS = 0.1
+RETRY_SECONDS = 0.5
 VIEW_INTERVAL_SECONDS = 3.0
 
 T = TypeVar("T")
@@ -60,6 +61,17 @@ async def _run_with_views(
         return None if is_interrupted() else task.result()
     finally:
         await cancel_tasks([task])
+
+
+async def _retry_while_disks_are_full(store: Callable[[], Awaitable[T]], timeout: float) -> T:
+    deadline = get_time() + timeout
+    while True:
+        try:
+            return await store()
+        except DiskFullError as error:
+            if get_time() >= deadline:
+                raise OutputError(f"cannot publish the data sets: {error}") from None
+        await asyncio.sleep(RETRY_SECONDS)
 
 
 class Publisher:
@@ -120,7 +132,10 @@ class Publisher:
         async def prepare_entry(name: str) -> CatalogEntry:
             targets, files = targets_by_name[name], files_by_name[name]
             metadata = _select_common_metadata(query, targets)
-            entry = await resources.enter_async_context(self._catalog.prepare_entry(name, query.user, files, metadata))
+            entry = await _retry_while_disks_are_full(
+                lambda: resources.enter_async_context(self._catalog.prepare_entry(name, query.user, files, metadata)),
+                query.state.info.options.unavailable_timeout,
+            )
             return replace(entry, info=replace(entry.info, origin=_build_origin(query, targets)))
 
         return await map_bounded(prepare_entry, files_by_name, MAX_CONCURRENT_DATASETS)
