@@ -20,6 +20,7 @@ EPOCH_INTERVAL_SECONDS = 8.0
 MIN_WORK_TO_FLUSH_RATIO = 10  # Of the slot time since the previous epoch to the workers' time for the next.
 MIN_UNFINISHED_RATIO = 0.3  # Of unfinished to unflushed chunks. Below it, an epoch would delay the final flush.
 MAX_STALLED_WORK_FRACTION = 0.1  # A job has stalled if one interval adds no more to its unflushed slot time.
+MAX_SHORT_JOB_CHUNKS = 64  # Such a job drains once it is granted, since its chunks rarely move between sites.
 MIN_STRAGGLER_TIMEOUT_SECONDS = 1.5
 SAMPLE_BYTES_PER_SECOND = 6e6
 MAX_SAMPLE_BYTES_PER_SECOND = 30e6  # Applies where the lower rate would exceed the next limit.
@@ -87,6 +88,7 @@ class FlushSchedule:
 
     def start_epoch(self, now: float) -> None:
         self._epoch += 1
+        self._next_review_at = now
         self._epoch_started_at = self._stall_checked_at = now
         self._epoch_slot_seconds = self._stall_slot_seconds = self._job.usage.slot_seconds
 
@@ -102,7 +104,9 @@ class FlushSchedule:
     def _is_draining(self) -> bool:
         """Return whether every chunk that can be read has started, so that an idle site will get no other."""
         ledger = self._job.ledger
-        return ledger.pending.issubset(self._job.availability.blocked) and not any(
+        if not ledger.pending.issubset(self._job.availability.blocked):
+            return False
+        return len(self._job.plan.all_chunks) <= MAX_SHORT_JOB_CHUNKS or not any(
             holder.unconfirmed or (holder.reported.backlog and holder.reported.backlog.queued)
             for holder in ledger.holders.values()
         )

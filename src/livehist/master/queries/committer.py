@@ -27,6 +27,7 @@ from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
 MAX_VIEW_GAP_SECONDS = 5.0
+MAX_STOP_SECONDS = 4.0  # Below the timeout of a client's call.
 INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
 
 
@@ -92,6 +93,8 @@ class Committer:
         await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
+            if self._end_command is not None and self._end_command.status is Status.STOPPED:
+                await self._flush_finished_chunks()
             missing = None if self._batches or self._is_ending() else await self._publish_datasets()
             async with self.query.lock:
                 if self._end_command is not None:
@@ -156,6 +159,17 @@ class Committer:
                 delay = None
             await self._wait_for_wakeup(delay)
         self._queue.release(self._wakeup)  # The last commit does not wait.
+
+    async def _flush_finished_chunks(self) -> None:
+        """Stop granting chunks, and wait for one epoch, so that a stopped query keeps what its workers have done."""
+        schedule, ledger = self._machine.flush_schedules.get(self.job.spec.id), self.job.ledger
+        if schedule is None or self.is_suspended or not self.job.has_plan:
+            return
+        self.job.is_ending, finished = True, ledger.claimed.copy()
+        schedule.start_epoch(get_time())
+        deadline = get_time() + MAX_STOP_SECONDS
+        while finished.intersect(ledger.claimed) and get_time() < deadline:
+            await self._wait_for_wakeup(LOAD_RETRY_SECONDS)
 
     async def _wait_for_wakeup(self, timeout: float | None) -> None:
         self._wakeup.clear()
