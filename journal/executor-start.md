@@ -87,3 +87,30 @@ a process avoids them, and the state of extension modules cannot be reset, so th
 | A trivial numba compilation in the template | None: 650 and 690 ms for Q5. Not kept. |
 | A template per set of libraries | xgboost with scikit-learn: from 2 s per query to 54 to 72 ms. pandas: from 430 to 73 ms. coffea no longer enlarges everyone's fork. |
 | A spare per slot, up to 16, replaced after 20 ms instead of 1 s | First chunk of a scan from 55 to 32 ms; a resubmission on 16 slots from 236 to 142 ms. A spare costs 20 to 28 ms more CPU, while the slot is idle. |
+
+## Running the real path in the template
+
+Only the analysis libraries had been called before the fork. The reader, the accumulator and the snapshot made their first calls
+in every executor, and a first call writes: it fills caches and specializes bytecode. A bare fork that scans one chunk, in medians
+of 25 on one core; equal runs differed by 20% in time, but by 3% in faults:
+
+| Template | Faults | CPU ms | Outcome |
+| --- | --- | --- | --- |
+| As before | 2,927, 2,839 | 25.9, 20.6 | |
+| Has run that very scan 12 times | 2,036 | 18.9 | The bound for `sample_run.py` |
+| Copies the 2,600 pages with `MADV_POPULATE_WRITE`, in two system calls | 3,269, 3,080 | 26.4, 21.3 | Not kept. We had guessed that the exception was the cost; it is the allocation and the copy. |
+| Takes Python's arenas from the heap, in huge pages | 2,813 | 23.2 | Not kept: within the noise |
+
+Daemon, template and executor together, per query of one three-column chunk, in three alternating runs of 30 queries:
+
+| Case | Faults before | After | CPU ms before | After | Latency in ms before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| With a spare | 4,751 to 4,831 | 3,882 to 3,924 | 61, 61, 62 | 55, 53, 51 | 29, 29, 30 | 26, 25, 23 |
+| Without | 4,096 to 4,474 | 3,793 to 3,848 | 54, 53, 51 | 49, 55, 49 | 45, 45, 44 | 40, 44, 40 |
+
+Without a spare, the gain in time is within the noise. What remains is flat, in ms: daemon 7, fork 4, to the assignment 4,
+confinement 8, set-up and loading 5, the call 6, opening, adding and encoding 8, and about 7 for the exit.
+
+Two smaller changes came with it and were not measured by themselves: a busy worker no longer polls every 20 ms to replace its
+spare, and heaps of under 8 MiB are not trimmed. Never trimming saves a quarter of a query mix's faults, but took 9.7, 8.6, 10.4
+and 10.6 CPU s against 9.6, 8.5, 9.6 and 10.1, with twice the memory.

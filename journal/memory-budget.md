@@ -50,3 +50,30 @@ Combinatorics alone completed in 21.9 s, with 6.5 s of CPU per slot.
 Both miss a p95 within 1.25x. The read times suggest that the hungry query displaces the page cache. The default scratch
 quota was then lowered from a quarter of the free space to a sixteenth; that has not been measured. One worker with several
 large suspended chunks evicted 14 executors in 21 s; most evicted at most one.
+
+## Shares between users
+
+Evicting the largest executor let one user's many suspended ones of 200 MB starve another's running one of 600 MB. That query
+takes 5.8 s alone. Single runs:
+
+| Rule | Seconds |
+| --- | --- |
+| The victim belongs to the user who holds the most, with every executor's size halved per eviction | 29.5 |
+| Only the candidate's own size is halved, so that a user who thrashes does not look small | 28.4 |
+| The same, once workers order jobs by stride scheduling | 8.0 |
+
+Scratch space and descriptors use the same rule. With 256 descriptors and 60 users, evicting at once at a cap of 9 executors
+completed 46 queries in 90 s. With a cap of 25, and a wait in which suspended chunks can finish, all 60 took under 31 s.
+
+Stopping a process does not stop its timeouts, and a time namespace's offsets are fixed once it has a process. A chunk that
+raises after a suspension therefore runs again unstopped. That is limited to one run per slot, since it takes CPU time from others.
+
+Another user's query of 0.2 s on one core, with all daemons on one machine and disk; single runs of 25 or 60 queries:
+
+| Neighbor, resubmitted whenever it ends | Median; p95 in seconds |
+| --- | --- |
+| None | 0.17 to 0.23; 0.23 to 0.27 |
+| Endless | 0.22; 0.26 |
+| Memory-hungry, now [in parts](small-parts.md) | 0.23; 0.27 |
+| Scratch-filling, while the template waited for its exit and could not fork | 0.28; 0.96 |
+| Scratch-filling, with that wait in the daemon | 0.29; 0.82 |
