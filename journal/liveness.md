@@ -1,5 +1,7 @@
 # Views that show what has been processed
 
+[Flush epochs](flush-epochs.md) have replaced sweeps and credits. Commit 0b0f531 has both.
+
 **Problem.** Workers flushed growing partials one at a time, at 250 kB/s per slot. With a dense 22 MB result, a chunk
 reached a view 49 s after its end (p95), and half of the events of a 79 s query first appeared in its final view.
 

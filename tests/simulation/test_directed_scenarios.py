@@ -65,8 +65,14 @@ def test_run_that_is_suspended_without_any_submaster_is_freed_when_one_returns(m
     assert suspended_runs
 
 
+def build_scenario_without_faults(seed):
+    scenario = Scenario(seed)
+    scenario.episodes, scenario.step_rates, scenario.fault_rates = [], {}, dict.fromkeys(scenario.fault_rates, 0)
+    return scenario
+
+
 def test_outputs_behind_a_full_disk_are_recomputed_by_another_site(monkeypatch):
-    """Only about 1 unmodified seed in 200 reaches this path."""
+    """Other faults often end the stall first, so each seed also runs with the full disk as its only fault."""
     build_files, has_condition = Scenario._build_files, World.has_condition
 
     def build_replicated_files(scenario, name):
@@ -79,7 +85,10 @@ def test_outputs_behind_a_full_disk_are_recomputed_by_another_site(monkeypatch):
     monkeypatch.setattr(Scenario, "_build_files", build_replicated_files)
     monkeypatch.setattr(World, "has_condition", has_condition_or_full_disk)
     scenarios = map(Scenario, range(DIRECTED_SEED_COUNT))
-    outcomes = [run_seed(item.seed) for item in scenarios if len(item.sites) > 1 and item.fault_seconds >= 10]
+    seeds = [item.seed for item in scenarios if len(item.sites) > 1 and item.fault_seconds >= 10]
+    assert [outcome.error for outcome in map(run_seed, seeds) if outcome.error] == []
+    monkeypatch.setattr("tests.simulation.runner.Scenario", build_scenario_without_faults)
+    outcomes = list(map(run_seed, seeds))
     assert [outcome.error for outcome in outcomes if outcome.error] == []
     for label in STALL_PROBES:
         assert sum(outcome.counts[label] > 0 for outcome in outcomes) > 1, label

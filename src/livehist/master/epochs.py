@@ -76,9 +76,9 @@ class FlushSchedule:
         result_bytes = max(report.ready_bytes for report in reports.values())
         if self._epoch_started_at == math.inf:
             self._epoch_started_at = self._stall_checked_at = now
-            # A job that ends within this delay is faster without a live view.
-            delay = min(1.0, self._job.spec.options.view_interval) / 8 + 2 * estimate_transfer_seconds(result_bytes)
-            self._next_sample_at = now + min(1.0, delay)
+            self._next_sample_at = now + min(1.0, self._job.spec.options.view_interval) / 8
+            if self._is_draining():  # It ends sooner without a live view.
+                self._next_sample_at += min(1.0, 2 * estimate_transfer_seconds(result_bytes))
         if self._is_periodic_epoch_due(reports, now) or self._detect_stall(result_bytes, now):
             self.start_epoch(now)
         elif now >= self._next_sample_at:

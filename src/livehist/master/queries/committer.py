@@ -60,6 +60,7 @@ class Committer:
         self._end_commit: Commit | None = None
         self._wakeup = asyncio.Event()
         self._next_commit_at = -math.inf
+        self._committed_at = get_time()
         self._save_seconds = 0.0  # For the replication and the transaction of the last commit.
 
     def set_plan(self, plan: ChunkPlan) -> None:
@@ -186,11 +187,12 @@ class Committer:
                     del self._batches[1]
 
     async def _wait_for_last_batches(self) -> None:
-        """Saving a large live total would delay the final one, so wait for at most the duration of that save."""
+        """Saving a large live total would delay the final one, so wait for the last batches if the next view can."""
         if self.backlog_bytes <= SMALL_BLOB_BYTES:
             return
         save_seconds = self._save_seconds or self.backlog_bytes / INITIAL_SAVE_BYTES_PER_SECOND
-        deadline = get_time() + min(save_seconds, MAX_VIEW_GAP_SECONDS - save_seconds)
+        slack_seconds = self._committed_at + MAX_VIEW_GAP_SECONDS - 2 * save_seconds - get_time()
+        deadline = get_time() + min(max(save_seconds, min(1.0, slack_seconds)), MAX_VIEW_GAP_SECONDS - save_seconds)
         while self._end_command is None and not self._has_all_batches() and self._are_last_batches_sealed():
             if (timeout := deadline - get_time()) <= 0.001:
                 return
@@ -222,6 +224,7 @@ class Committer:
             missing = {str(error): self.job.plan.all_chunks}
             await self._commit_end(self._end_command or EndQuery(self.job, Status.INCOMPLETE, None, missing))
             return
+        self._committed_at = get_time()
         self.backlog_bytes -= byte_count
         self._machine.remove_chunks(self.job.spec.id, draft.total.coverage - draft.previous.coverage)
         if is_first:
