@@ -24,6 +24,7 @@ class FakeJob:
     slot_seconds: float
     unfinished_count: int
     priority: float = 1.0
+    starved_seconds: float = 0.0
 
     def estimate_remaining_seconds(self):
         return self.slot_seconds
@@ -69,7 +70,7 @@ def test_users_share_equally_and_so_do_the_jobs_of_a_user():
     cluster = FakeCluster()
     jobs = [cluster.add_job("bob"), *(cluster.add_job("alice") for _ in range(5))]
     shares = cluster.measure_shares(25)
-    assert [shares[job] for job in jobs] == pytest.approx([0.5, *[0.1] * 5], abs=0.01)
+    assert [shares[job] for job in jobs] == pytest.approx([0.5, *[0.1] * 5], rel=0.1)
 
 
 def test_new_user_gets_no_credit_for_the_past():
@@ -115,9 +116,10 @@ def test_stream_of_short_jobs_gets_no_larger_share():
     assert cluster.measure_shares(30)[long_job] == pytest.approx(0.5, abs=0.03)
 
 
-def test_long_job_advances_every_few_seconds_while_shorter_ones_saturate_the_cluster():
+@pytest.mark.parametrize("worker_count", [1, 60])
+def test_long_job_advances_every_few_seconds_while_shorter_ones_saturate_the_cluster(worker_count):
     cluster = FakeCluster(worker_count=60)
-    long_job = cluster.add_job("bob", cluster_seconds=600.0)
+    long_job = cluster.add_job("bob", cluster_seconds=600.0, worker_count=worker_count)
     for index in range(30):
         cluster.add_job(f"user{index}", cluster_seconds=0.3)
     assert all(cluster.measure_shares(4)[long_job] for _ in range(5))

@@ -19,9 +19,12 @@ ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker'
 # Order. A job's remaining time is in seconds of all slots of the cluster.
 MIN_REMAINING_SECONDS = 0.01
 PRIORITY_EXPONENT = 1.5
-HALVING_LEAD_SECONDS = 3.0  # A user's lead of this length halves the priority.
-MAX_LEAD_SECONDS = 15.0
-MIN_SHARE = 0.005  # Of each worker, so that a job's views advance under any load.
+FREE_LEAD_SECONDS = 5.0  # A user's lead up to this length costs no priority,
+HALVING_LEAD_SECONDS = 3.0  # and this much more halves it.
+MAX_LEAD_SECONDS = 20.0
+MAX_STARVED_SECONDS = 1.5  # The priority of a job that has had no slot for this long rises,
+STARVED_PRIORITY = 100.0  # and reaches this one second later if the job has one chunk.
+MAX_STARVED_FRACTION = 0.25  # Of the slots. With more jobs than that serves, they wait longer.
 PREEMPTION_RATIO = 4.0  # Of priorities.
 
 # Sizes, in seconds per slot.

@@ -28,32 +28,43 @@ class Priorities:
         self._updated_at = 0.0
 
     def charge_user(self, job: PlannedJob, slot_seconds: float) -> None:
+        if slot_seconds:
+            job.starved_seconds = 0.0
         self._leads[job.spec.user][_classify_length(self._estimate_length(job)) :] += slot_seconds / self._equal_share
 
     def update_priorities(self, jobs: Iterable[PlannedJob], now: float) -> None:
+        seconds, self._updated_at = now - self._updated_at, now
         for user, leads in list(self._leads.items()):
-            if not np.maximum(leads - (now - self._updated_at), 0.0, out=leads)[-1]:
+            if not np.maximum(leads - seconds, 0.0, out=leads)[-1]:
                 del self._leads[user]
             np.minimum(leads, constants.MAX_LEAD_SECONDS, out=leads)
-        self._updated_at = now
         jobs_by_user: defaultdict[str, list[PlannedJob]] = defaultdict(list)
         for job in jobs:
             if job.unfinished_count:
                 jobs_by_user[job.spec.user].append(job)
+        job_count = sum(map(len, jobs_by_user.values()))
         demands = [sum(job.unfinished_count for job in items) for items in jobs_by_user.values()]
         self._equal_share = _compute_equal_share(demands, self.slot_count)
         for items in jobs_by_user.values():
             total = sum(priorities := list(map(self.compute_priority, items)))
             for job, priority in zip(items, priorities, strict=True):
                 job.priority = priority * priority / total  # Together, a user's jobs count as one.
+                job.starved_seconds += seconds
+                job.priority = max(job.priority, self._compute_min_priority(job, job_count))
 
     def compute_priority(self, job: PlannedJob) -> float:
         """Return the priority that `job` has if it is its user's only job."""
         seconds = self._estimate_length(job)
-        lead = float(self._leads[job.spec.user][_classify_length(seconds)])
+        lead = max(0.0, float(self._leads[job.spec.user][_classify_length(seconds)]) - constants.FREE_LEAD_SECONDS)
         return math.pow(0.5, (lead / constants.HALVING_LEAD_SECONDS) ** 2) / math.pow(
             seconds, constants.PRIORITY_EXPONENT
         )
+
+    def _compute_min_priority(self, job: PlannedJob, job_count: int) -> float:
+        """Return a bound that grows until `job` gets a slot. The fewer workers have it, the more it needs of each."""
+        round_seconds = job_count * constants.RUN_SECONDS / (constants.MAX_STARVED_FRACTION * self.slot_count)
+        excess_seconds = max(0.0, job.starved_seconds - max(constants.MAX_STARVED_SECONDS, round_seconds))
+        return constants.STARVED_PRIORITY * excess_seconds**2 / min(job.unfinished_count, self.slot_count)
 
     def _estimate_length(self, job: PlannedJob) -> float:
         return constants.MIN_REMAINING_SECONDS + job.estimate_remaining_seconds() / self.slot_count

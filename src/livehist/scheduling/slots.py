@@ -89,10 +89,8 @@ class SlotScheduler:
         self._prefetch_chunks(queue, queue.add_packet(assignment))
 
     def set_priorities(self, priority_by_job_id: Mapping[str, float]) -> None:
-        priorities = [priority_by_job_id.get(queue.spec.id, queue.priority) for queue in self._queues]
-        min_priority = constants.MIN_SHARE * sum(priorities)
-        for queue, priority in zip(self._queues, priorities, strict=True):
-            queue.priority = max(priority, min_priority)
+        for queue in self._queues:
+            queue.priority = priority_by_job_id.get(queue.spec.id, queue.priority)
 
     def finish_preparation(self, queue: ChunkQueue) -> None:
         self._preparing_queues.remove(queue)
