@@ -49,4 +49,6 @@ def test_query_completes_while_endless_chunks_of_another_user_hold_every_slot(tm
         endless = cluster.connect("alice").submit(loop_forever, "dy")
         wait_until(lambda: sum(site.busy_slot_count for site in client.get_cluster_status().sites) == 2)
         assert cluster.connect("bob").submit(len, "dy").result(TIMEOUT).outputs == 40
+        wait_until(lambda: any("suspension" in event for _, event in endless.get_timeline()))
         assert endless.cancel().event_count == 0
+        assert "suspension" in endless.get_timeline()[-2][1]

@@ -84,7 +84,7 @@ class ClientService:
                 return await self._describe_query(query_id, user)
             case messages.GetLogs(query_id):
                 query = await self._table.get_query(query_id, user)
-                return Reply(messages.Logs(list(query.logs), query.timeline))
+                return Reply(messages.Logs(list(query.logs), query.list_events()))
             case messages.GetUnreadableChunks(query_id):
                 await self._table.get_query(query_id, user)
                 job = next((job for job in self._machine.jobs.values() if job.spec.query_id == query_id), None)

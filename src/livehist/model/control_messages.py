@@ -71,7 +71,6 @@ class WaitReason(StrEnum):
     STARTUP = "start-up"
     SUSPENSION = "suspension"
     CONTENTION = "contention"
-    FLUSH = "flush"
 
 
 class JobEvents(Struct, array_like=True):

@@ -27,6 +27,7 @@ class PlannedJob:
         self.estimator = Estimator()
         self.table = ChunkTable()
         self.priority = 1.0
+        self.withheld_seconds = 0.0  # For which its packets waited for full workers, since its last events.
         self.starved_seconds = 0.0  # Since it last had a slot.
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}

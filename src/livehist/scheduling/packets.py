@@ -20,8 +20,8 @@ class PacketScheduler(Generic[J]):
     def __init__(self) -> None:
         # By worker: the jobs with unfinished chunks there, and the weight of their unstarted ones.
         self._queued_weights: defaultdict[str, dict[J, float]] = defaultdict(dict)
-        # By worker: the jobs that may have a packet for it, the longest waiting first.
-        self._offers: defaultdict[str, dict[J, None]] = defaultdict(dict)
+        # By worker: the jobs that may have a packet for it and the times of their offers, the oldest first.
+        self._offers: defaultdict[str, dict[J, float]] = defaultdict(dict)
 
     def remove_job(self, job: J) -> None:
         for weights in self._queued_weights.values():
@@ -33,8 +33,8 @@ class PacketScheduler(Generic[J]):
         self._queued_weights.pop(worker, None)
         self._offers.pop(worker, None)
 
-    def offer_job(self, job: J, worker: str) -> None:
-        self._offers[worker][job] = None
+    def offer_job(self, job: J, worker: str, now: float) -> None:
+        self._offers[worker].setdefault(job, now)
 
     def update_queue(self, job: J, worker: str) -> None:
         if job.is_working(worker):
@@ -42,7 +42,7 @@ class PacketScheduler(Generic[J]):
         else:
             self._queued_weights[worker].pop(job, None)
 
-    def iter_packets(self, worker: Child, only_job: J | None = None) -> Iterator[tuple[J, list[int]]]:
+    def iter_packets(self, worker: Child, now: float, only_job: J | None = None) -> Iterator[tuple[J, list[int]]]:
         """Yield a packet of each offered job whose queue at `worker` is short. The caller must assign it at once.
 
         Beyond `MAX_JOBS_PER_WORKER`, jobs are admitted round-robin, except those that would preempt the average one.
@@ -54,12 +54,13 @@ class PacketScheduler(Generic[J]):
                 continue
             max_weight = constants.PACKET_SECONDS * worker.slot_count / job.estimator.estimate_rate(worker.name)
             if 2 * weights.get(job, 0.0) < max_weight:
-                del offers[job]
+                offered_at = offers.pop(job)
                 if chunks := job.compute_assignable(worker.name):
                     packet = _select_packet(job, worker, chunks, max_weight)
                     if len(packet) < len(chunks):
-                        offers[job] = None
+                        offers[job] = now
                     min_priority += constants.PREEMPTION_RATIO * job.priority / MAX_JOBS_PER_WORKER
+                    job.withheld_seconds += 0.0 if job in weights else now - offered_at
                     yield job, packet
 
 

@@ -8,7 +8,7 @@ from pyroaring import BitMap
 
 from livehist.control.commands import Send
 from livehist.control.parent import Child
-from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport
+from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport, WaitReason
 from livehist.scheduling import constants
 from livehist.scheduling.packets import PacketScheduler
 from livehist.scheduling.placement import Candidate
@@ -91,6 +91,8 @@ class Packetizer(OutputCollector):
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         for events in job_events:
             job = self.jobs[events.job_id]
+            events.add_waiting(WaitReason.WITHHELD, job.withheld_seconds)
+            job.withheld_seconds = 0.0
             job.estimator.add_sample(child.name, child.slot_count, events)
             if events.startup_error:
                 job.startup_failures.record_failure(child.name, events.startup_error, now)
@@ -202,13 +204,13 @@ class Packetizer(OutputCollector):
     def _offer_job(self, job: SiteJob, now: float) -> None:
         for name, planned in list(job.planned.items()):
             if name in self.children and planned.intersect(job.ledger.pending):
-                self._packets.offer_job(job, name)
+                self._packets.offer_job(job, name, now)
                 self._issue_packets(self.children[name], now, job)
 
     def _issue_packets(self, worker: Child, now: float, only_job: SiteJob | None = None) -> None:
         if now >= self.lease_deadline or not worker.is_responsive(now) or not worker.slot_count:
             return
-        for job, indexes in self._packets.iter_packets(worker, only_job):
+        for job, indexes in self._packets.iter_packets(worker, now, only_job):
             indexes_by_origin = defaultdict(list)  # Local chunks must not wait for the bytes of the others.
             for index in indexes:
                 indexes_by_origin[index in job.cross_site, index in job.non_local].append(index)

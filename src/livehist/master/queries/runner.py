@@ -248,7 +248,7 @@ class QueryRunner:
             definition.metadata_by_dataset,
         )
         job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
-        job.saved_at = saved_at
+        job.saved_at, query.job_times = saved_at, job.times
         committer = self.committers[query.id] = Committer(
             query, job, self._machine, self._commit_queue, self._publisher, self._tasks, self._table.check_disk_share
         )

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import ProtocolError, UnavailableError
+from livehist.master.job_times import JobTimes
 from livehist.master.queries.commit_draft import CommitDraft
 from livehist.master.queries.records import (
     DEFINITION_PREFIX,
@@ -78,6 +79,7 @@ class StoredQuery:
         self.usage = copy.copy(state.info.usage)
         self.logs = deque(state.logs, maxlen=MAX_LOG_RECORDS)
         self.timeline = list(state.timeline)
+        self.job_times: JobTimes | None = None  # While it runs.
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
         self._store, self._blobs, self._retention_seconds = storage
         self._committed = asyncio.Event()
@@ -142,7 +144,14 @@ class StoredQuery:
 
     def record_event(self, text: str) -> None:
         del self.timeline[MAX_TIMELINE_EVENTS - 1 :]
-        self.timeline.append((round(time.time() - self.state.info.submitted_at, 4), text))
+        self.timeline.append(self._build_event(text))
+
+    def list_events(self) -> list[tuple[float, str]]:
+        """Return the timeline, followed by the times of the running job."""
+        return [*self.timeline, *map(self._build_event, self.job_times.format_lines() if self.job_times else ())]
+
+    def _build_event(self, text: str) -> tuple[float, str]:
+        return round(time.time() - self.state.info.submitted_at, 4), text
 
     def build_view_header(self) -> ViewHeader:
         return ViewHeader(self.info, self.state.missing_chunks_by_reason)
@@ -281,6 +290,8 @@ class StoredQuery:
             usage=copy.copy(self.usage),
             **info_changes,
         )
+        if info.status.is_final:
+            self.timeline, self.job_times = self.list_events(), None
         if info.status is not self.status:
             self.record_event(f"status {info.status}")
         logs = self._select_stored_logs() if info.status.is_final else []
