@@ -70,7 +70,7 @@ def test_users_share_equally_and_so_do_the_jobs_of_a_user():
     cluster = FakeCluster()
     jobs = [cluster.add_job("bob"), *(cluster.add_job("alice") for _ in range(5))]
     shares = cluster.measure_shares(25)
-    assert [shares[job] for job in jobs] == pytest.approx([0.5, *[0.1] * 5], rel=0.1)
+    assert [shares[job] for job in jobs] == pytest.approx([0.5, *[0.1] * 5], abs=0.01)
 
 
 def test_new_user_gets_no_credit_for_the_past():

@@ -23,7 +23,7 @@ FREE_LEAD_SECONDS = 5.0  # A user's lead up to this length costs no priority,
 HALVING_LEAD_SECONDS = 3.0  # and this much more halves it.
 MAX_LEAD_SECONDS = 20.0
 MAX_STARVED_SECONDS = 1.5  # The priority of a job that has had no slot for this long rises,
-STARVED_PRIORITY = 100.0  # and reaches this one second later if the job has one chunk.
+STARVED_DOUBLING_SECONDS = 0.25  # at this rate.
 MAX_STARVED_FRACTION = 0.25  # Of the slots. With more jobs than that serves, they wait longer.
 PREEMPTION_RATIO = 4.0  # Of priorities.
 

@@ -11,6 +11,8 @@ from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
 LENGTH_CLASS_COUNT = 7  # Each spans a factor of 4 in a job's remaining time.
+INITIAL_STARVED_SLOTS = 0.125
+MAX_DOUBLING_COUNT = 16
 
 
 class Priorities:
@@ -42,15 +44,13 @@ class Priorities:
         for job in jobs:
             if job.unfinished_count:
                 jobs_by_user[job.spec.user].append(job)
-        job_count = sum(map(len, jobs_by_user.values()))
         demands = [sum(job.unfinished_count for job in items) for items in jobs_by_user.values()]
         self._equal_share = _compute_equal_share(demands, self.slot_count)
         for items in jobs_by_user.values():
             total = sum(priorities := list(map(self.compute_priority, items)))
             for job, priority in zip(items, priorities, strict=True):
                 job.priority = priority * priority / total  # Together, a user's jobs count as one.
-                job.starved_seconds += seconds
-                job.priority = max(job.priority, self._compute_min_priority(job, job_count))
+        self._raise_starved_jobs([job for items in jobs_by_user.values() for job in items], seconds)
 
     def compute_priority(self, job: PlannedJob) -> float:
         """Return the priority that `job` has if it is its user's only job."""
@@ -60,11 +60,16 @@ class Priorities:
             seconds, constants.PRIORITY_EXPONENT
         )
 
-    def _compute_min_priority(self, job: PlannedJob, job_count: int) -> float:
-        """Return a bound that grows until `job` gets a slot. The fewer workers have it, the more it needs of each."""
-        round_seconds = job_count * constants.RUN_SECONDS / (constants.MAX_STARVED_FRACTION * self.slot_count)
-        excess_seconds = max(0.0, job.starved_seconds - max(constants.MAX_STARVED_SECONDS, round_seconds))
-        return constants.STARVED_PRIORITY * excess_seconds**2 / min(job.unfinished_count, self.slot_count)
+    def _raise_starved_jobs(self, jobs: list[PlannedJob], elapsed_seconds: float) -> None:
+        """Give each job that has no slot the priority for a number of slots that doubles until it gets one."""
+        usable_counts = [min(job.unfinished_count, self.slot_count) for job in jobs]
+        total = sum(job.priority * count for job, count in zip(jobs, usable_counts, strict=True)) / self.slot_count
+        round_seconds = len(jobs) * constants.RUN_SECONDS / (constants.MAX_STARVED_FRACTION * self.slot_count)
+        for job, usable_count in zip(jobs, usable_counts, strict=True):
+            job.starved_seconds += elapsed_seconds
+            if (excess_seconds := job.starved_seconds - max(constants.MAX_STARVED_SECONDS, round_seconds)) > 0:
+                doubling_count = min(excess_seconds / constants.STARVED_DOUBLING_SECONDS, MAX_DOUBLING_COUNT)
+                job.priority = max(job.priority, total * INITIAL_STARVED_SLOTS * 2**doubling_count / usable_count)
 
     def _estimate_length(self, job: PlannedJob) -> float:
         return constants.MIN_REMAINING_SECONDS + job.estimate_remaining_seconds() / self.slot_count
