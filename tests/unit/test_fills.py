@@ -239,3 +239,36 @@ def test_fill_variations_rejects_invalid_arguments(weights, options, message):
     with pytest.raises((TypeError, ValueError), match=message):
         fill_variations(histogram, weights, **options)
     assert histogram.empty(flow=True)
+
+
+@pytest.mark.parametrize("count", [0, 1, 5, 40_000])
+@pytest.mark.parametrize("axis", [axis for axis in AXES[:-2] if isinstance(axis, bh.axis.StrCategory)])
+@pytest.mark.parametrize("order", [1, -1])
+def test_fills_with_string_arrays_equal_stock_fills(axis, count, order):
+    values = np.random.default_rng(0).uniform(-2, 5, count)
+    label_arrays = [
+        *(np.full(count, label) for label in ("a", "", "é", "a\0b", "long label")),
+        np.full(2 * count, "b", "U7")[::2],
+        np.broadcast_to("c", count),
+        np.full(count + 1, "a"),
+        np.array(["aa"] * (count - 1) + ["ab"]),
+        ["b"] * count,
+    ]
+
+    def iter_states():
+        histogram = hist.Hist(*[axis, hist.axis.Regular(600, 0, 3, flow=False)][::order], storage=hist.storage.Weight())
+        for labels in label_arrays:
+            try:
+                yield read_state(histogram.fill(*[labels, values][::order], weight=values))
+            except (ValueError, TypeError) as error:
+                yield repr(error)
+
+    expected = list(iter_states())
+    with install_fast_fills():
+        assert list(iter_states()) == expected
+
+
+def test_constant_string_array_takes_the_fast_path():
+    with install_fast_fills():
+        histogram = hist.Hist.new.StrCat([], growth=True).Reg(600, 0, 1).Weight().fill(np.full(3, "a"), np.zeros(3))
+        assert type(CORE_SLOT.__get__(histogram)) is SparseStorage

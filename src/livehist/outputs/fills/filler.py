@@ -1,5 +1,6 @@
 """Fills of `Double` and `Weight` histograms. Each bin gets the additions of boost-histogram, in the same order."""
 
+import ctypes
 from collections.abc import Sequence
 from typing import Any
 
@@ -15,6 +16,7 @@ from livehist.outputs.fills.binning import (
 )
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE_TYPE, SparseStorage, list_strides
 from livehist.outputs.kernels import Floats, call_kernel
+from livehist.system.linux import libc
 
 _NUMBER_TYPES = (int, float, np.integer, np.floating, np.bool_)
 
@@ -35,6 +37,25 @@ def broadcast_scalars(storage: Any, coordinates: Any) -> Any:
                 expanded = (np.full(len(values), item) if np.ndim(item) == 0 else item for item in later)
                 return *coordinates[: index + 1], *expanded
     return coordinates
+
+
+def collapse_constant_strings(coordinates: Any) -> Any:
+    """Replace each array that repeats one string by that string, if a numeric array has the same shape."""
+    arrays = list(filter(is_array, coordinates))
+    shapes = {values.shape for values in arrays if values.dtype.kind in "biuf" and values.ndim == 1 and len(values)}
+    return tuple(
+        str(values[0]) if is_array(values) and values.shape in shapes and _is_constant_string(values) else values
+        for values in coordinates
+    )
+
+
+def _is_constant_string(values: Any) -> bool:
+    if (
+        values.dtype.kind != "U" or not values[0].isascii() or "\0" in values[0]
+    ):  # The library converts these specially.
+        return False
+    values = np.ascontiguousarray(values)
+    return not libc.memcmp(values.ctypes, values[1:].ctypes, ctypes.c_size_t(values.nbytes - values.itemsize))
 
 
 def _convert_scalar(value: Any) -> Any:

@@ -15,7 +15,7 @@ from boost_histogram._utils import cast
 from boost_histogram.histogram import _fill_cast
 
 from livehist.environment.library_patches import UnsupportedInputError, is_patching_enabled
-from livehist.outputs.fills.filler import Filler, broadcast_scalars, is_array
+from livehist.outputs.fills.filler import Filler, broadcast_scalars, collapse_constant_strings, is_array
 from livehist.outputs.fills.sparse_storage import (
     CORE_SLOT,
     FIELD_COUNT_BY_CORE_TYPE,
@@ -62,7 +62,8 @@ def _is_filler_faster(storage: Any, coordinates: Any) -> bool:
 
 @functools.wraps(_fill_stock)
 def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = None, threads: Any = None) -> Any:
-    storage, coordinates, weight = CORE_SLOT.__get__(self), _fill_cast(values), _fill_cast(weight)
+    storage, weight = CORE_SLOT.__get__(self), _fill_cast(weight)
+    coordinates = collapse_constant_strings(_fill_cast(values))
     if sample is None and threads is None and _is_filler_faster(storage, coordinates):
         with suppress(UnsupportedInputError):
             filler = Filler(storage, is_single_fill=True)
