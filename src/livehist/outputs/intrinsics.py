@@ -4,6 +4,7 @@ from typing import Any
 
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 
@@ -61,3 +62,21 @@ def prefetch_item(_: Any, values: Any, index: Any) -> Any:
         builder.call(function, [pointer, integer(0), integer(3), integer(1)])  # For reading, into every level, data.
 
     return types.void(values, types.int64), generate_code
+
+
+@intrinsic
+def cast_to_float32_pointer(_: Any, address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(signature.return_type))
+
+    return types.CPointer(types.float32)(types.int64), generate_code
+
+
+@intrinsic(prefer_literal=True)
+def allocate_float32(_: Any, length: Any) -> Any:
+    """Return an uninitialized array on the caller's stack. `length` must be a constant."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return cgutils.alloca_once(builder, ir.FloatType(), length.literal_value)
+
+    return types.CPointer(types.float32)(length), generate_code

@@ -18,6 +18,7 @@ from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic, register_jitable
 
+from livehist.fast_numpy import kernel_source as ufunc_kernels
 from livehist.outputs.fills import kernel_source as fill_kernels
 from livehist.outputs.intrinsics import cast_bits, load_word, store_word, view_as_float32
 from livehist.outputs.kernels import (
@@ -298,7 +299,8 @@ def compile_object_code(group: KernelGroup) -> bytes:
         parameters = [
             types.int64 if code == "n" else types.CPointer(numba.from_dtype(np.dtype(code))) for code in codes
         ]
-        kernel = numba.cfunc(types.int64(*parameters), error_model="numpy")((vars(fill_kernels) | globals())[name])
+        function = (vars(fill_kernels) | vars(ufunc_kernels) | globals())[name]
+        kernel = numba.cfunc(types.int64(*parameters), error_model="numpy")(function)
         module.link_in(llvm.parse_assembly(kernel.inspect_llvm()))
         module.get_function(kernel.native_name).name = name
     for function in module.functions:
@@ -307,7 +309,8 @@ def compile_object_code(group: KernelGroup) -> bytes:
     target_machine = create_target_machine()
     pass_builder = llvm.create_pass_builder(target_machine, llvm.create_pipeline_tuning_options(speed_level=3))
     pass_builder.getModulePassManager().run(module, pass_builder)
-    if undefined := [item.name for item in module.functions if item.is_declaration and item.name[:5] != "llvm."]:
+    called_names = {item.name for item in module.functions if item.is_declaration and item.name[:5] != "llvm."}
+    if undefined := called_names.difference(ufunc_kernels.LIBM_NAMES):
         raise RuntimeError(f"the kernels call functions of numba's runtime: {undefined}")
     return bytes(target_machine.emit_object(module))
 

@@ -27,6 +27,7 @@ CONTIGUOUS: Offsets = np.empty(0, np.int64)
 TILE_LENGTH = 128
 MAX_RESIDUAL_COUNT = 2048
 RAW_PAIR_BYTES = 16
+UFUNC_NAMES = ("sinh", "cosh", "arcsinh", "arctan", "arctan2")
 # "n" is an integer; the others are the numpy type codes of arrays. Every kernel returns an integer.
 PARAMETER_TYPES = {
     "add_rows": "ddnqddnqnnqnddnn",
@@ -39,6 +40,7 @@ PARAMETER_TYPES = {
     "add_variable_offsets": "qdndnnnn",
     "add_weights": "dnqdn",
     "add_scattered": "ddndnqqnqqnqqd",
+    **{f"run_{name}": "qqqq" for name in UFUNC_NAMES},
 }
 MAX_BATCHED_PARAMETERS = 8
 _READING_KERNELS = ("add_rows", "unpack_pairs", "measure_packed_size", "run_calls")

@@ -24,7 +24,14 @@ from livehist.errors import LivehistError
 from livehist.system.access_rules import get_user_cache_directory
 
 _PACKAGE_DIRECTORY = Path(__file__).parent
-_SOURCE_NAMES = ("kernel_source.py", "fills/kernel_source.py", "intrinsics.py", "kernels.py", "object_code.py")
+_SOURCE_NAMES = (
+    "kernel_source.py",
+    "fills/kernel_source.py",
+    "../fast_numpy/kernel_source.py",
+    "intrinsics.py",
+    "kernels.py",
+    "object_code.py",
+)
 _DIGEST_SIZE = hashlib.sha256().digest_size
 
 
