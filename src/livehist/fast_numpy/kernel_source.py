@@ -158,9 +158,11 @@ def _write_arctan(results: Any, values: Any, _: Any, count: int) -> None:
 @_compile_inline
 def _write_arctan2(results: Any, y: Any, x: Any, count: int) -> None:
     for index in range(count):
-        angle = _compute_arctan(abs(y[index] / x[index]))
+        ratio = abs(y[index] / x[index])
+        limited_ratio = min(max(ratio, np.float32(2**-20)), np.float32(2**20))  # Its powers must not underflow.
+        angle = _compute_arctan(limited_ratio)
         results[index] = np.copysign(_PI_HIGH - (angle - _PI_LOW) if x[index] < 0 else angle, y[index])
-        if abs(y[index]) > abs(x[index]) * np.float32(2**20) or abs(x[index]) > abs(y[index]) * np.float32(2**20):
+        if ratio != limited_ratio:
             results[index] = _NAN
 
 
