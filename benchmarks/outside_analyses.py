@@ -1,29 +1,48 @@
-"""A public coffea processor on livehist and on tuned coffea with Dask, over generated NanoAOD files."""
+"""A public coffea processor on a TLS cluster, and on coffea's futures and Dask executors, over generated files."""
 
 import argparse
-import statistics
+import subprocess
+import sys
+import tempfile
 import uuid
 import warnings
-from contextlib import ExitStack
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
 import loky
 import numpy as np
+import uproot
+from coffea import processor
 
-from benchmarks.coffea_runner import start_coffea, start_livehist
+import livehist
+from benchmarks.coffea_runner import start_coffea, tune_worker
 from benchmarks.outside_processors import LOADERS
-from benchmarks.reference import check_outputs
+from benchmarks.reference import iter_differences
 from benchmarks.timing import format_times, time_call
-from livehist.testing.nanoaod import write_nanoaod
+from livehist.client.settings import read_settings
+from livehist.deploy.ports import PortReservations
+from livehist.transport.addresses import split_address
 
 REQUIRED_FIELDS = ("pt", "eta", "phi", "mass", "charge", "x", "y", "z")
+TOPOLOGY = """
+state_directory = "state"
+masters = ["{host}"]
+[sites.site]
+submaster = "{host}"
+workers = {workers}
+slot_count = {slot_count}
+local_roots = {{disk = "{directory}"}}
+"""
 
 
-def generate_files(directory, compression, file_count, event_count, process_count):
-    paths = [directory / compression / f"nano_{event_count}_{index}.root" for index in range(file_count)]
+def generate_files(write_file, directory, compression, file_count, event_count, process_count):
+    name = write_file.__name__.removeprefix("write_")
+    paths = [directory / compression / f"{name}_{event_count}_{index}.root" for index in range(file_count)]
     with loky.ProcessPoolExecutor(process_count) as pool:
         futures = [
-            pool.submit(write_nanoaod, path, seed=1, file_index=index, event_count=event_count, compression=compression)
+            pool.submit(write_file, path, seed=1, file_index=index, event_count=event_count, compression=compression)
             for index, path in enumerate(paths)
             if not path.exists()
         ]
@@ -32,22 +51,53 @@ def generate_files(directory, compression, file_count, event_count, process_coun
     return list(map(str, paths))
 
 
-def edit_analysis(process):
-    """Return code that neither engine has seen. It seeds numpy, so that both engines draw the same numbers."""
+def start_tls_cluster(stack, core_count, directory):
+    """Return the client of an ordinary user of a cluster with two workers."""
+    root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    ports = stack.enter_context(closing(PortReservations(root / "addresses.toml")))
+    host = split_address(ports.reserve_permanent_address("host"))[0]
+    other_ports = stack.enter_context(closing(PortReservations(root / "other_addresses.toml")))
+    workers = [host, split_address(other_ports.reserve_permanent_address("host"))[0]]
+    topology = TOPOLOGY.format(host=host, workers=workers, slot_count=core_count // 2, directory=directory)
+    (root / "topology.toml").write_text(topology)
+
+    def run_command(arguments):
+        command = ["env", f"LIVEHIST_CONFIG={root}/client.toml", sys.executable, "-m", "livehist", "cluster"]
+        subprocess.run([*command, *arguments.split()], cwd=root, check=True, stdout=subprocess.DEVNULL)
+
+    run_command("init topology.toml -o config")
+    run_command("up --config-directory config")
+    stack.callback(run_command, "down")
+    settings = read_settings(root / "config/client.toml")
+    with livehist.connect(settings.url, settings.token, settings.ca_file) as client:
+        return stack.enter_context(livehist.connect(settings.url, client.create_token("analyst"), settings.ca_file))
+
+
+def start_futures(stack, core_count, **runner_options):
+    """The pool lasts for all runs, so its processes keep their modules and loaded corrections."""
+    pool = stack.enter_context(ProcessPoolExecutor(core_count, initializer=tune_worker))
+    pool.submit(tune_worker).result()  # Forks before the other engines start threads.
+    executor = processor.FuturesExecutor(pool=pool, workers=core_count, status=False, compression=None)
+    runner = processor.Runner(executor, **runner_options)
+    return partial(runner, treename="Events", uproot_options={"handler": uproot.MemmapSource})
+
+
+def edit_analysis(analysis):
+    """Return code that no engine has seen. It seeds numpy, so that all engines draw the same numbers."""
 
     def process_chunk(events, revision=uuid.uuid4()):  # noqa: B008
         warnings.simplefilter("ignore")
-        np.random.seed([events.run[0], events.metadata["entrystart"]])
-        return process(events)
+        np.random.seed([int(Path(events.metadata["filename"]).stem.split("_")[-1]), events.metadata["entrystart"]])
+        return analysis.process(events)
 
     return process_chunk
 
 
 def build_branch_filter(columns):
     """Accept the branches that were read, and those that NanoEvents requires of their collections."""
-    branches = {"run", "luminosityBlock", "event"}
+    branches = {"run", "luminosityBlock", "event", "fixedGridRhoFastjetAll"}  # `btv` checks that the last one exists.
     branches.update(column.rpartition("-")[0] for column in columns)
-    for name in {branch.removeprefix("n").partition("_")[0] for branch in branches}:
+    for name in {branch.removeprefix("n").partition("_")[0] for branch in branches} | {"MET", "PuppiMET"}:
         branches.update([f"n{name}"], (f"{name}_{field}" for field in REQUIRED_FIELDS))
     return branches.__contains__
 
@@ -58,37 +108,43 @@ def main():
     parser.add_argument("checkout", type=Path, help="the analysis' repository; see outside_processors.py")
     parser.add_argument("directory", type=Path, help="where missing files are generated")
     parser.add_argument("--compression", choices=["zstd", "lzma"], default="zstd")
-    parser.add_argument("--file-count", type=int, default=16)
+    parser.add_argument("--file-count", type=int, default=12)
     parser.add_argument("--event-count", type=int, default=100_000, help="per file and per chunk")
-    parser.add_argument("--core-count", type=int, default=4)
-    parser.add_argument("--run-count", type=int, default=5, help="after the first run")
-    parser.add_argument("--no-column-cache", action="store_true")
+    parser.add_argument("--core-count", type=int, default=6, help="an even number")
+    parser.add_argument("--run-count", type=int, default=3, help="after the first run")
     arguments = parser.parse_args()
     directory, core_count, event_count = arguments.directory.resolve(), arguments.core_count, arguments.event_count
-    paths = generate_files(directory, arguments.compression, arguments.file_count, event_count, core_count)
     analysis = LOADERS[arguments.analysis](arguments.checkout.resolve())
-    fileset = {"sample": {"files": paths, "metadata": analysis.metadata}}
-    times = {"livehist": [], "coffea": []}
+    paths = generate_files(
+        analysis.write_file, directory, arguments.compression, arguments.file_count, event_count, core_count
+    )
+    fileset = {analysis.dataset: {"files": paths, "metadata": analysis.metadata}}
+    options = {"chunksize": event_count, "schema": analysis.schema}
+    times = {"livehist": [], "futures": [], "dask": []}
+    differences = set()
     with ExitStack() as stack:
-        run_coffea = start_coffea(stack, core_count, chunksize=event_count)
-        settings = {"worker": {"column_cache_bytes": 0}} if arguments.no_column_cache else None
-        run_livehist = start_livehist(
-            stack, core_count, directory, settings, chunksize=event_count, savemetrics=True, files=analysis.files
-        )
+        peers = {
+            "futures": start_futures(stack, core_count, **options),
+            "dask": start_coffea(stack, core_count, **options),
+        }
+        client = start_tls_cluster(stack, core_count, directory)
+        run_livehist = livehist.coffea.Runner(client, savemetrics=True, files=analysis.files, **options)
         for _ in range(1 + arguments.run_count):
-            seconds, (outputs, metrics) = time_call(run_livehist, fileset, edit_analysis(analysis.process))
+            seconds, (outputs, metrics) = time_call(run_livehist, fileset, edit_analysis(analysis.processor))
             times["livehist"].append(seconds)
-            options = {"filter_name": build_branch_filter(metrics["columns"])}
-            seconds, expected = time_call(
-                run_coffea, fileset, edit_analysis(analysis.process), iteritems_options=options
-            )
-            times["coffea"].append(seconds)
-            check_outputs(outputs, expected)
+            filters = {"filter_name": build_branch_filter(metrics["columns"])}
+            for name, run_peer in peers.items():
+                seconds, expected = time_call(
+                    run_peer, fileset, edit_analysis(analysis.processor), iteritems_options=filters
+                )
+                times[name].append(seconds)
+                differences.update(iter_differences(outputs, expected))
             print(*(f"{name} {values[-1]:.2f} s" for name, values in times.items()), sep=", ", flush=True)
     for name, (first, *others) in times.items():
         print(f"{name:9} first {first:.2f} s, then {format_times(others)}")
-    first, *others = np.divide(times["coffea"], times["livehist"])
-    print(f"ratio     first {first:.2f}, then {statistics.median(others):.2f} ({min(others):.2f} to {max(others):.2f})")
+    first, *others = np.minimum(times["futures"], times["dask"]) / times["livehist"]
+    print(f"ratio     first {first:.2f}, then {np.median(others):.2f} ({min(others):.2f} to {max(others):.2f})")
+    sys.exit("\n".join(sorted(differences)) or 0)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
-from numpy._core import _multiarray_umath  # type: ignore[attr-defined]
+from numpy._core import _multiarray_umath
 
 from livehist.environment.library_patches import is_patching_enabled
 from livehist.outputs.kernels import UFUNC_NAMES, load_kernel

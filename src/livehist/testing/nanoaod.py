@@ -56,7 +56,7 @@ _SCALARS = {
     "Flag_EcalDeadCellTriggerPrimitiveFilter Flag_BadPFMuonFilter Flag_BadPFMuonDzFilter Flag_eeBadScFilter "
     "Flag_ecalBadCalibFilter Flag_hfNoisyHitsFilter",
     "trigger": "HLT_IsoMu24 HLT_IsoMu27 HLT_Mu50 HLT_OldMu100 HLT_TkMu100 HLT_Ele32_WPTight_Gsf HLT_Photon200 "
-    "HLT_Ele115_CaloIdVT_GsfTrkIdT",
+    "HLT_Ele115_CaloIdVT_GsfTrkIdT HLT_Mu23_TrkIsoVVL_Ele12_CaloIdL_TrackIdL_IsoVL_DZ",
 }
 _FIELDS_BY_COLLECTION = {
     "Muon": {
@@ -80,7 +80,7 @@ _FIELDS_BY_COLLECTION = {
         "cut bits": "vidNestedWPBitmap",
     },
     "Jet": {
-        "fraction": "area btagCSVV2 btagDeepB btagDeepFlavB qgl chHEF",
+        "fraction": "area btagCSVV2 btagDeepB btagDeepFlavB btagDeepFlavCvB btagDeepFlavCvL qgl chHEF",
         "isolation": "rawFactor chEmEF neEmEF neHEF muEF muonSubtrFactor",
         "jet id": "jetId puId",
         "flavour": "hadronFlavour partonFlavour",
