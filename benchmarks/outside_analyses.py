@@ -15,6 +15,7 @@ import loky
 import numpy as np
 import uproot
 from coffea import processor
+from coffea.nanoevents import NanoAODSchema
 
 import livehist
 from benchmarks.coffea_runner import start_coffea, tune_worker
@@ -122,6 +123,7 @@ def main():
     options = {"chunksize": event_count, "schema": analysis.schema}
     times = {"livehist": [], "futures": [], "dask": []}
     differences = set()
+    is_nanoaod = analysis.schema is NanoAODSchema  # The other files have only the branches that are needed.
     with ExitStack() as stack:
         peers = {
             "futures": start_futures(stack, core_count, **options),
@@ -132,7 +134,7 @@ def main():
         for _ in range(1 + arguments.run_count):
             seconds, (outputs, metrics) = time_call(run_livehist, fileset, edit_analysis(analysis.processor))
             times["livehist"].append(seconds)
-            filters = {"filter_name": build_branch_filter(metrics["columns"])}
+            filters = {"filter_name": build_branch_filter(metrics["columns"])} if is_nanoaod else {}
             for name, run_peer in peers.items():
                 seconds, expected = time_call(
                     run_peer, fileset, edit_analysis(analysis.processor), iteritems_options=filters
