@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 import livehist
-from livehist.catalog.friends import ComputedFriend
+from livehist.catalog.computed_friends import FriendVersion
 from livehist.catalog.selections import select_entries
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.compression import decompress_prefix
@@ -152,7 +152,7 @@ def test_files_with_one_fingerprint_are_compared_in_full(path, index_directory):
 def test_friends_and_entry_lists_outlast_hashing_and_refuse_an_uncompared_copy(path, index_directory):
     key = build_record(path, index_directory).content_key
     hashed = build_record(path, index_directory, ScanDepth.BACKGROUND_CONTENT)
-    assert ComputedFriend("f", [[replace(hashed, alignment=(key, 0))]]).attach_parts(hashed, len(VALUES)).friends
+    assert FriendVersion("f", "source", [replace(hashed, alignment=(key, 0))]).find_parts("f", hashed, len(VALUES))
     selections = [FileSelection("source", "a.root", key, encode_entries(BitMap([1])))]
     for dataset in ("source", "other"):
         assert len(select_entries({dataset: [hashed]}, selections)[dataset]) == 1
