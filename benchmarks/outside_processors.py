@@ -81,7 +81,8 @@ def load_btv(checkout):
     campaigns = importlib.import_module("BTVNanoCommissioning.utils.AK4_parameters").correction_config
     campaigns["2018-UL"] = {"default": {"DC": campaigns["2018-UL"]["default"]["DC"]}}  # The others require CVMFS.
     workflow = importlib.import_module("BTVNanoCommissioning.workflows.ttdilep_valid_sf")
-    return OutsideAnalysis(workflow.NanoProcessor("2018", "2018-UL", isSyst="weight_only"), {})
+    files = ("src/BTVNanoCommissioning/helpers/sf_ttsemilep_likelihoods_pas.root",)
+    return OutsideAnalysis(workflow.NanoProcessor("2018", "2018-UL", isSyst="weight_only"), {}, files)
 
 
 def load_pocket(checkout):
