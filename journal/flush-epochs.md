@@ -50,7 +50,8 @@ first only by epochs and the second stage, which were not measured apart. The mo
 | One site with a twentieth of its link | 7.4; 8; 9 | 8.6; 2; 7 | 8.6; 2; 7 |
 
 The 25-file query lost 0.3 s while its sites waited for each other, so jobs of up to 64 chunks now drain as soon as they
-are granted. The loss with a slow link, and that with killed workers in the last column, were not profiled.
+are granted. The loss with a slow link, and that with killed workers in the last column, were not profiled. At bd0f4da,
+the case with killed workers took 6.4 s, with one round per site.
 
 ## Not kept, or not built
 
