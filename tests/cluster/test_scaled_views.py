@@ -120,3 +120,28 @@ def test_split_chunks_do_not_inflate_errors_and_dicts_keep_their_class(client, r
     expected_variance = 100 * view.event_count
     assert view.scaled_outputs["histogram"].sum().variance == pytest.approx(expected_variance, rel=0.2)
     assert view.scaled_outputs["cutflow"].total() == 10 * view.outputs["cutflow"].total() == 100_000
+
+
+def test_output_that_two_data_sets_fill_under_one_name_is_scaled_only_at_equal_coverage(client):
+    def count_events(events):
+        name, count = events.metadata["dataset"], len(events)
+
+        def fill_histogram(*labels):
+            return hist.Hist.new.StrCat([*FILE_COUNTS, "all"]).Weight().fill(labels, weight=count)
+
+        return {
+            "shared category": fill_histogram("data"),
+            "other category": fill_histogram(name, "all"),
+            "own category": fill_histogram(name),
+            "shared key": {"data": count},
+            "own key": dict.fromkeys(FILE_COUNTS, 0) | {name: count},
+        }
+
+    query = client.submit(count_events, list(FILE_COUNTS), max_events=4000)
+    view = query.result()
+    assert view.unscaled_paths == [("shared category",), ("other category",), ("shared key", "data")]
+    assert view.scaled_outputs["own category"].values().tolist() == [300_000, 100_000, 0]
+    assert view.scaled_outputs["own key"] == {"data": 300_000, "ttbar": 100_000}
+    assert query.get_view(outputs=["shared key"]).unscaled_paths == [("shared key", "data")]
+    view = client.submit(count_events, list(FILE_COUNTS), sample=0.1).result()
+    assert view.scaled_outputs["shared category"]["data"].value == 400_000

@@ -118,7 +118,7 @@ class Executor:
 
     def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()
-        total, report = RunSum(), PacketReport([], Usage())
+        total, report = RunSum(packet.job.metadata_by_dataset), PacketReport([], Usage())
         self._sources = PacketSources(packet, self._read_channel, self._status)
         self._prefetched_position = 0
         for position, chunk in enumerate(packet.chunks):
@@ -194,7 +194,7 @@ class Executor:
                     if part == chunk:
                         total.add_chunk(chunk, value)
                     else:
-                        part_sum = append_part(part_sum, part, value)
+                        part_sum = append_part(part_sum, part, value, packet.job.metadata_by_dataset)
                 del value
         except Exception as error:
             if last_part == chunk or isinstance(error, MemoryError):

@@ -15,7 +15,7 @@ from livehist.outputs.parts import assign_part_index
 
 
 class RunSum:
-    def __init__(self, datasets: Collection[str] = ()) -> None:
+    def __init__(self, datasets: Collection[str]) -> None:
         self._datasets = datasets  # All those of the query.
         self.coverage = BitMap()  # Without the split chunks.
         self._outputs, self._moments = OutputAccumulator(), OutputAccumulator()
@@ -40,7 +40,7 @@ class RunSum:
         return merge_partials(filter(None, [self._split_chunks, partial]))
 
 
-def append_part(total: Partial | None, part: Chunk, value: Any, datasets: Collection[str] = ()) -> Partial:
+def append_part(total: Partial | None, part: Chunk, value: Any, datasets: Collection[str]) -> Partial:
     """Return the sum of `value` and `total`, which has the chunk's parts before `part`, if any."""
     (part_sum := RunSum(datasets)).add_chunk(part, value)
     if total is None:

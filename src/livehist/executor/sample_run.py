@@ -72,7 +72,7 @@ class SampleRun:
 
     def _run_analysis(self, analysis: Callable[[Any], object], source: _SampleFile, chunk_count: int) -> None:
         Rules([], [], [])
-        snapshot, reader, total = Snapshot(self._library_objects), EventReader(), RunSum()
+        snapshot, reader, total = Snapshot(self._library_objects), EventReader(), RunSum(())
         snapshot.add_values([lambda: analysis, {"list": []}], Origin.CLIENT)
         snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
         file = source.record
