@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+import uproot
 
 import livehist
 from livehist.catalog.friend_pairing import ListedFiles, pair_files
@@ -65,3 +66,12 @@ def test_indexed_friend_in_the_order_of_its_main_tree_is_read():
 def test_friend_that_root_would_not_join_by_entry_is_refused(tree, friend_tree, message):
     with pytest.raises(livehist.QueryFailedError, match=message):
         read_friend_values(tree, friend_tree)
+
+
+def test_run_local_pairs_files_in_their_explicit_order(tmp_path):
+    paths = [tmp_path / f"{name}.root" for name in "abzy"]
+    for path, branch, value in zip(paths, "xxyy", [1, 2, 10, 20], strict=True):
+        with uproot.recreate(path) as file:
+            file.mktree("Events", {branch: "int64"}).extend({branch: [value]})
+    view = livehist.run_local(lambda events: (events.x + events.y).tolist(), paths[:2], friends={"F": paths[2:]})
+    assert view.outputs == [11, 22]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
 from livehist.catalog.derived import PartGroup, build_dataset_name, group_products, group_small_parts, list_group_files
-from livehist.catalog.file_lists import parse_dataset
+from livehist.catalog.file_lists import DatasetSpec, parse_dataset
 from livehist.catalog.friend_pairing import ListedFiles
 from livehist.catalog.friends import attach_files
 from livehist.catalog.replacement import SourceFile, check_replacement, list_source_files
@@ -98,6 +98,7 @@ def _read_manifest(directory: Path) -> _Manifest:
 
 
 def attach_existing_friends(
+    datasets: Mapping[str, DatasetSpec],
     files_by_dataset: FilesByDataset,
     friends: Mapping[str, Patterns],
     tree: str,
@@ -110,7 +111,7 @@ def attach_existing_friends(
     specifications = {name: parse_dataset(name, patterns, tree) for name, patterns in friends.items()}
     for name, friend_files in describe_datasets(specifications, root, index_directory, allow_duplicates=True).items():
         friend = ListedFiles(specifications[name].patterns, friend_files)
-        files = attach_files(ListedFiles((), files), name, friend)
+        files = attach_files(ListedFiles(datasets[dataset].patterns, files), name, friend)
     return {dataset: files}
 
 

@@ -251,7 +251,9 @@ def run_local(
     files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
     derived_path = Path(derived_directory).expanduser().absolute()
     if isinstance(friends, Mapping):
-        files_by_dataset = attach_existing_friends(files_by_dataset, friends, tree, location, pool.index_directory)
+        files_by_dataset = attach_existing_friends(
+            datasets, files_by_dataset, friends, tree, location, pool.index_directory
+        )
     if entries is not None:
         files_by_dataset = select_entries(files_by_dataset, parse_entries(entries))
     if not isinstance(friends, Mapping) and (names := parse_friend_names(friends)):
