@@ -130,7 +130,7 @@ def test_lost_segment_blobs_stop_neither_listings_nor_garbage_collection(tmp_pat
             assert [info.id for info in client.list_queries()] == query_ids[:2:-1]
         query = client.submit(lambda events: time.sleep(0.2), "dy", chunk_size=4, view_interval=0.1)
         assert query.result(timeout=120).sequence > 1
-        wait_for_blob_count(master, f"{query.id}.*", 2)  # Its code and its last checkpoint.
+        wait_for_blob_count(master, f"{query.id}.*", 3)  # Its code, its environment and its last checkpoint.
         for path, content in content_by_path.items():
             path.write_bytes(content)
         assert client.get_query(query_ids[0]).result().outputs == EVENT_COUNT

@@ -33,16 +33,16 @@ def list_queries(client: "Client", limit: Annotated[int, Option(min=1, help="Que
         (
             info.id,
             info.name,
-            info.user,
             ", ".join(dataset.name for dataset in info.datasets),
             f"{info.status} {format_percentage(info.event_count, info.total_event_count)}",
+            info.user,
             format_time(info.submitted_at),
             format_quantity(info.stored_byte_count, "B"),
             format_time(min(info.expires_at, MAX_SHOWN_TIME)) if info.expires_at else "",
         )
         for info in infos
     ]
-    headers = ["ID", "Name", "Owner", "Data sets", "Status", "Submitted", ">Size"]
+    headers = ["ID", "Name", "Data sets", "Status", "Owner", "Submitted", ">Size"]
     if any(info.expires_at for info in infos):
         headers.append("Expires")
     print_table(headers, [row[: len(headers)] for row in rows])

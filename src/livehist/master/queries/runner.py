@@ -26,7 +26,6 @@ from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import TaskSet, get_time
 
 MAX_ACTIVE_QUERIES_PER_USER = 2000
-MAX_RUNNING_QUERIES_PER_USER = 64  # Every job costs time on each event loop of the cluster.
 RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, in multiples of the encoded result.
 PLAN_BYTES_PER_CHUNK = 300
 MIN_RESULT_BYTES = 512 * 1024
@@ -191,11 +190,7 @@ class QueryRunner:
         """Among those of `users` who may start a query, return the first that has the fewest running ones."""
         counts, bytes_by_user = self._count_running(), self._estimate_memory()
         free_bytes = compute_free_bytes(self._memory_limit_bytes, bytes_by_user)
-        candidates = (
-            user
-            for user in users
-            if counts[user] < MAX_RUNNING_QUERIES_PER_USER and is_within_share(bytes_by_user[user], free_bytes)
-        )
+        candidates = (user for user in users if is_within_share(bytes_by_user[user], free_bytes))
         return min(candidates, key=counts.__getitem__, default=None)
 
     def _estimate_memory(self) -> Counter[str]:
