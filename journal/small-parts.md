@@ -45,7 +45,9 @@ coffea processors are exempt instead of having a higher threshold. 100,000 event
 ## Gain
 
 One worker's query mix, with only this change and a target of 16 MiB, in single runs: from 11.1 to 8.5 CPU s, of which
-combinatorics from 5.3 to 1.9 s and the kernel from 4.9 to 1.5 s. The results were equal.
+combinatorics from 5.3 to 1.9 s and the kernel from 4.9 to 1.5 s. The results were equal. With 8 MiB and the
+changes to start-up, three alternating runs took 9.5, 9.4 and 8.8 s against 11.3, 11.9 and 13.9 s at 0b0f531, and 7.5 to 8.2 s for a
+bare loop over whole chunks.
 
 At the pace of open traffic, zeroing pages still takes 17% of the time, since the host reclaims each heap between queries. A
 reserve that the daemon releases for each run was estimated to lose as much as it saves, and was not built.

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -210,3 +211,10 @@ def test_suspended_executors_of_the_largest_user_yield_to_the_total_limit(node, 
     else:
         monkeypatch.setattr(node.pool, "_total_scratch_bytes", 7 << 19)
     assert node.runner.run(list_remaining_users()) == ["bob", "alice", "alice"]
+
+
+def test_state_and_data_may_be_in_shared_memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, start_node(Path(directory)) as node:
+        key_path = f"{directory}/state/key"
+        outputs = node.compute_outputs(lambda events: {"sum": sum(events.x), "has_key": {os.path.exists(key_path)}})
+    assert outputs == {"sum": 780, "has_key": {False}}

@@ -66,8 +66,10 @@ def _mount_private_temporary_directory(rules: Rules) -> None:
     Its existing directories become links to the host's, which keep their rules and show other processes' changes.
     """
     upper, work, shared_memory = (SHARED_MEMORY_DIRECTORY / name for name in ("upper", "work", "shm"))
+    for path in list(SHARED_MEMORY_DIRECTORY.iterdir()):  # Paths that `rules` expose there must stay visible.
+        _bind_descriptor(os.open(path, os.O_PATH), shared_memory / path.name)
     for path in (upper, work, shared_memory, _HOST_TEMPORARY_DIRECTORY):
-        path.mkdir(parents=True)
+        path.mkdir(parents=True, exist_ok=True)
 
     def link_entries(names: Iterable[str]) -> None:
         for name in names:
@@ -84,7 +86,7 @@ def _mount_private_temporary_directory(rules: Rules) -> None:
     except OSError:  # In a user namespace before Linux 5.11, or with mounts below /tmp. Existing files stay read-only.
         link_entries(file_names)
         _mount(str(upper), _TEMPORARY_DIRECTORY, _MS_BIND)
-    _mount(str(shared_memory), SHARED_MEMORY_DIRECTORY, _MS_BIND)
+    _mount(str(shared_memory), SHARED_MEMORY_DIRECTORY, _MS_BIND | _MS_REC)
 
 
 def _get_host_path(path: Path) -> Path:
