@@ -20,6 +20,7 @@ from livehist.outputs.partial import Partial
 MAX_RUNNING_ATTEMPTS = 128
 MAX_ATTEMPTS_PER_TASK = 3
 DUPLICATION_DELAY_SECONDS = 3.0  # Multiplied by the number of a task's attempts.
+RETRY_SECONDS = 2.0
 COMBINATION_TIMEOUT = 30.0  # After this long without a result, the remaining parts stay uncombined.
 MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader.
 LOST_FILES_REASON = "no copy of its derived files is reachable"
@@ -35,7 +36,13 @@ class Task:
     tried_roots: set[str] = field(default_factory=set)
     running_roots: set[str] = field(default_factory=set)
     next_attempt_at: float = -math.inf
+    failed_since: float = math.inf
     error: str = "no worker is attached"
+
+    @property
+    def is_required(self) -> bool:
+        """A combination that changes no type only saves files."""
+        return self.group is None or bool(self.group.templates)
 
 
 def _count_bytes_by_root(files: list[FileRecord]) -> Counter[str]:
@@ -63,7 +70,9 @@ class Publication:
         self._queued_tasks = deque[Task]()
         self._groups_by_name: dict[str, list[PartGroup]] = {}
         self._combined_files: dict[PartGroup, FileRecord | None] = {}
+        self._promotion_errors: dict[PartGroup, str] = {}
         self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
+        self._unavailable_timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
         self._unreachable_since = math.inf
 
     @property
@@ -97,7 +106,7 @@ class Publication:
         self._progressed_at = now
         match task.request:
             case CombineParts() if task.group:
-                self._combined_files[task.group] = list_part_files(result)[0]
+                self._combined_files[task.group] = next(iter(list_part_files(result)), None)
             case RecomputeChunk(_, chunk):
                 others = {
                     target: tuple(part for part in parts if part.rank != chunk.rank)
@@ -114,18 +123,32 @@ class Publication:
         if self.unaudited_files is None or audit.new_files is not self.unaudited_files:
             return
         if not (lost_files := [file for file in self.unaudited_files if not audit.has_copy(file)]):
-            self.files_by_name = {
-                name: [replace(file, replicas=moved.get(file.name, file.replicas)) for file in self._list_files(groups)]
-                for name, groups in self._groups_by_name.items()
-            }
+            self._set_outcome(moved)
             return
         self._unreachable_since = min(self._unreachable_since, now)
-        if now < self._unreachable_since + max(self.job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT):
+        if now < self._unreachable_since + self._unavailable_timeout:
             lost_files = [file for file in lost_files if audit.names_by_root.keys() >= set(file.replicas)]
         else:
             self._unreachable_since = math.inf
         if lost_files:
             self._plan_recomputations({file.name for file in lost_files}, now)
+
+    def _set_outcome(self, moved: ReplicasByName) -> None:
+        reasons_by_rank = {
+            part.rank: f"its derived files could not get the data set's types: {self._promotion_errors[group]:.300}"
+            for groups in self._groups_by_name.values()
+            for group in filter(self._promotion_errors.__contains__, groups)
+            for part in group.parts
+        }
+        if reasons_by_rank:
+            for chunk in self._plan.chunks:
+                if reason := reasons_by_rank.get(chunk.rank):
+                    self.missing_chunks_by_reason.setdefault(reason, BitMap()).add(chunk.index)
+            return
+        self.files_by_name = {
+            name: [replace(file, replicas=moved.get(file.name, file.replicas)) for file in self._list_files(groups)]
+            for name, groups in self._groups_by_name.items()
+        }
 
     def _plan_combinations(self, now: float) -> None:
         products = group_products(self._parts, self.job.user).items()
@@ -148,9 +171,9 @@ class Publication:
 
     def _plan_recomputations(self, lost_names: set[str], now: float) -> None:
         self.unaudited_files, self._progressed_at, self._timeout = None, now, self.job.options.chunk_timeout
-        for group, file in self._combined_files.items():
+        for group, file in list(self._combined_files.items()):
             if file is not None and file.name in lost_names:
-                self._combined_files[group] = None
+                del self._combined_files[group]
         ranks = {part.rank for parts in self._parts.values() for part in parts if part.file.name in lost_names}
         for chunk in self._plan.chunks:
             if chunk.rank in ranks:
@@ -173,7 +196,7 @@ class Publication:
             roots = [root for root in slots_by_root if root not in task.tried_roots]
             if not roots or len(task.tried_roots) >= MAX_ATTEMPTS_PER_TASK:
                 if not task.running_roots:
-                    self._abandon_task(task, task.error)
+                    self._retry_or_abandon_task(task, now)
                 continue
             root = min(roots, key=lambda root: (busy_counts[root] // slots_by_root[root], -task.byte_counts[root]))
             if busy_counts[root] >= slots_by_root[root] and running_count:
@@ -187,8 +210,17 @@ class Publication:
             running_count += 1
             yield task, root
 
+    def _retry_or_abandon_task(self, task: Task, now: float) -> None:
+        task.failed_since = min(task.failed_since, now)
+        if task.is_required and now < task.failed_since + self._unavailable_timeout:
+            task.tried_roots, task.next_attempt_at = set(), now + RETRY_SECONDS
+        else:
+            self._abandon_task(task, task.error)
+
     def _abandon_task(self, task: Task, error: str) -> None:
         self.started_tasks.remove(task)
         if isinstance(task.request, RecomputeChunk):
             reason = f"{LOST_FILES_REASON}, and they could not be recomputed: {error:.300}"
             self.missing_chunks_by_reason.setdefault(reason, BitMap()).add(task.request.chunk.index)
+        elif task.group and task.is_required:
+            self._promotion_errors[task.group] = error

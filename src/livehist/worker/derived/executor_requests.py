@@ -10,6 +10,7 @@ from livehist.model.chunks import MAX_CHUNK_COUNT, Chunk
 from livehist.model.derived import PartsByTarget, list_part_files
 from livehist.model.derived_messages import CombineParts, ExecutorRequest, RecomputeChunk
 from livehist.model.files import FriendPart, is_url
+from livehist.model.queries import FailureKind
 from livehist.worker.executors.interface import PacketResult
 from livehist.worker.executors.pool import ExecutorPool
 from livehist.worker.root_directory import RootDirectory
@@ -18,14 +19,22 @@ _CHUNK_INDEX = MAX_CHUNK_COUNT - 1  # The splits of the job's own chunks must no
 _run_ids = itertools.count(-1, -1)  # The scheduler does not know these runs.
 
 
+class _UncombinablePartsError(UnavailableError):
+    """No worker can combine the parts, for example because no type holds all their values."""
+
+
 def _describe_failure(result: PacketResult) -> str:
     return result.failures[0].message if result.failures else result.printed_text
 
 
 async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: ExecutorRequest) -> PartsByTarget:
-    if isinstance(request, CombineParts):
+    """Return no parts if those of a combination must stay as they are."""
+    if isinstance(request, RecomputeChunk):
+        return await _recompute_chunk(pool, directory, request)
+    try:
         return await combine_parts(pool, request)
-    return await _recompute_chunk(pool, directory, request)
+    except _UncombinablePartsError:
+        return {}
 
 
 async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTarget:
@@ -40,8 +49,9 @@ async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTar
     )
     parts = result.partial.derived if result.partial else {}
     if [file.entry_count for file in list_part_files(parts)] != [sum(part.file.entry_count for part in request.parts)]:
-        reason = _describe_failure(result)
-        raise UnavailableError(f"cannot combine {len(request.parts)} parts of {request.target.name!r}: {reason}")
+        is_permanent = any(failure.kind is FailureKind.USER for failure in result.failures)
+        message = f"cannot combine {len(request.parts)} parts of {request.target.name!r}: {_describe_failure(result)}"
+        raise (_UncombinablePartsError if is_permanent else UnavailableError)(message)
     return parts
 
 
