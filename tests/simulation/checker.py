@@ -25,7 +25,7 @@ from livehist.model.queries import FailureKind, Status
 from livehist.model.view import View
 from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
-from tests.simulation.derived_checks import DerivedChecker, reports_lost_files
+from tests.simulation.derived_checks import DerivedChecker, list_rows, reports_lost_files
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.missing_data import check_full_disk, check_missing_chunks, check_partition, is_unstartable
@@ -186,7 +186,11 @@ class Checker:
         event_count = sum(item.stop - item.start for item in view.coverage)
         if not event_count == view.event_count == sum(info.event_count_by_site.values()):
             raise Violation("P1", f"{subject} lists {event_count} events, but its counts differ: {info}")
-        if view.status in (Status.COMPLETE, Status.INCOMPLETE) and not reports_lost_files(history.query, state):
+        if reports_lost_files(history.query, state):
+            lost = history.query.plan.list_ranges(BitMap().union(*state.missing_chunks_by_reason.values()))
+            if sorted(list_rows(item[:4] for item in view.missing)) != sorted(list_rows(lost)):
+                raise Violation("P4", f"{subject} lists {view.missing} as missing, but its commit has {lost}")
+        elif view.status in (Status.COMPLETE, Status.INCOMPLETE):
             check_partition(self._world.scenario, history.query, view)
 
     def check_lag(self, query_id, sequence, attached_at):

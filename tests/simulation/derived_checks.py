@@ -13,7 +13,7 @@ from tests.simulation.kernel import Violation
 from tests.simulation.missing_data import was_detached
 
 
-def _list_rows(ranges):
+def list_rows(ranges):
     return [(name, entry) for *_, name, start, stop in ranges for entry in range(start, stop)]
 
 
@@ -79,10 +79,10 @@ class DerivedChecker:
             row
             for file in files
             if not any(is_reachable(file, hosts[root.removeprefix(DERIVED_ROOT_PREFIX)]) for root in file.replicas)
-            for row in _list_rows(self._ranges_by_name[file.name])
+            for row in list_rows(self._ranges_by_name[file.name])
         }
         chunks = [BitMap([index]) for chunks in state.missing_chunks_by_reason.values() for index in chunks]
-        if not chunks or any(lost_rows.isdisjoint(_list_rows(history.query.plan.list_ranges(item))) for item in chunks):
+        if not chunks or any(lost_rows.isdisjoint(list_rows(history.query.plan.list_ranges(item))) for item in chunks):
             raise Violation("P4", f"{subject} reports {chunks} as missing, but their files were reachable")
 
     def forget_query(self, query_id):
@@ -122,5 +122,5 @@ class DerivedChecker:
             if len(holders := self._holders_by_name[file.name].intersection(file.replicas)) < 2:
                 raise Violation("P2", f"{subject} references {file.name}, which is durable only in {sorted(holders)}")
         ranges = [item for file in files for item in self._ranges_by_name[file.name]]
-        if _list_rows(ranges) != _list_rows(expected_ranges):
+        if list_rows(ranges) != list_rows(expected_ranges):
             raise Violation("P1", f"{subject} has the rows {ranges}, but covers {expected_ranges}")

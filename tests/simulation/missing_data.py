@@ -65,7 +65,8 @@ def check_full_disk(world, job_id, started_at, timeout):
         raise Violation("P4", f"{job_id} did not wait for disk space for unavailable_timeout")
     masters = world.list_hosts("master")
     is_recent = any(world.kernel.now < host.disturbed_until + REATTACH_SECONDS for host in masters)
-    if not (is_recent and any(host.disk.has_been_full for host in masters)):
+    faulty_count = sum(host.is_destroyed or started_at < host.disturbed_until + REATTACH_SECONDS for host in masters)
+    if not (is_recent and 2 * faulty_count > len(masters) and any(host.disk.has_been_full for host in masters)):
         raise Violation("P4", f"{job_id} ended for lack of disk space, but the masters have space")
 
 
