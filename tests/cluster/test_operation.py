@@ -89,7 +89,7 @@ def test_skim_outlives_all_workers_that_were_drained(data_directory):
         assert client.submit(build_analysis(0), "skim").result(TIMEOUT).outputs == sum(range(EVENT_COUNT))
 
 
-def test_queries_beyond_a_share_wait_and_usage_names_their_owner(data_directory):
+def test_usage_and_query_list_name_the_owner(data_directory):
     with livehist.LocalCluster({"cern": data_directory}) as cluster:
         admin, client, other_client = map(cluster.connect, ("admin", "user_a", "user_b"))
         admin.register_dataset("sample", "events.root")
