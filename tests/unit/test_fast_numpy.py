@@ -13,7 +13,7 @@ import pytest
 
 from livehist.environment.library_patches import SWITCH_VARIABLE
 from livehist.environment.profile import build_profile_environment
-from livehist.fast_numpy import patches
+from livehist.outputs.fast_numpy import patches
 from livehist.outputs.kernels import UFUNC_NAMES, load_kernel
 
 LIBC_NAME, LIBC_VERSION = platform.libc_ver()

@@ -28,7 +28,7 @@ PATCHES = (
     Patch("functools.lru_cache", "executor.function_caches", "install_cache_observer", "verify_cache_observer"),
     Patch("random and numpy.random", "executor.global_generators", "install_entropy_source", "verify_entropy_source"),
     Patch("open, os and subprocess", "executor.input_patches", "install_input_patches", "verify_input_patches"),
-    Patch("float32 ufuncs of numpy", "fast_numpy.patches", "install_fast_loops"),
+    Patch("float32 ufuncs of numpy", "outputs.fast_numpy.patches", "install_fast_loops"),
     Patch("awkward and vector", "fast_awkward.patches", "install_fast_paths"),
     Patch("boost_histogram.Histogram", "outputs.fills.patches", "install_fast_fills"),
     Patch("PackedSelection", "fast_awkward.packed_selection", "install_fast_selections", optional_library="coffea"),

@@ -18,7 +18,7 @@ from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic, register_jitable
 
-from livehist.fast_numpy import kernel_source as ufunc_kernels
+from livehist.outputs.fast_numpy import kernel_source as ufunc_kernels
 from livehist.outputs.fills import kernel_source as fill_kernels
 from livehist.outputs.intrinsics import cast_bits, load_word, store_word, view_as_float32
 from livehist.outputs.kernels import (

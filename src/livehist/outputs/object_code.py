@@ -27,7 +27,7 @@ _PACKAGE_DIRECTORY = Path(__file__).parent
 _SOURCE_NAMES = (
     "kernel_source.py",
     "fills/kernel_source.py",
-    "../fast_numpy/kernel_source.py",
+    "fast_numpy/kernel_source.py",
     "intrinsics.py",
     "kernels.py",
     "object_code.py",
