@@ -2,6 +2,8 @@
 
 from livehist.worker.machine import FIRST_ATTACH_TIMEOUT_SECONDS
 
+STEP_ACTIONS = ("crash", "crash", "pause", "isolation")
+
 
 class FaultInjector:
     """Stays within the failure model: of three masters, only one ever loses data, and a sole master loses none."""
@@ -118,7 +120,7 @@ class FaultInjector:
             return
         if self._random.random() < rate:
             is_deposed = world.scenario.focus == "failover" and host in self._cluster.list_leaders()
-            action = "deposition" if is_deposed else self._random.choice(["crash", "crash", "pause", "isolation"])
+            action = "deposition" if is_deposed else self._random.choice(STEP_ACTIONS)
             world.counts[f"fault: {action} after {step}"] += 1
             world.trace(f"FAULT {action} after {step}")
             if action == "crash":

@@ -9,10 +9,29 @@ from tests.simulation.scenario import ROUND_SEEDS, ROUND_STEPS, Scenario
 MAX_SEED_COUNT = 1500
 
 
+def run_until_reached(cause, labels, scenarios, counts):
+    """To save time, only seeds with a high rate of `cause` run."""
+    while missing_labels := set(labels).difference(counts):
+        scenario = next(scenarios, None)
+        assert scenario, f"no seed reached {missing_labels}"
+        if cause is None or (scenario.step_rates | scenario.fault_rates).get(cause, 0) > 0.1:
+            outcome = run_seed(scenario.seed)
+            assert outcome.error is None, f"python -m tests.simulation --replay {scenario.seed}\n{outcome.error}"
+            counts += outcome.counts
+
+
+def test_rounds_survive_an_isolation_after_an_abort(monkeypatch):
+    """Aborts are too rare for a random choice of the action. A replay needs the same `STEP_ACTIONS`."""
+    monkeypatch.setattr("tests.simulation.faults.STEP_ACTIONS", ("isolation",))
+    scenarios = map(Scenario, ROUND_SEEDS[:MAX_SEED_COUNT])
+    for _ in range(3):
+        run_until_reached("round aborted", ["fault: isolation after round aborted"], scenarios, Counter())
+
+
 def test_rounds_survive_a_crash_a_duplicate_and_a_lost_peer_at_every_step():
-    """To save time, only seeds with a high rate of a cause run for its labels."""
     labels_by_cause = {
         **{step: [f"fault: {action} after {step}" for action in ("crash", "isolation")] for step in ROUND_STEPS},
+        "round aborted": ["fault: crash after round aborted"],
         **{
             fault: [f"fault: {fault} of {message}" for message in ("GetShard", "SumShard")]
             for fault in ("request loss", "request duplication", "response loss")
@@ -21,13 +40,7 @@ def test_rounds_survive_a_crash_a_duplicate_and_a_lost_peer_at_every_step():
     }
     counts, scenarios = Counter(), map(Scenario, ROUND_SEEDS[:MAX_SEED_COUNT])
     for cause, labels in labels_by_cause.items():
-        while missing_labels := set(labels).difference(counts):
-            scenario = next(scenarios, None)
-            assert scenario, f"no seed reached {missing_labels}"
-            if cause is None or (scenario.step_rates | scenario.fault_rates).get(cause, 0) > 0.1:
-                outcome = run_seed(scenario.seed)
-                assert outcome.error is None, f"python -m tests.simulation --replay {scenario.seed}\n{outcome.error}"
-                counts += outcome.counts
+        run_until_reached(cause, labels, scenarios, counts)
 
 
 def test_outputs_that_do_not_split_evenly_are_delivered_directly(monkeypatch):
