@@ -91,10 +91,16 @@ def print_stages(runs, slowest_count):
 
 
 def print_summary(results, datasets, arguments):
-    usages = [run.usage for arrival, run in results if run.usage and arrival.kind != "neighbor"]
-    load = sum(usage.cpu_seconds for usage in usages) / arguments.workers / arguments.seconds
-    print(f"{dict(Counter(run.status for _, run in results))}; CPU time / slot time available: {load:.0%}")
-    print(describe_usage(usages, arguments.workers))
+    usages = [(arrival.analysis, run.usage) for arrival, run in results if run.usage and arrival.kind != "neighbor"]
+    cpu_seconds = sum(usage.cpu_seconds for _, usage in usages)
+    heavy_cpu_seconds = sum(usage.cpu_seconds for name, usage in usages if name == "combinatorics")
+    print(
+        f"{dict(Counter(run.status for _, run in results))}; "
+        f"CPU time / slot time available: {cpu_seconds / arguments.workers / arguments.seconds:.0%}, "
+        f"of which combinatorics {heavy_cpu_seconds / cpu_seconds:.0%}; "
+        f"last end {max(arrival.seconds + run.seconds for arrival, run in results):.0f} s"
+    )
+    print(describe_usage([usage for _, usage in usages], arguments.workers))
     runs_by_group = defaultdict(list)
     for arrival, run in results:
         if arguments.list or arrival.kind == "neighbor":
