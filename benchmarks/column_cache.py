@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from benchmarks.single_worker import build_job, start_pool
 from livehist.deploy.allocator import configure_allocator
-from livehist.events.column_cache import ColumnCache
+from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.files import describe_file
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
@@ -66,7 +66,7 @@ async def compare_cases(directory, paths):
             chunks = ChunkPlan({"data": files}).chunks
             for case, pool in (("no cache", plain_pool), ("miss", cached_pool), ("hit", cached_pool)):
                 start_times = np.array([time.process_time(), time.thread_time()])
-                result = await pool.run_packet(build_job(read_columns), chunks, {})
+                result = await pool.execute_run(build_job(read_columns), chunks, {})
                 daemon_seconds = [time.process_time(), time.thread_time()] - start_times
                 await pool._reads.idle_queue.wait_until_empty()
                 await asyncio.sleep(EDIT_SECONDS)

@@ -57,7 +57,7 @@ class Node:
 
     async def time_packet(self, job, chunks):
         start = time.perf_counter()
-        result = await self.pool.run_packet(job, chunks, {})
+        result = await self.pool.execute_run(job, chunks, {})
         seconds = time.perf_counter() - start
         assert not result.failures and len(result.partial.coverage) == len(chunks), result.failures
         self.partial = result.partial

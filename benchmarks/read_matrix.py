@@ -101,7 +101,7 @@ async def time_query(pool, file, expected):
     # Another revision gives the file other cache keys.
     files = [replace(file, revisions=(*file.revisions, secrets.token_bytes(24))) for _ in range(FILE_COUNT)]
     chunks = ChunkPlan({str(index): [file] for index, file in enumerate(files)}).chunks
-    result = await pool.run_packet(job := build_job(sum_columns), chunks, {})
+    result = await pool.execute_run(job := build_job(sum_columns), chunks, {})
     pool.end_jobs([job.id])
     assert not result.failures, result.failures
     assert result.partial.outputs.to_user() == expected

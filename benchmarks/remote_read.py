@@ -35,7 +35,7 @@ REPEAT_COUNT = 5
 async def time_job(pool, job, chunks, packet_size, servers):
     """Return the mean slot and read milliseconds of all chunks but the first, which starts the executor."""
     packets = [chunks[:1], *(chunks[start : start + packet_size] for start in range(1, len(chunks), packet_size))]
-    results = [await pool.run_packet(job, packet, servers) for packet in packets][1:]
+    results = [await pool.execute_run(job, packet, servers) for packet in packets][1:]
     scale = 1e3 / (len(chunks) - 1)
     return (
         scale * sum(result.usage.slot_seconds for result in results),

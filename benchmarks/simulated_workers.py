@@ -37,7 +37,7 @@ from livehist.outputs.tree import Outputs
 from livehist.transport.credentials import Credentials
 from livehist.transport.interface import Reply
 from livehist.transport.tcp import TcpNetwork
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.interface import RunResult
 from livehist.worker.server import WorkerServer
 from tests.simulation.timed_executors import TimedExecutors
 
@@ -130,17 +130,17 @@ class SleepingExecutors(TimedExecutors):
         self._large_result_datasets = settings.large_result_datasets
         self._samples = samples
 
-    async def execute_run(self, job, run, servers):
+    async def compute_result(self, job, run, servers):
         self._samples.packet_start_times.append(time.monotonic())
         while chunk := await self.start_next_chunk(run):
             await run.spend_seconds(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255), cpu_fraction=1.0)
         if not (chunks := run.chunks[: run.started_count]):
-            return PacketResult()
+            return RunResult()
         checksum = sum(_compute_checksum(chunk.file.name) for chunk in chunks)
         partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
         if chunks[0].dataset in self._large_result_datasets:
             await asyncio.to_thread(partial.outputs.merge, _build_large_outputs())
-        return PacketResult(partial, usage=Usage(len(chunks), node_bytes=len(chunks) * BYTES_READ_PER_CHUNK))
+        return RunResult(partial, usage=Usage(len(chunks), node_bytes=len(chunks) * BYTES_READ_PER_CHUNK))
 
 
 class TimedNetwork(TcpNetwork):

@@ -25,7 +25,7 @@ from livehist.model.files import FileRecord
 from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
 from livehist.outputs.partial import Partial, warm_up
 from livehist.outputs.tree import Outputs
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.interface import RunResult
 from tests.simulation.analysis import compute_checksum, decode_partial, get_nominal_size
 from tests.simulation.cluster import ADMIN_TOKEN, PROFILE, Cluster
 from tests.simulation.kernel import Clock
@@ -208,7 +208,7 @@ class ModelledExecutors(TimedExecutors):
         if job.id in self._started_job_ids:  # Otherwise the columns are unknown.
             await asyncio.sleep(self._start_read(job, chunk))
 
-    async def execute_run(self, job, run, servers):
+    async def compute_result(self, job, run, servers):
         try:
             run.contention_seconds = 0.0
             result = await self._run_chunks(job, run)
@@ -226,7 +226,7 @@ class ModelledExecutors(TimedExecutors):
         while chunk := await self.start_next_chunk(run):
             [root] = chunk.file.replicas
             if not model.workers[root].process.is_alive:
-                return PacketResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
+                return RunResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
             read_seconds = self._start_read(job, chunk)
             await run.spend_seconds(read_seconds)
             usage.read_seconds += read_seconds
@@ -234,12 +234,12 @@ class ModelledExecutors(TimedExecutors):
                 self._start_read(job, following)
             await self._use_core(run, CHUNK_OVERHEAD_SECONDS + model.compute_cpu_seconds(analysis, chunk))
         if not (chunks := run.chunks[: run.started_count]):
-            return PacketResult()
+            return RunResult()
         await self._use_core(run, PACKET_SECONDS + analysis.result_bytes * HANDOVER_SECONDS_PER_BYTE)
         usage.chunk_count = len(chunks)
         usage.node_bytes = round(sum(chunk.stop - chunk.start for chunk in chunks) * analysis.bytes_per_event)
         outputs = Outputs.from_user({"checksum": _sum_checksums(job.query_id, chunks), analysis.result_bytes: 0}, 0)
-        return PacketResult(Partial(BitMap(chunk.index for chunk in chunks), outputs), usage=usage)
+        return RunResult(Partial(BitMap(chunk.index for chunk in chunks), outputs), usage=usage)
 
     def _start_read(self, job, chunk):
         """Return the time until the bytes of `chunk` arrive."""

@@ -7,10 +7,10 @@ import awkward as ak
 import numpy as np
 import uproot
 
+from livehist.events.cache.transcoding import transcode_blocks
 from livehist.events.files import describe_file
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
-from livehist.events.transcoding import transcode_runs
 
 CLUSTER_BOUNDARIES = (0, 1000, 2000, 2500)
 ENTRY_COUNT = CLUSTER_BOUNDARIES[-1]
@@ -67,10 +67,10 @@ class RecordingSource:
         self.requests.append(ranges)
         return self._source.read_ranges(ranges)
 
-    def read_cached_runs(self, request):
-        self.requests.append([byte_range for run in request.runs for byte_range in run.ranges])
-        entries = self._source.read_runs(request.runs)
-        return transcode_runs(request.runs, entries) if self._transcodes else entries
+    def read_cached_blocks(self, request):
+        self.requests.append([byte_range for blocks in request.block_ranges for byte_range in blocks.ranges])
+        entries = self._source.read_blocks(request.block_ranges)
+        return transcode_blocks(request.block_ranges, entries) if self._transcodes else entries
 
 
 def register_file(location, index_directory=None):

@@ -6,7 +6,7 @@ import awkward as ak
 import uproot
 
 RNTUPLE_NAME = "Run2012BC_DoubleMuParked_Muons_1000evts_rntuple_v1-0-0-0.root"
-MISREAD_SUFFIXES = (".fBits", ".jetLink")  # uproot returns wrong values; unit/test_public_files.py checks them.
+MISREAD_SUFFIXES = (".fBits", ".jetLink")  # uproot returns wrong values; unit/events/test_public_files.py checks them.
 TREE_BY_FILE = {
     "nano_dy.root": "Events",
     "nano_dimuon.root": "Events",

@@ -91,7 +91,7 @@ def corrupt_log(directory):
 
 
 def corrupt_frame_size(directory):
-    """Add 1 MiB to the size of the tenth frame, which then ends in the zeros of the preallocated segment."""
+    """Add 1 MiB to the size of the tenth frame, which then ends in the zeros of the preallocated log file."""
     with min(directory.glob("data/member/wal/*.wal")).open("r+b") as file:
         start, _, _ = list(etcd_log._iterate_frames(file.read()))[9]
         file.seek(start - 6)
@@ -325,8 +325,8 @@ async def test_log_position_is_that_of_the_last_intact_entry(tmp_path, monkeypat
     with monkeypatch.context() as patch:
         patch.setattr(etcd_log, "_MAX_TORN_RECORDS", 8)
         assert read_log_position(tmp_path / "a/data") == (term, index)
-    [segment] = (tmp_path / "a").glob("data/member/wal/*.wal")
-    segment.write_bytes(segment.read_bytes().replace(b"saved/1", b"saved/X"))
+    [log_file] = (tmp_path / "a").glob("data/member/wal/*.wal")
+    log_file.write_bytes(log_file.read_bytes().replace(b"saved/1", b"saved/X"))
     assert 0 < read_log_position(tmp_path / "a/data")[1] < index
 
 
@@ -511,12 +511,12 @@ async def test_no_connection_outlives_the_announcement_listener(tmp_path):
 async def test_torn_write_is_not_a_corrupt_frame(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
-    [segment] = (tmp_path / "a").glob("data/member/wal/*.wal")
-    content = segment.read_bytes().rstrip(b"\0")
+    [log_file] = (tmp_path / "a").glob("data/member/wal/*.wal")
+    content = log_file.read_bytes().rstrip(b"\0")
     torn_contents = [content[:size] + bytes(padding) for size in range(len(content)) for padding in (0, 4096)]
     torn_contents += [content[:start] + bytes(512) + content[start + 512 :] for start in range(0, len(content), 512)]
     for torn_content in torn_contents:
-        segment.write_bytes(torn_content)
+        log_file.write_bytes(torn_content)
         assert not has_corrupt_frame(tmp_path / "a/data")
 
 
@@ -524,11 +524,11 @@ async def test_torn_write_is_not_a_corrupt_frame(tmp_path):
 async def test_damaged_log_is_not_modified(tmp_path, caplog):
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
-    [segment] = (tmp_path / "a").glob("data/member/wal/*.wal")
-    expected = segment.read_bytes().rstrip(b"\0").replace(b"saved/0", b"saved/X")
-    segment.write_bytes(expected)
+    [log_file] = (tmp_path / "a").glob("data/member/wal/*.wal")
+    expected = log_file.read_bytes().rstrip(b"\0").replace(b"saved/0", b"saved/X")
+    log_file.write_bytes(expected)
     commit_logged_entries(tmp_path / "a/data")
-    assert segment.read_bytes() == expected and "wrong checksum" in caplog.text
+    assert log_file.read_bytes() == expected and "wrong checksum" in caplog.text
 
 
 @run_in_event_loop

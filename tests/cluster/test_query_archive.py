@@ -1,4 +1,4 @@
-"""Finished queries behave the same after their records have moved to archive segments."""
+"""Finished queries behave the same after their records have moved to archive volumes."""
 
 import time
 from datetime import timedelta
@@ -7,11 +7,11 @@ import pytest
 
 import livehist
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
-from livehist.master.queries.table import SEGMENT_BYTES
+from livehist.master.queries.table import VOLUME_BYTES
 from livehist.testing.generator import generate_dataset
 
 EVENT_COUNT = 40
-DATASETS = {"dy": {"padding": "x" * (SEGMENT_BYTES // 3)}}  # Three queries with this metadata fill a segment.
+DATASETS = {"dy": {"padding": "x" * (VOLUME_BYTES // 3)}}  # Three queries with this metadata fill a volume.
 
 
 def build_analysis(factor, gate_path):
@@ -49,7 +49,7 @@ def test_archived_queries_are_listed_read_resumed_and_expired(tmp_path):
 
         cluster.restart_node(master.name)  # A new leader archives at once.
         wait_for_blob_count(master, "archive.*", 4)
-        admin.create_token("carol")  # Its commit follows that of the last segment.
+        admin.create_token("carol")  # Its commit follows that of the last volume.
         cluster.restart_node(master.name)
         admin.get_cluster_status()
         time.sleep(3)  # Garbage collection runs once a second.
@@ -95,7 +95,7 @@ def test_archived_queries_count_towards_the_quota_until_they_are_deleted(tmp_pat
     with livehist.LocalCluster(sites, 1, state_directory=state_directory, node_settings=settings) as cluster:
         master = next(node for node in cluster.nodes if node.role == "master")
         wait_for_blob_count(master, "archive.*", 2)
-        alice = cluster.connect("alice")  # The commit of its token follows that of the segment.
+        alice = cluster.connect("alice")  # The commit of its token follows that of the volume.
         assert [info.expires_at - info.committed_at for info in alice.list_queries()] == pytest.approx([3600] * 4)
         with pytest.raises(InvalidRequestError, match=f"stores {byte_count:,} bytes"):
             alice.submit(len, "dy")
@@ -111,7 +111,7 @@ def test_archived_queries_count_towards_the_quota_until_they_are_deleted(tmp_pat
         assert cluster.connect("bob").get_query(infos[2].id).result().outputs == {"count": 2 * EVENT_COUNT}
 
 
-def test_lost_segment_blobs_stop_neither_listings_nor_garbage_collection(tmp_path):
+def test_lost_volume_blobs_stop_neither_listings_nor_garbage_collection(tmp_path):
     sites = {"cern": tmp_path}
     generate_dataset(sites, "dy", file_count=1, event_count=EVENT_COUNT)
     with livehist.LocalCluster(sites, 1) as cluster:
@@ -120,7 +120,7 @@ def test_lost_segment_blobs_stop_neither_listings_nor_garbage_collection(tmp_pat
         query_ids = [client.submit(len, DATASETS).result(timeout=120).info.id for _ in range(6)]
         cluster.restart_node(master.name)
         wait_for_blob_count(master, "archive.*", 2)
-        client.create_token("alice")  # Its commit follows that of the segment.
+        client.create_token("alice")  # Its commit follows that of the volume.
         cluster.kill_node(master.name)
         content_by_path = {path: path.read_bytes() for path in master.state_directory.glob("blobs/archive.*")}
         for path in content_by_path:

@@ -19,7 +19,7 @@ from coffea.nanoevents import BaseSchema
 import livehist
 from livehist.client.draw import Drawing
 from livehist.environment.profile import get_profile
-from livehist.master.queries.table import SEGMENT_BYTES
+from livehist.master.queries.table import VOLUME_BYTES
 from tests.compatibility import pickled_analyses
 from tests.compatibility.create_archive import CHUNK_SIZE, describe_query, remove_owner, write_event_files
 from tests.compatibility.stored_analysis import DELAY_VARIABLE
@@ -65,9 +65,9 @@ def store_stopped_queries(client):
     return descriptions
 
 
-def write_archive_segment(cluster, client):
+def write_archive_volume(cluster, client):
     for _ in range(7):
-        client.submit(pickled_analyses.count_selected_events, {"dy": {"padding": "x" * (SEGMENT_BYTES // 3)}}).result()
+        client.submit(pickled_analyses.count_selected_events, {"dy": {"padding": "x" * (VOLUME_BYTES // 3)}}).result()
     for node in cluster.nodes:
         if node.role == "master":
             cluster.restart_node(node.name)  # A new leader archives at once.
@@ -81,13 +81,13 @@ def store_state(directory, master_count):
         with livehist.connect(cluster.url, token=expected["token"]) as client:
             client.register_dataset("dy", "dy/*.root")
             expected["complete"] = store_complete_queries(client)
-            write_archive_segment(cluster, client)
+            write_archive_volume(cluster, client)
             expected["stopped"] = store_stopped_queries(client)
             expected["query_ids"] = [info.id for info in client.list_queries()]
             expected["dataset_names"] = [info.name for info in client.list_datasets()]
     (directory / "expected.json").write_text(json.dumps(expected))
     for path in directory.glob("masters/*/etcd/data/member/wal/*.tmp"):
-        path.unlink()  # A preallocated, empty segment.
+        path.unlink()  # A preallocated, empty log file.
 
 
 def create_archive(archive_path):

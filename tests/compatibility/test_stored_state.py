@@ -10,8 +10,8 @@ import pytest
 import livehist
 from livehist.deploy.config import load_config
 from livehist.deploy.files import get_index_directory
-from livehist.events.index import FileIndex
-from livehist.events.index_store import IndexStore, decode_record
+from livehist.events.index.file_index import FileIndex
+from livehist.events.index.store import IndexStore, decode_record
 from tests.compatibility.create_archive import CHUNK_SIZE, METADATA
 from tests.compatibility.stored_analysis import fill_every_output_kind
 from tests.compatibility.stored_values import replace_library_versions

@@ -12,7 +12,7 @@ from tests.history.records import HistoryWriter, iter_records
 from tests.history.workloads import SMALL_FILES_PER_WORKER, build_small_workload, write_small_shard
 
 WORKERS_PER_SITE = 2
-SINGLE_ROUND_METADATA_BYTES = 400_000  # Of each query, so that a short run also fills archive segments.
+SINGLE_ROUND_METADATA_BYTES = 400_000  # Of each query, so that a short run also fills archive volumes.
 
 
 def _record_history(cluster, root_by_worker, history_directory, seed, round_count):

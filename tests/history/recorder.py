@@ -21,7 +21,7 @@ MAX_CONTROL_DELAY_SECONDS = 4.0
 MAX_RESUME_COUNT = 3
 REGISTRATION_INTERVAL_SECONDS = 2.0
 REREAD_INTERVAL_SECONDS = 5.0
-METADATA_BYTES = 50_000  # Of each query, so that about 40 queries fill an archive segment.
+METADATA_BYTES = 50_000  # Of each query, so that about 40 queries fill an archive volume.
 DRAIN_TIMEOUT_SECONDS = 180.0
 MAX_LISTED_QUERIES = 100_000
 

@@ -16,7 +16,7 @@ from livehist.master.queries.records import (
     ARCHIVE_PREFIX,
     DEFINITION_PREFIX,
     STATE_PREFIX,
-    ArchiveSegment,
+    ArchiveVolume,
     QueryDefinition,
     QueryState,
 )
@@ -57,7 +57,7 @@ class QueryHistory:
         self.chunk_start_count = 0
         self.read_failure_times = defaultdict(list)  # By (job ID, chunk index, replica).
         self.is_expired = False
-        self.segment_key = None  # While the query is archived.
+        self.volume_key = None  # While the query is archived.
 
     @property
     def has_ended(self):
@@ -84,7 +84,7 @@ class Checker:
         self._lease_window = compute_lease_window(world.scenario.max_clock_drift)
         self._blob_contents = {}
         self._blobs_by_key = {}
-        self._uncompacted_keys = set()  # Of segments that a query has left. Only these may be rewritten.
+        self._uncompacted_keys = set()  # Of volumes that a query has left. Only these may be rewritten.
         self._rewritten_keys = set()
 
     def list_referenced_blobs(self):
@@ -120,10 +120,10 @@ class Checker:
         if value is None:
             self._blobs_by_key.pop(key, None)
             for history in self.histories.values():
-                if key == (history.segment_key or STATE_PREFIX + history.query.id):
+                if key == (history.volume_key or STATE_PREFIX + history.query.id):
                     self._record_expiry(history)
         elif key.startswith(ARCHIVE_PREFIX):
-            self._record_segment(key, decode(value, ArchiveSegment))
+            self._record_volume(key, decode(value, ArchiveVolume))
         elif key.startswith(DATASET_PREFIX):
             entry = msgspec.msgpack.decode(value)
             self._reference_blobs(key, [entry["info"]["manifest_blob"], entry["patterns_blob"]])
@@ -139,11 +139,11 @@ class Checker:
             self._world.trace(f"COMMIT {format_value(state.info)} {format_value(state.coverage)} {state.blobs}")
             self._reference_blobs(key, state.blobs)
             history = self.histories[state.info.id]
-            (self._record_restoration if history.segment_key else self._record_commit)(history, state)
+            (self._record_restoration if history.volume_key else self._record_commit)(history, state)
 
     def check_transaction_end(self):
         if keys := sorted(self._rewritten_keys.intersection(self._blobs_by_key)):
-            raise Violation("P2", f"the segments {keys} remain beside their rewritten copies")
+            raise Violation("P2", f"the volumes {keys} remain beside their rewritten copies")
 
     def check_deletion(self, host, names):
         self._world.trace(f"{host} DELETE {names}")
@@ -187,7 +187,7 @@ class Checker:
         if not event_count == view.event_count == sum(info.event_count_by_site.values()):
             raise Violation("P1", f"{subject} lists {event_count} events, but its counts differ: {info}")
         if reports_lost_files(history.query, state):
-            lost = history.query.plan.list_ranges(BitMap().union(*state.missing_chunks_by_reason.values()))
+            lost = history.query.plan.list_byte_ranges(BitMap().union(*state.missing_chunks_by_reason.values()))
             if sorted(list_rows(item[:4] for item in view.missing)) != sorted(list_rows(lost)):
                 raise Violation("P4", f"{subject} lists {view.missing} as missing, but its commit has {lost}")
         elif view.status in (Status.COMPLETE, Status.INCOMPLETE):
@@ -264,33 +264,33 @@ class Checker:
         if status is Status.INCOMPLETE:
             check_missing_chunks(self._world, history, state)
 
-    def _record_segment(self, key, segment):
-        names = [segment.records_blob, segment.names_blob]
+    def _record_volume(self, key, volume):
+        names = [volume.records_blob, volume.names_blob]
         if key in self._blobs_by_key:
             self._uncompacted_keys.add(key)
         for query_id, history in self.histories.items():
-            if query_id in segment.query_ids.split():
-                if not history.has_ended or history.segment_key not in (None, key, *self._uncompacted_keys):
+            if query_id in volume.query_ids.split():
+                if not history.has_ended or history.volume_key not in (None, key, *self._uncompacted_keys):
                     raise Violation("P2", f"query {query_id} was archived twice or before its end")
-                if history.segment_key not in (None, key):
+                if history.volume_key not in (None, key):
                     self._world.counts["archived query compacted"] += 1
-                    self._rewritten_keys.add(history.segment_key)
-                if history.segment_key is None:
+                    self._rewritten_keys.add(history.volume_key)
+                if history.volume_key is None:
                     entry_keys = (DEFINITION_PREFIX + query_id, STATE_PREFIX + query_id)
                     history.archived_blobs = [name for item in entry_keys for name in self._blobs_by_key[item]]
-                history.segment_key = key
+                history.volume_key = key
                 names += history.archived_blobs
-            elif history.segment_key == key:
+            elif history.volume_key == key:
                 raise Violation("P2", f"query {query_id} left the archive without being restored")
         if key not in self._blobs_by_key:
-            self._reference_blobs(key, [segment.records_blob, segment.names_blob])
+            self._reference_blobs(key, [volume.records_blob, volume.names_blob])
             self._blobs_by_key[key] = names
 
     def _record_restoration(self, history, state):
         if state != history.commits[-1].state:
             raise Violation("P3", f"query {state.info.id} was restored with another state than its last")
         self._world.counts["archived query restored"] += 1
-        history.segment_key = None
+        history.volume_key = None
 
     def _record_expiry(self, history):
         if not (self._world.scenario.expires_queries and history.has_ended):
@@ -321,7 +321,7 @@ def _list_forced_splits(start, stop, max_length):
 
 
 def _check_outputs(query, coverage, outputs, subject):
-    ranges = query.plan.list_ranges(coverage)
+    ranges = query.plan.list_byte_ranges(coverage)
     expected = {
         "checksum": sum(compute_checksum(query.id, name, start, stop) for _, name, start, stop in ranges),
         "weight": math.fsum(compute_weight(query.plan.chunks[index]) for index in coverage),

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import LivehistError, ReadError
-from livehist.events.index import IndexBuilder
-from livehist.events.index_store import encode_record
-from livehist.events.runs import pack_buffers
-from livehist.executor.protocol import AppendBlock, RunPacket, SealFile
+from livehist.events.index.block_ranges import pack_buffers
+from livehist.events.index.file_index import IndexBuilder
+from livehist.events.index.store import encode_record
+from livehist.executor.protocol import AppendBlock, RunSpec, SealFile
 from livehist.file_service.derived_service import DerivedService
 from livehist.file_service.remote import read_remote_ranges
 from livehist.model.catalog_messages import ProbeFileService, ReadIndex
@@ -24,9 +24,9 @@ from livehist.model.files import FileRecord, StorageRoot
 from livehist.outputs.partial import Partial
 from livehist.transport.interface import Reply
 from livehist.worker.derived.executor_requests import write_parts
-from livehist.worker.derived.packet_files import DerivedStorage, PacketFiles
 from livehist.worker.derived.replication import Replicator
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.derived.run_files import DerivedStorage, RunFiles
+from livehist.worker.executors.interface import RunResult
 from livehist.worker.root_directory import RootDirectory
 
 EMPTY_INDEX = IndexBuilder().build_index(b"", "Events")
@@ -104,13 +104,13 @@ class DerivedNode:
 
     async def write_rows(self, job, chunk, ranges, result):
         """Return `result` as `ExecutorPool` does after `chunk` has returned a `Snapshot`."""
-        files, packet = PacketFiles(self._storage), RunPacket(job, [chunk], [None])
+        files, packet = RunFiles(self._storage), RunSpec(job, [chunk], [None])
         target = Target("snapshot", f"skim-{job.query_id}", chunk.dataset)
         await files.serve_write(packet, AppendBlock(json.dumps(ranges).encode()))
         await files.serve_write(packet, SealFile(0, target, "part.root", Encoding(), EMPTY_INDEX))
         return await files.complete_result(result)
 
-    async def run_located_packet(self, packet, run_id):
+    async def execute_located_run(self, packet, run_id):
         """Combine the friends of the packet's only chunk."""
         (chunk,), ranges = packet.chunks, []
         try:
@@ -119,8 +119,8 @@ class DerivedNode:
                     file = replace(part.file, replicas=(root,))
                     ranges += json.loads(await read_remote_ranges(self._network, addresses[0], root, file, []))
         except LivehistError as error:
-            return PacketResult(printed_text=str(error))
-        result = await self.write_rows(packet.job, chunk, ranges, PacketResult(Partial(BitMap([chunk.index]))))
+            return RunResult(printed_text=str(error))
+        result = await self.write_rows(packet.job, chunk, ranges, RunResult(Partial(BitMap([chunk.index]))))
         self._world.counts["parts combined"] += result.partial is not None
         self._world.reach_step("parts combined", self._host)
         return result
@@ -128,12 +128,12 @@ class DerivedNode:
     def set_splits(self, job_id, splits):
         """The rows of a simulated chunk do not depend on its splits."""
 
-    async def run_packet(self, job, chunks, servers, run_id):
+    async def execute_run(self, job, chunks, servers, run_id):
         """Recompute the only chunk."""
         (chunk,) = chunks
         if (chunk.file.name, chunk.file.replicas[0]) in self._world.scenario.corrupt_replicas:
-            return PacketResult(printed_text="the replica is corrupt")
+            return RunResult(printed_text="the replica is corrupt")
         ranges = [(chunk.file.name, chunk.start, chunk.stop)]
-        result = await self.write_rows(job, chunk, ranges, PacketResult(Partial(BitMap([chunk.index]))))
+        result = await self.write_rows(job, chunk, ranges, RunResult(Partial(BitMap([chunk.index]))))
         self._world.counts["chunk recomputed"] += result.partial is not None
         return result

@@ -14,7 +14,7 @@ from livehist.outputs.partial import Partial
 from livehist.tasks import get_time
 from livehist.transport.interface import Reply
 from livehist.worker.executors.bisection import run_with_bisection
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.shares import Reservation
 from tests.simulation.analysis import analyze_chunk
 from tests.simulation.kernel import Violation
@@ -70,14 +70,14 @@ class SimulatedExecutors(TimedExecutors):
             run.begun_chunks.add(chunk.index)
             self._checker.check_chunk_start(self._host, run.job, chunk)
 
-    async def execute_run(self, job, run, servers):
+    async def compute_result(self, job, run, servers):
         run.job, run.begun_chunks = job, set()
         try:
             await self._fetch_code(job)
         except (LivehistError, OSError) as error:
             await asyncio.sleep(STARTUP_RETRY_SECONDS)
-            return PacketResult(printed_text=f"cannot start an executor: {error}\n")
-        result, partial = PacketResult(), Partial()
+            return RunResult(printed_text=f"cannot start an executor: {error}\n")
+        result, partial = RunResult(), Partial()
         result.usage.startup_seconds = run.measure_active_seconds()
         while chunk := await self.start_next_chunk(run):
             self._record_start(run, chunk)
@@ -124,7 +124,7 @@ class SimulatedExecutors(TimedExecutors):
 
     async def _run_part(self, query, run, reservation, part):
         if _compute_fraction(query, part) < 1 and get_time() > self._lease_deadline:
-            return PacketResult()
+            return RunResult()
         compute = functools.partial(self._compute_part, query, run, part)
         if not (byte_count := query.memory_per_entry.get(part.index, 0) * (part.stop - part.start)):
             await compute()
@@ -132,17 +132,15 @@ class SimulatedExecutors(TimedExecutors):
             return oversized
         defect = query.defects.get(part.index)
         if defect == "crash" or self._world.draw_fault("executor crash"):
-            return PacketResult(failures=[ChunkFailure(part.index, FailureKind.CRASH, "the executor crashed")])
+            return RunResult(failures=[ChunkFailure(part.index, FailureKind.CRASH, "the executor crashed")])
         if defect == "exception":
-            return PacketResult(
-                failures=[ChunkFailure(part.index, FailureKind.USER, "the analysis raised an exception")]
-            )
+            return RunResult(failures=[ChunkFailure(part.index, FailureKind.USER, "the analysis raised an exception")])
         partial = Partial(BitMap([part.index]))
         partial.outputs.add_user(analyze_chunk(query, part), part.rank)
         if self._host.derived_node is not None:
             ranges = [(part.file.name, part.start, part.stop)]
-            return await self._host.derived_node.write_rows(run.job, part, ranges, PacketResult(partial))
-        return PacketResult(partial)
+            return await self._host.derived_node.write_rows(run.job, part, ranges, RunResult(partial))
+        return RunResult(partial)
 
     async def _compute_part(self, query, run, part):
         world = self._world

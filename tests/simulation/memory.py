@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 
 from livehist.model.queries import ChunkFailure, FailureKind
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.shares import Termination
 from tests.simulation.kernel import Violation
@@ -61,7 +61,7 @@ class SimulatedMemory:
                 return None
             self._world.counts[f"executor {executor.termination.name.lower()}"] += 1
             if executor.termination is Termination.OVERSIZED:
-                return PacketResult(failures=[ChunkFailure(part.index, FailureKind.CRASH, "")], is_oversized=True)
+                return RunResult(failures=[ChunkFailure(part.index, FailureKind.CRASH, "")], is_oversized=True)
 
     async def _grow_executor(self, run, executor, byte_count):
         for _ in range(math.ceil(byte_count / STEP_BYTES)):

@@ -62,7 +62,7 @@ class SimulatedNetwork:
         call = Call(self, self.world.hosts[address], encode(message), b"".join(payload))
         return await call.get_response(timeout)
 
-    async def pin_connection(self, address):
+    async def open_connection(self, address):
         """Simulated calls need no connection."""
 
     def _deliver_message(self, target, data, is_delayed):

@@ -50,7 +50,7 @@ def test_damaged_and_duplicated_streams_leave_totals_exact(monkeypatch):
                 Call(call._network, call._target, call._message_data, payload)._start_handler()
         accept_request(call)
 
-    monkeypatch.setattr("livehist.outputs.encoding.MIN_SEGMENTED_LENGTH", ARRAY_LENGTH)
+    monkeypatch.setattr("livehist.outputs.encoding.partial_codec.MIN_SEGMENTED_LENGTH", ARRAY_LENGTH)
     monkeypatch.setattr("tests.simulation.executors.analyze_chunk", analyze_with_array)
     monkeypatch.setattr("tests.simulation.kernel.ProtocolError", ())  # Here it is expected, and ends no run.
     monkeypatch.setattr(checker, "_check_outputs", check_with_array)

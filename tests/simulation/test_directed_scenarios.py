@@ -19,13 +19,13 @@ MIN_COMMIT_WAIT_COUNT = 3
 
 
 def test_seeds_pass_when_finished_queries_are_archived_at_once(monkeypatch):
-    monkeypatch.setattr("livehist.master.queries.table.SEGMENT_BYTES", 1)
+    monkeypatch.setattr("livehist.master.queries.table.VOLUME_BYTES", 1)
     outcomes = [run_seed(seed) for seed in range(QUICK_SEED_COUNT) if len(Scenario(seed).queries) > 2]
     assert [outcome.error for outcome in outcomes if outcome.error] == []
     assert any(outcome.counts["archived query restored"] for outcome in outcomes)
 
 
-def test_segment_is_rewritten_after_one_of_its_queries_has_resumed(monkeypatch):
+def test_volume_is_rewritten_after_one_of_its_queries_has_resumed(monkeypatch):
     build_query, group_queries = Scenario._build_query, QueryTable._group_finished_queries
 
     def build_resumed_query(scenario, index, query_count):
@@ -35,7 +35,7 @@ def test_segment_is_rewritten_after_one_of_its_queries_has_resumed(monkeypatch):
         groups = group_queries(table)
         return [next(groups, []), list(itertools.chain(*groups))]
 
-    monkeypatch.setattr("livehist.master.queries.table.SEGMENT_BYTES", 1)
+    monkeypatch.setattr("livehist.master.queries.table.VOLUME_BYTES", 1)
     monkeypatch.setattr(Scenario, "_build_query", build_resumed_query)
     monkeypatch.setattr(QueryTable, "_group_finished_queries", merge_older_groups)
     outcomes = [run_seed(seed) for seed in range(DIRECTED_SEED_COUNT) if len(Scenario(seed).queries) > 2]

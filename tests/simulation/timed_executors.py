@@ -45,16 +45,16 @@ class TimedRun:
 
 
 class TimedExecutors:
-    """A subclass implements `execute_run(job, run, servers)`, which returns a `PacketResult`."""
+    """A subclass implements `compute_result(job, run, servers)`, which returns a `RunResult`."""
 
     def __init__(self):
         self._runs = {}
         self._lease_deadline = math.inf
 
-    async def run_packet(self, job, chunks, servers, run_id):
+    async def execute_run(self, job, chunks, servers, run_id):
         run = self._runs[run_id] = TimedRun(chunks)
         try:
-            result = await self.execute_run(job, run, servers)
+            result = await self.compute_result(job, run, servers)
             result.usage.slot_seconds, result.usage.cpu_seconds = (
                 run.measure_active_seconds(),
                 run.measure_cpu_seconds(),

@@ -11,7 +11,7 @@ import uproot
 import uvloop
 
 from livehist.errors import UnavailableError
-from livehist.events.column_cache import ColumnCache
+from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.files import describe_file
 from livehist.file_service.service import FileService
 from livehist.model.chunks import Chunk
@@ -86,7 +86,7 @@ class Node:
         return [Chunk(index, index, "dy", file, 10 * index, 10 * index + 10) for index in range(4)]
 
     def run_job(self, job, replica="local"):
-        return self.runner.run(self.pool.run_packet(job, self.build_chunks(replica), {"remote": "peer"}))
+        return self.runner.run(self.pool.execute_run(job, self.build_chunks(replica), {"remote": "peer"}))
 
     def run_analysis(self, analysis, replica="local", **arguments):
         return self.run_job(self.build_job(analysis, **arguments), replica)

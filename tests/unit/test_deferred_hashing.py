@@ -15,10 +15,10 @@ import livehist
 from livehist.catalog.computed_friends import FriendVersion
 from livehist.catalog.selections import select_entries
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
-from livehist.events.compression import decompress_prefix
+from livehist.events.decoding.compression import decompress_prefix
 from livehist.events.files import scan_file
 from livehist.events.identity import END_BYTES, SAMPLE_BYTES, awaits_hashing, have_conflict
-from livehist.events.index_store import IndexStore
+from livehist.events.index.store import IndexStore
 from livehist.events.sources import SMALL_FILE_BYTES
 from livehist.local.files import describe_datasets, parse_paths
 from livehist.local.run import _get_local_pool

@@ -26,7 +26,7 @@ from livehist.events.reader import MAX_READAHEAD_COUNT
 from livehist.model.chunks import Chunk
 from livehist.model.queries import Code, FailureKind
 from livehist.tasks import run_all
-from livehist.worker.derived.packet_files import PacketFiles
+from livehist.worker.derived.run_files import RunFiles
 from livehist.worker.executors.output_capture import MAX_PRINTED_BYTES
 from tests.unit.pool_fixtures import MAX_IDLE_COUNT, MEMORY_LIMIT_BYTES, start_node, wait_until_exited
 
@@ -111,7 +111,7 @@ def test_packet_that_waits_for_a_fork_takes_a_released_executor(node, monkeypatc
     executors = set(template.children())
 
     async def run_packets(count):
-        return [(await node.pool.run_packet(job, node.build_chunks(), {})).partial for _ in range(count)]
+        return [(await node.pool.execute_run(job, node.build_chunks(), {})).partial for _ in range(count)]
 
     template.suspend()
     try:
@@ -262,7 +262,7 @@ def test_long_packet_keeps_few_files_open_and_attributes_each_read_failure(node)
         chunks.append(Chunk(index, index, "dy", file, 0, 10))
         if index not in missing_indexes:
             shutil.copy(node.directory / "data/a.root", node.directory / "data" / file.name)
-    result = node.runner.run(node.pool.run_packet(node.build_job(analysis), chunks, {}))
+    result = node.runner.run(node.pool.execute_run(node.build_job(analysis), chunks, {}))
     assert [failure.chunk_index for failure in result.failures] == missing_indexes
     outputs = result.partial.outputs.to_user()
     assert outputs["sum"] == 56 * 3 * sum(range(10))
@@ -277,7 +277,7 @@ def test_partial_with_a_foreign_chunk_is_rejected(node):
 
     result = node.run_analysis(analysis)
     assert result.partial is None
-    assert "outside the packet" in result.failures[0].message
+    assert "outside the run" in result.failures[0].message
 
 
 def test_prints_are_captured_and_bounded(node):
@@ -315,14 +315,14 @@ def test_truncated_run_returns_its_current_chunk(node):
 
     async def run_packets():
         job, chunks = node.build_job(analysis), node.build_chunks()
-        task = asyncio.create_task(node.pool.run_packet(job, chunks, {}, run_id=1))
+        task = asyncio.create_task(node.pool.execute_run(job, chunks, {}, run_id=1))
         while not (links := list(node.directory.glob(f"state/scratch/code/*/tmp/*/work/{marker_name}*"))):
             assert not task.done()
             await asyncio.sleep(0.01)
         assert not node.pool.truncate_run(2)
         assert node.pool.truncate_run(1) == BitMap(chunk.index for chunk in chunks)[1:]
         links[0].with_name("released").symlink_to(".")
-        return await task, await node.pool.run_packet(job, chunks, {})
+        return await task, await node.pool.execute_run(job, chunks, {})
 
     truncated, following = node.runner.run(run_packets())
     assert (list(truncated.partial.coverage), truncated.failures) == ([0], [])
@@ -331,7 +331,7 @@ def test_truncated_run_returns_its_current_chunk(node):
 
 @pytest.mark.parametrize(("oversized_entry", "expected_coverage"), [(None, [0, 1, 2, 3]), (20, [2])])
 def test_late_truncation_keeps_the_started_chunks(node, monkeypatch, oversized_entry, expected_coverage):
-    released, complete_result = BitMap(), PacketFiles.complete_result
+    released, complete_result = BitMap(), RunFiles.complete_result
 
     async def truncate_and_complete(files, result):
         if len(released) == 0:
@@ -341,7 +341,7 @@ def test_late_truncation_keeps_the_started_chunks(node, monkeypatch, oversized_e
     def analysis(events):
         return len(bytearray(1 << 42 if events.x[0] == oversized_entry and len(events) == 10 else 1))
 
-    monkeypatch.setattr(PacketFiles, "complete_result", truncate_and_complete)
+    monkeypatch.setattr(RunFiles, "complete_result", truncate_and_complete)
     coverage = node.run_analysis(analysis, job_id=f"truncated at {oversized_entry}").partial.coverage
     assert list(coverage) == expected_coverage
     assert not released & coverage
@@ -354,7 +354,7 @@ def test_cancellation_kills_the_executor_and_its_log_record_survives(node):
 
     async def cancel_packet():
         job = node.build_job(analysis, job_id="cancelled")
-        task = asyncio.create_task(node.pool.run_packet(job, node.build_chunks(), {}))
+        task = asyncio.create_task(node.pool.execute_run(job, node.build_chunks(), {}))
         while not (links := list(node.directory.glob("state/scratch/code/*/tmp/*/work/pid*"))):
             assert not task.done()
             await asyncio.sleep(0.01)

@@ -101,7 +101,7 @@ def test_pressure_from_another_job_neither_splits_nor_fails_a_chunk(node, monkey
         lambda: (500 << 20) - sum(executor.measure_memory() for executor in node.pool._list_executors()),
     )
     jobs = [node.build_job(analysis, job_id=f"pressure{index}") for index in range(2)]
-    results = node.runner.run(run_all(node.pool.run_packet(job, node.build_chunks()[:1], {}) for job in jobs))
+    results = node.runner.run(run_all(node.pool.execute_run(job, node.build_chunks()[:1], {}) for job in jobs))
     assert [(result.failures, result.partial.splits) for result in results] == [([], {})] * 2
     first_time, second_time = (result.partial.outputs.to_user()[1] for result in results)
     assert abs(first_time - second_time) >= 0.5
@@ -137,7 +137,7 @@ def test_suspended_run_uses_no_time_and_resumes_only_under_a_lease(node):
     async def suspend_and_resume():
         pool, job = node.pool, node.build_job(analysis, job_id="suspended", chunk_timeout=2)
         started_at = time.monotonic()
-        task = asyncio.create_task(pool.run_packet(job, node.build_chunks(), {}, run_id=7))
+        task = asyncio.create_task(pool.execute_run(job, node.build_chunks(), {}, run_id=7))
         while not (links := glob.glob(f"{node.directory}/state/scratch/**/work/suspended-pid*", recursive=True)):
             assert not task.done()
             await asyncio.sleep(0.01)
@@ -162,7 +162,7 @@ async def start_suspended_run(node, job, run_id):
     """Return the task of a run that is suspended once its analysis has created the link "running"."""
     pattern = f"{node.directory}/state/scratch/**/work/running*"
     earlier_links = set(glob.glob(pattern, recursive=True))
-    task = asyncio.create_task(node.pool.run_packet(job, node.build_chunks()[:1], {}, run_id))
+    task = asyncio.create_task(node.pool.execute_run(job, node.build_chunks()[:1], {}, run_id))
     while earlier_links.issuperset(glob.glob(pattern, recursive=True)):
         assert not task.done()
         await asyncio.sleep(0.01)

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError, UnavailableError
 from livehist.events.files import describe_file
-from livehist.events.index import FileIndex, IndexBuilder
-from livehist.events.index_store import IndexStore, decode_record
-from livehist.events.planning import plan_prefetch
-from livehist.events.runs import MAX_REQUEST_BYTES
+from livehist.events.index.block_ranges import MAX_REQUEST_BYTES
+from livehist.events.index.file_index import FileIndex, IndexBuilder
+from livehist.events.index.planning import plan_prefetch
+from livehist.events.index.store import IndexStore, decode_record
 from livehist.file_service import read_queue, remote, scanner, scanner_pool
 from livehist.file_service.patterns import make_relative
 from livehist.file_service.service import FileService
@@ -78,10 +78,10 @@ def test_index_and_predicted_blocks_take_one_call(network, file, tmp_path):
 
     names = frozenset({"Muon_pt", "absent"})
     index, *entries = read_index(prediction := ColumnPrediction(names, 0, 20))
-    runs = plan_prefetch(decode_record(index, FileIndex), prediction)
-    assert len(runs) == 2  # Muon_pt and its counter
-    assert entries == [read_ranges(network, file, run.ranges) for run in runs]
-    assert entries == asyncio.run(remote.read_remote_runs(network, "server:1", "disk", file, runs))
+    block_ranges = plan_prefetch(decode_record(index, FileIndex), prediction)
+    assert len(block_ranges) == 2  # Muon_pt and its counter
+    assert entries == [read_ranges(network, file, block_range.ranges) for block_range in block_ranges]
+    assert entries == asyncio.run(remote.read_remote_blocks(network, "server:1", "disk", file, block_ranges))
     assert read_index(ColumnPrediction(names, 0, 101)) == [index]
     with pytest.raises(ReadError, match="unexpected request"):
         read_index(ColumnPrediction(names, 20, 10))

@@ -149,7 +149,7 @@ def test_new_and_used_executors_split_alike(node, function):
         return {"calls": describe_call(events), "pids": {os.getpid()}}
 
     job = node.build_job(analysis, job_id=function.__name__, split_version=SPLIT_VERSION)
-    first, second = (node.runner.run(node.pool.run_packet(job, node.build_chunks()[:1], {})) for _ in range(2))
+    first, second = (node.runner.run(node.pool.execute_run(job, node.build_chunks()[:1], {})) for _ in range(2))
     assert first.failures == second.failures == []
     assert first.partial.splits == second.partial.splits == ({0: EXPECTED_SPLITS} if function in SPLIT_CASES else {})
     outputs = first.partial.outputs.to_user()

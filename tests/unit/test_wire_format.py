@@ -81,33 +81,33 @@ def test_mutated_input_is_decoded_or_refused_in_bounded_memory(decode, samples):
     assert peak_bytes < 10_000_000
 
 
-def encrypt_segments(segments):
+def encrypt_records(records):
     sender, receiver = socket.socketpair()
     with sender, receiver:
-        BulkSocket(sender, bytearray(), 30).send_segments(segments, KEY)
+        BulkSocket(sender, bytearray(), 30).send_records(records, KEY)
         return receiver.recv(4096)
 
 
-def decrypt_segments(ciphertext, sizes):
+def decrypt_records(ciphertext, sizes):
     destination = memoryview(bytearray(sum(sizes)))
     sender, receiver = socket.socketpair()
     with sender:
         sender.sendall(ciphertext[5:])
     with receiver:
-        BulkSocket(receiver, bytearray(ciphertext[:5]), 30).receive_segments(Bulk(sizes, KEY), destination)
+        BulkSocket(receiver, bytearray(ciphertext[:5]), 30).receive_records(Bulk(sizes, KEY), destination)
     return bytes(destination)
 
 
-def test_encrypted_segments_cannot_be_read_changed_reordered_or_truncated():
-    ciphertext = encrypt_segments([b"segment0", b"segment1"])
-    assert b"segment" not in ciphertext
-    assert decrypt_segments(ciphertext, [8, 8]) == b"segment0segment1"
+def test_encrypted_records_cannot_be_read_changed_reordered_or_truncated():
+    ciphertext = encrypt_records([b"payload0", b"payload1"])
+    assert b"payload" not in ciphertext
+    assert decrypt_records(ciphertext, [8, 8]) == b"payload0payload1"
     first, second = ciphertext[:24], ciphertext[24:]
     for modified in (second + first, first + first, bytes([first[0] ^ 1]) + ciphertext[1:]):
         with pytest.raises(ProtocolError, match="failed authentication"):
-            decrypt_segments(modified, [8, 8])
+            decrypt_records(modified, [8, 8])
     with pytest.raises(ConnectionResetError):
-        decrypt_segments(first, [8, 8])
+        decrypt_records(first, [8, 8])
 
 
 def test_addresses():

@@ -12,7 +12,7 @@ from livehist.catalog.friends import list_with_friends
 from livehist.catalog.manifests import list_read_problems, list_replicas
 from livehist.errors import LivehistError
 from livehist.events.identity import awaits_hashing
-from livehist.events.index import INTERPRETATION_VERSION
+from livehist.events.index.file_index import INTERPRETATION_VERSION
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.files import FileRecord, is_url
 from livehist.tasks import get_time, run_gil_bound

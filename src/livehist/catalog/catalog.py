@@ -44,7 +44,7 @@ from livehist.errors import (
     UnavailableError,
 )
 from livehist.events.identity import awaits_hashing
-from livehist.events.index import INTERPRETATION_VERSION
+from livehist.events.index.file_index import INTERPRETATION_VERSION
 from livehist.file_service.patterns import normalize_pattern
 from livehist.model.catalog_messages import AwaitScan, ScanDepth
 from livehist.model.client_messages import (

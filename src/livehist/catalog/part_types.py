@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import xxhash
 from msgspec.structs import replace
 
-from livehist.events.index import FileIndex
+from livehist.events.index.file_index import FileIndex
 from livehist.model.codec import encode
 from livehist.model.derived import DerivedPart, Encoding
 

@@ -64,7 +64,9 @@ def _watch_query(query: Query, display: LiveDisplay) -> None:
 
 
 def _summarize_outputs(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[str, object]]:
-    from livehist.outputs.user_values import index_histogram_list  # It loads numpy, which other commands do not need.
+    from livehist.outputs.conversion.values import (
+        index_histogram_list,  # It loads numpy, which other commands do not need.
+    )
 
     if isinstance(value := index_histogram_list(value), Mapping):
         for key, item in value.items():

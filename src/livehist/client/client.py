@@ -43,7 +43,7 @@ from livehist.model.message import Done, Message
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.model.view import EventRange
-from livehist.outputs.object_code import KernelGroup, compile_in_background
+from livehist.outputs.kernels.object_code import KernelGroup, compile_in_background
 from livehist.transport.interface import Response
 
 DEFAULT_RECONNECT_TIMEOUT = 300.0
@@ -197,7 +197,7 @@ class Client:
         origin = _get_origin(info := self.get_dataset(name))
         sources = [replace(info, name=source, manifest_blob=blob) for source, blob in origin.sources.items()]
         plan = self._plans.load_plan(PlanKey.from_query(sources, msgspec.convert(origin.options, QueryOptions)))
-        return [EventRange(*fields) for fields in plan.list_ranges(plan.all_chunks)]
+        return [EventRange(*fields) for fields in plan.list_byte_ranges(plan.all_chunks)]
 
     def read_events(self, entries: Iterable[Any], columns: str | Iterable[str] | None = None) -> Any:
         """Return an awkward array with `columns`, by default all, of the events in `entries`, in sequential order.

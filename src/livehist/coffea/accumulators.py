@@ -8,7 +8,7 @@ import numpy as np
 from coffea.processor import list_accumulator, value_accumulator
 
 from livehist.model.user_classes import has_own_addition
-from livehist.outputs.user_values import BooleanUnion, contains_histogram
+from livehist.outputs.conversion.values import BooleanUnion, contains_histogram
 
 
 def _is_boolean_array(value: Any) -> bool:

@@ -14,7 +14,7 @@ from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, Sub
 from livehist.deploy.metadata_store import open_metadata_store
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
-from livehist.events.column_cache import ColumnCache
+from livehist.events.cache.column_cache import ColumnCache
 from livehist.file_service.derived_service import DerivedService
 from livehist.file_service.derived_store import DirectoryStore
 from livehist.file_service.service import FileService
@@ -27,8 +27,8 @@ from livehist.system.access_rules import list_credential_paths
 from livehist.system.disk_reserve import maintain_ballast
 from livehist.transport.interface import Handler, Network
 from livehist.worker.derived.executor_requests import write_parts
-from livehist.worker.derived.packet_files import DerivedStorage
 from livehist.worker.derived.replication import Replicator
+from livehist.worker.derived.run_files import DerivedStorage
 from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.executors.pool import ExecutorPool
 from livehist.worker.root_directory import RootDirectory

@@ -11,18 +11,18 @@ import numpy as np
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events import lazy_events
 from livehist.events.backends.interface import ByteRange
-from livehist.events.compression import DECOMPRESSION_ERRORS
-from livehist.events.decoder import ColumnBuffers, RangeDecoder
-from livehist.events.fetcher import RunFetcher
-from livehist.events.file_cache import FileCache
+from livehist.events.cache.file_cache import FileCache
+from livehist.events.decoding.compression import DECOMPRESSION_ERRORS
+from livehist.events.decoding.decoder import ColumnBuffers, RangeDecoder
+from livehist.events.decoding.formulas import evaluate_formula
+from livehist.events.decoding.leaf_lists import decode_leaf_list
+from livehist.events.decoding.library_reader import LibraryReader
+from livehist.events.fetcher import BlockFetcher
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import open_with_library, translate_errors
 from livehist.events.forms import BranchNotFoundError, parse_form
-from livehist.events.formulas import evaluate_formula
-from livehist.events.index import FileIndex
-from livehist.events.leaf_lists import decode_leaf_list
-from livehist.events.library_reader import LibraryReader
-from livehist.events.schema import WILDCARD_NAME, Branch, Layout
+from livehist.events.index.file_index import FileIndex
+from livehist.events.index.schema import WILDCARD_NAME, Branch, Layout
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord
 
@@ -38,7 +38,7 @@ class ChunkColumns:
         file: FileRecord,
         prediction: ColumnPrediction,
         index: FileIndex,
-        fetcher: RunFetcher,
+        fetcher: BlockFetcher,
         cache: FileCache,
         used_names: set[str],
     ) -> None:

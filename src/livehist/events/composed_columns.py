@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from livehist.errors import InvalidRequestError
+from livehist.events.cache.file_cache import FileCache
 from livehist.events.columns import ChunkColumns
-from livehist.events.fetcher import RunFetcher
-from livehist.events.file_cache import FileCache
-from livehist.events.index import EntryOrder, FileIndex
+from livehist.events.fetcher import BlockFetcher
+from livehist.events.index.file_index import EntryOrder, FileIndex
+from livehist.events.index.planning import plan_prediction
+from livehist.events.index.schema import MAX_SCHEMA_COUNT, Branch, Schema
 from livehist.events.partitions import parse_partition_values
-from livehist.events.planning import plan_prediction
-from livehist.events.schema import MAX_SCHEMA_COUNT, Branch, Schema
 from livehist.events.sources import Source
 from livehist.model.entries import join_entries, list_entries
 from livehist.model.files import ColumnPrediction, FileRecord
@@ -34,7 +34,7 @@ class _EntryReader:
     """Reads the ascending, non-empty `entries` of one file, from only the baskets or clusters that hold them."""
 
     def __init__(
-        self, file: FileRecord, index: FileIndex, fetcher: RunFetcher, cache: FileCache, entries: NDArray[np.int64]
+        self, file: FileRecord, index: FileIndex, fetcher: BlockFetcher, cache: FileCache, entries: NDArray[np.int64]
     ) -> None:
         self.fetcher = fetcher
         self.index = index
@@ -48,7 +48,9 @@ class _EntryReader:
         ranges = join_entries(self._entries, np.searchsorted(self._list_stops(branch), self._entries, "right"))
         predictions = (ColumnPrediction(frozenset([name]), start, stop) for start, stop in ranges)
         spans = self._cache.get_spans(self._file)
-        self.fetcher.request_runs(run for item in predictions for run in plan_prediction(self.index, item, spans))
+        self.fetcher.request_blocks(
+            block_range for item in predictions for block_range in plan_prediction(self.index, item, spans)
+        )
         layout = _concatenate_layouts([self._open_range(start, stop).read_layout(name) for start, stop in ranges])
         if layout.length == len(self._entries):
             return layout
@@ -103,7 +105,7 @@ class ComposedColumns(ChunkColumns):
         file: FileRecord,
         prediction: ColumnPrediction,
         index: FileIndex,
-        fetcher: RunFetcher,
+        fetcher: BlockFetcher,
         cache: FileCache,
         used_names: set[str],
         open_friend: OpenFriend,
@@ -122,7 +124,7 @@ class ComposedColumns(ChunkColumns):
                 if part.file.alignment is None:
                     self._unchecked_friends.add(part.name)
                     part_index = cache.upgrade_index(source, part.file, part_index)
-                part_fetcher = RunFetcher(source, part_index, frozenset(), ())
+                part_fetcher = BlockFetcher(source, part_index, frozenset(), ())
                 reader = _EntryReader(part.file, part_index, part_fetcher, cache, entries[first:end] - part.start)
                 self._readers_by_friend[part.name].append(reader)
         indexes = {name: readers[0].index for name, readers in self._readers_by_friend.items()}
@@ -141,7 +143,7 @@ class ComposedColumns(ChunkColumns):
     def read_seconds(self) -> float:
         return sum(fetcher.read_seconds for fetcher in self._list_fetchers())
 
-    def _list_fetchers(self) -> list[RunFetcher]:
+    def _list_fetchers(self) -> list[BlockFetcher]:
         return [self._fetcher, *(reader.fetcher for readers in self._readers_by_friend.values() for reader in readers)]
 
     def _find_readers(self, branch: Branch) -> tuple[list[_EntryReader], str]:

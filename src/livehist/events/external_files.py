@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, get_backend
-from livehist.events.index import FILE_ADDRESS_SPAN, FileIndex
+from livehist.events.index.file_index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.model.codec import Buffer
 from livehist.model.files import is_url
 from livehist.model.urls import is_http_url, split_parameters, strip_credentials

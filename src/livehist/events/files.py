@@ -13,8 +13,8 @@ from livehist.events.backends.interface import DirectoryEntry, get_backend
 from livehist.events.formats.interface import ReadRanges, SourceFile
 from livehist.events.formats.parser import build_index, read_cluster_boundaries
 from livehist.events.identity import drop_stamp_revision
-from livehist.events.index import FileIndex
-from livehist.events.index_store import StoredIndex, decode_record
+from livehist.events.index.file_index import FileIndex
+from livehist.events.index.store import StoredIndex, decode_record
 from livehist.events.sources import BuildIndex, FileSource, join_location
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.files import FileRecord, is_url

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import awkward as ak
 
 from livehist.errors import NotFoundError
-from livehist.events.schema import MAX_SCHEMA_COUNT, Schema
+from livehist.events.index.schema import MAX_SCHEMA_COUNT, Schema
 
 UNKNOWN_FORM: str = ak.forms.EmptyForm().to_json()
 

@@ -18,7 +18,7 @@ import xxhash
 from msgspec.structs import replace
 
 from livehist.events.backends.interface import ByteRange, FileHandle
-from livehist.events.segments import align_range, compute_segment_checksums
+from livehist.events.index.extents import align_range, compute_extent_checksums
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord
 
@@ -51,9 +51,9 @@ class ContentHasher:
     Each read of `handle` has at least `readahead_bytes`, in blocks that a backend can request in parallel.
     """
 
-    def __init__(self, handle: FileHandle, readahead_bytes: int = 0, hashes_segments: bool = False) -> None:
-        self.segment_checksums = bytearray()
-        self._hashes_segments = hashes_segments
+    def __init__(self, handle: FileHandle, readahead_bytes: int = 0, hashes_extents: bool = False) -> None:
+        self.extent_checksums = bytearray()
+        self._hashes_extents = hashes_extents
         self._handle = handle
         self._readahead_bytes = readahead_bytes
         self._digest = xxhash.xxh3_128()
@@ -81,15 +81,15 @@ class ContentHasher:
 
     def _advance_window(self, start: int, stop: int) -> None:
         stop = min(max(stop, start + self._readahead_bytes), self._handle.size)
-        if self._hashes_segments:
+        if self._hashes_extents:
             stop = sum(align_range((0, stop), self._handle.size))
         offsets = range(start, stop, _READ_BLOCK_BYTES)
         blocks = self._handle.read_ranges([(offset, min(_READ_BLOCK_BYTES, stop - offset)) for offset in offsets])
         self._window = memoryview(blocks[0] if len(blocks) == 1 else b"".join(blocks))
         new_content = self._window[self._hashed_size - start :]
         self._digest.update(new_content)
-        if self._hashes_segments:
-            self.segment_checksums += compute_segment_checksums(new_content)
+        if self._hashes_extents:
+            self.extent_checksums += compute_extent_checksums(new_content)
         self._hashed_size = stop
 
 

@@ -6,7 +6,7 @@ from urllib.parse import unquote
 import awkward as ak
 import numpy as np
 
-from livehist.events.index import FileIndex
+from livehist.events.index.file_index import FileIndex
 from livehist.model.files import FileRecord
 
 _DIRECTORY = re.compile(r"(?<![^/])([^/=]+)=([^/]*)/")

@@ -8,16 +8,16 @@ import awkward as ak
 import numpy as np
 
 from livehist.errors import InvalidRequestError
-from livehist.events.baskets import compute_offsets
+from livehist.events.cache.file_cache import FileCache, get_file_key
 from livehist.events.columns import ChunkColumns
 from livehist.events.composed_columns import ComposedColumns, OpenFriend
-from livehist.events.fetcher import MAX_PREDICTED_BYTES, RunFetcher, get_direct_source, list_file_ranges
-from livehist.events.file_cache import FileCache, get_file_key
-from livehist.events.index import FileIndex
+from livehist.events.decoding.baskets import compute_offsets
+from livehist.events.fetcher import MAX_PREDICTED_BYTES, BlockFetcher, get_direct_source, list_file_ranges
+from livehist.events.index.block_ranges import BlockRange
+from livehist.events.index.file_index import FileIndex
+from livehist.events.index.planning import limit_ranges, plan_prediction
 from livehist.events.lazy_events import get_chunk_columns
 from livehist.events.partitions import parse_partition_values
-from livehist.events.planning import limit_runs, plan_prediction
-from livehist.events.runs import BlockRun
 from livehist.events.sources import Source, is_local
 from livehist.model.files import ColumnPrediction, FileRecord
 
@@ -40,7 +40,7 @@ class EventReader:
     def __init__(self, *, index_cache_bytes: int = DEFAULT_INDEX_CACHE_BYTES) -> None:
         self._cache = FileCache(index_cache_bytes)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
-        self._readaheads: dict[Hashable, tuple[FileIndex, list[BlockRun]]] = {}
+        self._readaheads: dict[Hashable, tuple[FileIndex, list[BlockRange]]] = {}
 
     def predict_names(self) -> frozenset[str]:
         return frozenset().union(*self._usage_history)
@@ -56,11 +56,11 @@ class EventReader:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
         readahead = self._readaheads.pop((get_file_key(file), start, stop), None) if is_local(source) else None
         start_time = time.perf_counter()
-        index, requested_runs = readahead or (self._cache.load_index(source, file), [])
+        index, requested_ranges = readahead or (self._cache.load_index(source, file), [])
         if any(part.file.alignment is None for part in file.friends):
             index = self._cache.upgrade_index(source, file, index)
         prediction = ColumnPrediction(self.predict_names(), start, stop)
-        fetcher = RunFetcher(source, index, prediction.names, requested_runs)
+        fetcher = BlockFetcher(source, index, prediction.names, requested_ranges)
         fetcher.read_seconds += time.perf_counter() - start_time
         used_names: set[str] = set()
         self._usage_history.append(used_names)
@@ -72,11 +72,13 @@ class EventReader:
         """Have the kernel read the predicted baskets of a local chunk. The daemon prefetches all other chunks."""
         if not is_local(source) or (index := self._cache.find_index(source, file)) is None:
             return
-        runs: list[BlockRun] = []
+        block_ranges: list[BlockRange] = []
         if get_direct_source(source, index):
             prediction = ColumnPrediction(self.predict_names(), start, stop)
-            runs += limit_runs(plan_prediction(index, prediction, self._cache.get_spans(file)), MAX_PREDICTED_BYTES)
-            source.start_readahead(list_file_ranges(runs))
-        self._readaheads[get_file_key(file), start, stop] = index, runs
+            block_ranges += limit_ranges(
+                plan_prediction(index, prediction, self._cache.get_spans(file)), MAX_PREDICTED_BYTES
+            )
+            source.start_readahead(list_file_ranges(block_ranges))
+        self._readaheads[get_file_key(file), start, stop] = index, block_ranges
         if len(self._readaheads) > MAX_READAHEAD_COUNT:
             del self._readaheads[next(iter(self._readaheads))]

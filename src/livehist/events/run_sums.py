@@ -10,8 +10,8 @@ import uproot
 from numpy.typing import NDArray
 
 from livehist.errors import InvalidRequestError
+from livehist.events.cache.file_cache import get_file_key
 from livehist.events.columns import ChunkColumns
-from livehist.events.file_cache import get_file_key
 from livehist.events.formats.parser import translate_errors
 from livehist.events.lazy_events import get_chunk_columns
 

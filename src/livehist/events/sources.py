@@ -27,16 +27,16 @@ from livehist.events.identity import (
     is_content_revision,
     list_sampled_ranges,
 )
-from livehist.events.index import FILE_ADDRESS_SPAN, FileIndex
-from livehist.events.index_store import IndexStore, StoredIndex, decode_record, encode_record
-from livehist.events.runs import BlockRun, RunRequest, list_ranges
-from livehist.events.schema import Layout
+from livehist.events.index.block_ranges import BlockRange, BlockRequest, list_byte_ranges
+from livehist.events.index.file_index import FILE_ADDRESS_SPAN, FileIndex
+from livehist.events.index.schema import Layout
+from livehist.events.index.store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import is_http_url, split_parameters, strip_credentials
 
-ReadCachedRuns = Callable[[RunRequest], list[Buffer]]  # Returns one entry of the column cache per run.
+ReadCachedBlocks = Callable[[BlockRequest], list[Buffer]]  # Returns one entry of the column cache per block range.
 # Takes a function that reads the file, the file's size and its fingerprint.
 BuildIndex = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int, bytes], FileIndex]
 # Takes the first two of those. Returns the cluster boundaries, unless that saves little over building the index.
@@ -52,9 +52,9 @@ _MAX_STAMP_DELAY_SECONDS = 2.0
 
 
 class Source(Protocol):
-    """One replica of a registered file. It has `read_cached_runs` if a daemon can serve its runs."""
+    """One replica of a registered file. It has `read_cached_blocks` if a daemon can serve its block ranges."""
 
-    read_cached_runs: ReadCachedRuns | None
+    read_cached_blocks: ReadCachedBlocks | None
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Return the bytes of each (offset, size), or raise `ReadError`."""
@@ -92,8 +92,8 @@ class FileSource:
     `stored_index` is an encoded `StoredIndex` for a location that has no `index_directory`.
     """
 
-    read_cached_runs: ReadCachedRuns | None = None
-    has_cached_runs = False
+    read_cached_blocks: ReadCachedBlocks | None = None
+    has_cached_blocks = False
 
     def __init__(
         self,
@@ -165,8 +165,8 @@ class FileSource:
         candidates = filter(None, (decode_record(stored_index, StoredIndex), self._store.load()))
         return max(candidates, key=lambda stored: stored.stamp == self.handle.stamp, default=None)
 
-    def _create_hasher(self, handle: FileHandle, hashes_segments: bool = False) -> ContentHasher:
-        return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0, hashes_segments)
+    def _create_hasher(self, handle: FileHandle, hashes_extents: bool = False) -> ContentHasher:
+        return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0, hashes_extents)
 
     def _is_current(self, stored: StoredIndex, is_registration: bool) -> bool:
         if stored.stamp != self.handle.stamp:
@@ -235,12 +235,12 @@ class FileSource:
             return self._create_hasher(handle).finish_revision(), None
         schema = index.get_schema()
         layouts = {schema[name].layout for name in schema.names if not schema[name].refusal}
-        hasher = self._create_hasher(handle, hashes_segments=Layout.UNINDEXED in layouts)
+        hasher = self._create_hasher(handle, hashes_extents=Layout.UNINDEXED in layouts)
         read_blocks = functools.partial(
             read_across_files, self.location, index, lambda ranges: hasher.read_ranges(self._check_ranges(ranges))
         )
         index, revision = index.add_checksums(read_blocks), hasher.finish_revision()
-        return revision, replace(index, segment_checksums=memoryview(hasher.segment_checksums))
+        return revision, replace(index, extent_checksums=memoryview(hasher.extent_checksums))
 
     def _reopen_file(self) -> None:
         """Replace a stale handle if the content is provably unchanged. `touch` and `chmod` change only the stamp."""
@@ -285,10 +285,10 @@ class FileSource:
     def read_index(self) -> Buffer | None:
         return self.identity.index if _decode_index(self.identity) else None
 
-    def read_runs(self, runs: Sequence[BlockRun]) -> list[Buffer]:
-        """Return the concatenated blocks of each run."""
-        blocks = iter(self.read_ranges(list_ranges(runs)))
-        return [b"".join(itertools.islice(blocks, len(run.sizes))) for run in runs]
+    def read_blocks(self, block_ranges: Sequence[BlockRange]) -> list[Buffer]:
+        """Return the concatenated blocks of each block range."""
+        blocks = iter(self.read_ranges(list_byte_ranges(block_ranges)))
+        return [b"".join(itertools.islice(blocks, len(block_range.sizes))) for block_range in block_ranges]
 
     def write_index(self, index: FileIndex) -> FileIndex:
         """Store and return `index`; with checksums if the file has been hashed."""

@@ -18,7 +18,7 @@ from livehist.events.composed_columns import OpenFriend
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.reader import EventReader
-from livehist.events.sources import ReadCachedRuns
+from livehist.events.sources import ReadCachedBlocks
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
 from livehist.executor.row_files import encode_table
 from livehist.executor.row_tables import Table, build_table, concatenate_tables, read_table
@@ -30,7 +30,7 @@ from livehist.model.derived_values import SelectedEntries, StoredRows
 from livehist.model.entries import encode_entries, list_entries
 from livehist.outputs.derived import EntryList, Rows
 from livehist.outputs.limits import MAX_NESTING_DEPTH
-from livehist.outputs.mapping import prefix_error
+from livehist.outputs.nodes.mapping import prefix_error
 
 _VISITED_CLASSES = (Rows, EntryList, dict)
 
@@ -40,7 +40,7 @@ _tree_by_target: dict[Target, str] = {}  # Of the files that this executor has w
 class _MemorySource:
     """Implements `Source`."""
 
-    read_cached_runs: ReadCachedRuns | None = None
+    read_cached_blocks: ReadCachedBlocks | None = None
 
     def __init__(self, content: Buffer, index: Buffer | None = None) -> None:
         self._content = memoryview(content)
@@ -57,7 +57,7 @@ class _MemorySource:
 
 
 class DerivedOutputs:
-    """`position` is that of `chunk` in its packet."""
+    """`position` is that of `chunk` in its run."""
 
     def __init__(self, channel: ReadChannel, position: int, chunk: Chunk, is_sampled: bool = False) -> None:
         self._channel = channel

@@ -1,4 +1,4 @@
-"""The executor process: runs the packets of one job."""
+"""The executor process: executes the runs of one job."""
 
 import copy
 import functools
@@ -31,14 +31,14 @@ from livehist.executor.protocol import (
     MEMORY_ERROR_EXIT_CODE,
     AssignCode,
     FileRequest,
-    PacketReport,
-    RunPacket,
+    RunReport,
+    RunSpec,
     SharedStatus,
     TemplateSettings,
     TrimHeap,
 )
 from livehist.executor.run_sum import RunSum, append_part
-from livehist.executor.sources import DeferredChannel, PacketSources, ReadChannel
+from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored
 from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.executor.working_directory import WorkingDirectory
@@ -51,7 +51,7 @@ from livehist.shipping.query_environment import QueryEnvironment
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc
 
-REQUEST_TYPES: Any = RunPacket | TrimHeap
+REQUEST_TYPES: Any = RunSpec | TrimHeap
 # Code that runs once per chunk finds the CPU's caches cold. Chunks that take this long together share one pass of it.
 _BATCH_SECONDS = 0.02
 
@@ -100,39 +100,39 @@ class Executor:
         self._environment_guard = WithheldInputGuard(environment, self._working_directory, self._loader.artifact)
         self._state_guard = PrefilledStateGuard(self._loader)
         self._read_channel = ReadChannel(read_channel)
-        self._sources: PacketSources
+        self._sources: RunSources
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
         self._prefetched_position = 0
         self._collected_at = 0.0
         self._reader = EventReader()
         self._splitter = ChunkSplitter(Path(assignment.scratch_directory))
 
-    def serve_packets(self, channel: BlockingChannel) -> None:
+    def serve_runs(self, channel: BlockingChannel) -> None:
         """Run until the daemon closes `channel`, which raises `ConnectionError`."""
         while True:
-            if isinstance(request := channel.receive(REQUEST_TYPES)[0], RunPacket):
-                self._run_packet(request, channel)
+            if isinstance(request := channel.receive(REQUEST_TYPES)[0], RunSpec):
+                self._execute_run(request, channel)
             else:
                 gc.collect()
                 libc.malloc_trim(0)
 
-    def _run_packet(self, packet: RunPacket, channel: BlockingChannel) -> None:
+    def _execute_run(self, spec: RunSpec, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()
-        total, report = RunSum(packet.job.metadata_by_dataset), PacketReport([], Usage())
-        self._sources = PacketSources(packet, self._read_channel, self._status)
+        total, report = RunSum(spec.job.metadata_by_dataset), RunReport([], Usage())
+        self._sources = RunSources(spec, self._read_channel, self._status)
         self._prefetched_position = 0
-        for position, chunk in enumerate(packet.chunks):
+        for position, chunk in enumerate(spec.chunks):
             started_at = time.monotonic()
             self._status.chunk_position = position
             if position >= self._status.chunk_limit or started_at > self._status.lease_deadline:
                 break
-            self._log_chunk_start(packet.job, chunk)
+            self._log_chunk_start(spec.job, chunk)
             report.usage.chunk_count += 1
             if position >= self._prefetched_position:
                 self._sources.close_other_files(position)
                 if self._chunk_seconds < math.inf:  # The reader can predict the columns.
-                    self._prefetch_batch(packet, position)
-            if failure := self._run_chunk(packet, position, total, report.usage):
+                    self._prefetch_batch(spec, position)
+            if failure := self._run_chunk(spec, position, total, report.usage):
                 report.failures.append(failure)
                 if failure.kind is not FailureKind.READ:
                     break
@@ -142,7 +142,7 @@ class Executor:
         self._sources.close()
         report = msgspec.structs.replace(report, column_names=self._reader.predict_names())
         with _measure_merge(report.usage):
-            partial = total.finish_partial(packet.part_index)
+            partial = total.finish_partial(spec.part_index)
             payload = partial.encode(dense=True) if partial.coverage else []
         report.usage.cpu_seconds = time.process_time() - cpu_start
         with suppress(OSError, ValueError):  # The analysis may have closed the streams.
@@ -157,14 +157,14 @@ class Executor:
             gc.collect(1)
             self._collected_at = time.monotonic()
 
-    def _run_chunk(self, packet: RunPacket, position: int, total: RunSum, usage: Usage) -> ChunkFailure | None:
-        chunk = packet.chunks[position]
-        if packet.job.combination is not None:
-            return self._combine_parts(chunk, packet.job.combination, total)
+    def _run_chunk(self, spec: RunSpec, position: int, total: RunSum, usage: Usage) -> ChunkFailure | None:
+        chunk = spec.chunks[position]
+        if spec.job.combination is not None:
+            return self._combine_parts(chunk, spec.job.combination, total)
         try:
-            is_splittable = packet.job.options.split_version and packet.part_index is None
-            if not (is_splittable and self._run_parts(packet, position, total, usage)):
-                value = self._analyze_part(packet, position, usage, self._read_channel, chunk, call_unmonitored)
+            is_splittable = spec.job.options.split_version and spec.part_index is None
+            if not (is_splittable and self._run_parts(spec, position, total, usage)):
+                value = self._analyze_part(spec, position, usage, self._read_channel, chunk, call_unmonitored)
                 with _measure_merge(usage):
                     total.add_chunk(chunk, value)
         except MemoryError:
@@ -175,9 +175,9 @@ class Executor:
             return failures.build_user_failure(chunk, error, str(self._files_directory))
         return None
 
-    def _run_parts(self, packet: RunPacket, position: int, total: RunSum, usage: Usage) -> bool:
+    def _run_parts(self, spec: RunSpec, position: int, total: RunSum, usage: Usage) -> bool:
         """Add the chunk to `total`, in parts if it has large arrays. Return False if it has to run whole instead."""
-        chunk = last_part = packet.chunks[position]
+        chunk = last_part = spec.chunks[position]
         part_sum: Partial | None = None
         deferred_requests: list[FileRequest] = []
 
@@ -185,16 +185,16 @@ class Executor:
             nonlocal last_part
             last_part = part
             channel = self._read_channel if part == chunk else DeferredChannel(deferred_requests, part.start)
-            return self._analyze_part(packet, position, usage, channel, part, monitor)
+            return self._analyze_part(spec, position, usage, channel, part, monitor)
 
-        run_probe = functools.partial(self._analyze_part, packet, position, usage, None)
+        run_probe = functools.partial(self._analyze_part, spec, position, usage, None)
         try:
             for part, value in self._splitter.iter_outputs(chunk, run_part, run_probe):
                 with _measure_merge(usage):
                     if part == chunk:
                         total.add_chunk(chunk, value)
                     else:
-                        part_sum = append_part(part_sum, part, value, packet.job.metadata_by_dataset)
+                        part_sum = append_part(part_sum, part, value, spec.job.metadata_by_dataset)
                 del value
         except Exception as error:
             if last_part == chunk or isinstance(error, MemoryError):
@@ -216,7 +216,7 @@ class Executor:
         return None
 
     @contextmanager
-    def _open_part(self, packet: RunPacket, position: int, part: Chunk, usage: Usage) -> Iterator[ChunkColumns]:
+    def _open_part(self, spec: RunSpec, position: int, part: Chunk, usage: Usage) -> Iterator[ChunkColumns]:
         try:
             source = self._sources.select_source(position)
             open_friend = self._sources.select_chunk(position).open_friend
@@ -232,10 +232,10 @@ class Executor:
             if columns.read_error is not None:
                 raise _UnreadableChunkError(columns.read_error)
 
-    def _prefetch_batch(self, packet: RunPacket, position: int) -> None:
+    def _prefetch_batch(self, spec: RunSpec, position: int) -> None:
         """Prefetch the chunk after `position`, and further local ones if chunks are short."""
         deadline = time.monotonic() + _BATCH_SECONDS
-        for count, chunk in enumerate(packet.chunks[position + 1 : position + MAX_READAHEAD_COUNT], start=1):
+        for count, chunk in enumerate(spec.chunks[position + 1 : position + MAX_READAHEAD_COUNT], start=1):
             with suppress(ReadError):  # That chunk reports it.
                 source = self._sources.select_source(position + count)
                 if count > 1 and not is_local(source):
@@ -246,10 +246,10 @@ class Executor:
                 return
 
     def _analyze_part(
-        self, packet: RunPacket, position: int, usage: Usage, channel: ReadChannel | None, part: Chunk, monitor: Monitor
+        self, spec: RunSpec, position: int, usage: Usage, channel: ReadChannel | None, part: Chunk, monitor: Monitor
     ) -> Any:
         """Return the outputs of `part` of the chunk at `position`. Its files go to `channel`, which a probe lacks."""
-        job, monitors = packet.job, iter([monitor])  # Not for the repeated calls, which only some executors make.
+        job, monitors = spec.job, iter([monitor])  # Not for the repeated calls, which only some executors make.
         output_directory = job.options.output_directory
 
         def reset_state() -> None:
@@ -267,7 +267,7 @@ class Executor:
             usage.startup_seconds += seconds
 
         self._collect_garbage()
-        with self._open_part(packet, position, part, usage) as columns:
+        with self._open_part(spec, position, part, usage) as columns:
             load_start = time.monotonic()
             reset_state()
             record_startup(time.monotonic() - load_start)

@@ -1,4 +1,4 @@
-"""Reader processes, which read paths and URLs and transcode runs for their daemon.
+"""Reader processes, which read paths and URLs and transcode block ranges for their daemon.
 
 They have the node's storage credentials and run no user code. Each call has a socket and a thread of its own.
 """
@@ -18,9 +18,9 @@ from msgspec import Struct
 
 from livehist.errors import LivehistError
 from livehist.events.backends.interface import ByteRange, get_backend
-from livehist.events.runs import BlockRun, split_content
+from livehist.events.cache.transcoding import transcode_blocks
+from livehist.events.index.block_ranges import BlockRange, split_content
 from livehist.events.sources import FileSource, open_source
-from livehist.events.transcoding import transcode_runs
 from livehist.executor.protocol import FileLocation, ReadReply
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
@@ -51,14 +51,14 @@ class ReadFileRanges(Struct, frozen=True, array_like=True, tag=True):
     ranges: list[ByteRange]
 
 
-class TranscodeRuns(Struct, frozen=True, array_like=True, tag=True):
-    """The payload has the stored blocks. See `transcode_runs`."""
+class TranscodeBlocks(Struct, frozen=True, array_like=True, tag=True):
+    """The payload has the stored blocks. See `transcode_blocks`."""
 
-    runs: list[BlockRun]
+    block_ranges: list[BlockRange]
     requires_speedup: bool = False
 
 
-_REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | TranscodeRuns
+_REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | TranscodeBlocks
 _sources: TTLCache[OpenFile, FileSource] = TTLCache(MAX_OPEN_FILE_COUNT, MAX_OPEN_SECONDS)
 _sources_condition = threading.Condition()
 
@@ -77,9 +77,9 @@ def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
 
 def _execute_request(channel: BlockingChannel) -> list[Buffer]:
     request, payload = channel.receive(_REQUEST_TYPES)
-    if isinstance(request, TranscodeRuns):
-        stored = split_content(payload, (run.byte_count for run in request.runs))
-        return transcode_runs(request.runs, stored, request.requires_speedup)
+    if isinstance(request, TranscodeBlocks):
+        stored = split_content(payload, (block_range.byte_count for block_range in request.block_ranges))
+        return transcode_blocks(request.block_ranges, stored, request.requires_speedup)
     source = _open_file(request.opening, channel)
     if isinstance(request, ReadFileRanges):
         return [b"".join(source.read_ranges(request.ranges))]

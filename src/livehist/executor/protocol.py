@@ -5,8 +5,8 @@ import ctypes
 from msgspec import Struct
 
 from livehist.errors import ReadError
-from livehist.events.index import FileIndex
-from livehist.events.runs import RunRequest
+from livehist.events.index.block_ranges import BlockRequest
+from livehist.events.index.file_index import FileIndex
 from livehist.model.chunks import Chunk
 from livehist.model.derived import Encoding, Target
 from livehist.model.queries import ChunkFailure, Job, Usage
@@ -107,11 +107,11 @@ class FileLocation(Struct, frozen=True, array_like=True):
 
     location: str
     index_directory: str | None
-    uses_column_cache: bool = False  # For the LZMA runs of a path.
-    has_cached_runs: bool = False  # Whether the chunk's runs are worth requesting whatever their codec.
+    uses_column_cache: bool = False  # For the LZMA block ranges of a path.
+    has_cached_blocks: bool = False  # Whether the chunk's block ranges are worth requesting whatever their codec.
 
 
-class RunPacket(Struct, frozen=True, array_like=True, tag=True):
+class RunSpec(Struct, frozen=True, array_like=True, tag=True):
     """`locations` has one item per chunk; None means that the executor reads through its daemon."""
 
     job: Job
@@ -122,12 +122,12 @@ class RunPacket(Struct, frozen=True, array_like=True, tag=True):
     def get_chunk(self, position: int) -> Chunk:
         """`position` may come from an executor."""
         if not 0 <= position < len(self.chunks):
-            raise ReadError(f"the packet has no chunk at position {position}")
+            raise ReadError(f"the run has no chunk at position {position}")
         return self.chunks[position]
 
 
-class PacketReport(Struct, frozen=True, array_like=True):
-    """The reply to `RunPacket`. Its payload is the encoded partial, if any chunk succeeded."""
+class RunReport(Struct, frozen=True, array_like=True):
+    """The reply to `RunSpec`. Its payload is the encoded partial, if any chunk succeeded."""
 
     failures: list[ChunkFailure]
     usage: Usage
@@ -135,14 +135,14 @@ class PacketReport(Struct, frozen=True, array_like=True):
 
 
 class ReadRemote(Struct, frozen=True, array_like=True, tag=True):
-    """From an executor: read `ranges`, `runs`, or else the basket index, for the packet's chunk at `position`.
+    """From an executor: read `ranges`, `block_ranges`, or else the basket index, for the run's chunk at `position`.
 
     With `friend_index`, the file is that of an item of the chunk's `FileRecord.friends`.
     """
 
     position: int
     ranges: list[tuple[int, int]] | None = None
-    runs: RunRequest | None = None
+    block_ranges: BlockRequest | None = None
     friend_index: int | None = None
 
 
@@ -153,7 +153,7 @@ class AppendBlock(Struct, frozen=True, array_like=True, tag=True):
 
 
 class DeclareTarget(Struct, frozen=True, array_like=True, tag=True):
-    """From an executor: the packet's chunk at `position` contributes to `target`, if only with no rows."""
+    """From an executor: the run's chunk at `position` contributes to `target`, if only with no rows."""
 
     position: int
     target: Target
@@ -176,7 +176,7 @@ FileRequest = ReadRemote | WriteRequest
 
 
 class ReadReply(Struct, frozen=True, array_like=True):
-    """The payload has buffers of `sizes`: the concatenated ranges, one entry per run, or the index, which may be empty.
+    """The payload has buffers of `sizes`: the concatenated ranges, one entry per block range, or the index, if any.
 
     A reader process first replies with `needs_index` if it needs the artifact that the file's `index_digest` names.
     """
@@ -190,12 +190,12 @@ class SharedStatus(ctypes.Structure):
     """Memory that an executor shares with its daemon, so it survives a crash.
 
     The daemon writes `lease_deadline`, on the monotonic clock. The executor writes the running chunk's position in
-    the packet, and the position of the chunk whose file it is waiting for. Both start at -1.
+    the run, and the position of the chunk whose file it is waiting for. Both start at -1.
     """
 
     _fields_ = (
         ("lease_deadline", ctypes.c_double),
-        ("chunk_limit", ctypes.c_int64),  # Written by the daemon: the packet ends after this many chunks.
+        ("chunk_limit", ctypes.c_int64),  # Written by the daemon: the run ends after this many chunks.
         ("chunk_position", ctypes.c_int64),
         ("reading_position", ctypes.c_int64),
     )

@@ -10,8 +10,8 @@ from awkward.contents import Content
 from livehist.errors import OutputError
 from livehist.events.columns import ChunkColumns
 from livehist.events.forms import describe_computed_field
+from livehist.events.index.schema import Layout, Schema
 from livehist.events.lazy_record import LazyRecord
-from livehist.events.schema import Layout, Schema
 
 Columns = dict[str, ak.Array]
 

@@ -10,8 +10,8 @@ from livehist.errors import OutputError
 from livehist.model.chunks import Chunk
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.chunk_moments import build_chunk_moments
+from livehist.outputs.nodes.parts import assign_part_index
 from livehist.outputs.partial import Partial, merge_partials
-from livehist.outputs.parts import assign_part_index
 
 
 class RunSum:

@@ -14,9 +14,9 @@ import numpy as np
 from livehist.events.backends.interface import ByteRange
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
-from livehist.events.index_store import encode_record
+from livehist.events.index.store import encode_record
 from livehist.events.reader import EventReader
-from livehist.events.sources import ReadCachedRuns
+from livehist.events.sources import ReadCachedBlocks
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.row_files import encode_table
 from livehist.executor.row_tables import Table
@@ -36,7 +36,7 @@ _SPECIALIZING_RUN_COUNT = 5  # Per format and analysis. Python 3.11 specializes 
 class _SampleFile:
     """Implements `Source`."""
 
-    read_cached_runs: ReadCachedRuns | None = None
+    read_cached_blocks: ReadCachedBlocks | None = None
 
     def __init__(self, encoding: Encoding) -> None:
         values = np.linspace(0, 1, _EVENT_COUNT, dtype=np.float32)

@@ -8,14 +8,14 @@ from msgspec.structs import replace
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
-from livehist.events.runs import MAX_RANGE_COUNT, MAX_REQUEST_BYTES, RunRequest, split_content
-from livehist.events.sources import FileSource, ReadCachedRuns, Source
+from livehist.events.index.block_ranges import MAX_RANGE_COUNT, MAX_REQUEST_BYTES, BlockRequest, split_content
+from livehist.events.sources import FileSource, ReadCachedBlocks, Source
 from livehist.executor.protocol import (
     FileLocation,
     FileRequest,
     ReadRemote,
     ReadReply,
-    RunPacket,
+    RunSpec,
     SealFile,
     SharedStatus,
 )
@@ -94,7 +94,7 @@ class DeferredChannel(ReadChannel):
 
 
 class DaemonSource:
-    """The file of the packet's chunk at `position`, or of its friend at `friend_index`, which the daemon reads."""
+    """The file of the run's chunk at `position`, or of its friend at `friend_index`, which the daemon reads."""
 
     def __init__(
         self, channel: ReadChannel, tracker: _ReadTracker, position: int = 0, friend_index: int | None = None
@@ -102,7 +102,7 @@ class DaemonSource:
         self.position = position
         self._friend_index = friend_index
         self.tracker = tracker
-        self.read_cached_runs: ReadCachedRuns | None = self._read_runs
+        self.read_cached_blocks: ReadCachedBlocks | None = self._read_blocks
         self._channel = channel
 
     def open_friend(self, friend_index: int) -> "DaemonSource":
@@ -118,8 +118,8 @@ class DaemonSource:
     def close(self) -> None:
         """The channel belongs to the executor."""
 
-    def _read_runs(self, request: RunRequest) -> list[Buffer]:
-        return self._call_daemon(ReadRemote(self.position, runs=request))
+    def _read_blocks(self, request: BlockRequest) -> list[Buffer]:
+        return self._call_daemon(ReadRemote(self.position, block_ranges=request))
 
     def _call_daemon(self, request: ReadRemote) -> list[Buffer]:
         with self.tracker:
@@ -131,7 +131,7 @@ class _TrackedFileSource(FileSource):
 
     def __init__(self, location: FileLocation, file: FileRecord, daemon_source: DaemonSource) -> None:
         self._daemon_source, self._tracker = daemon_source, daemon_source.tracker
-        self.read_cached_runs = daemon_source.read_cached_runs if location.uses_column_cache else None
+        self.read_cached_blocks = daemon_source.read_cached_blocks if location.uses_column_cache else None
         with self._tracker:
             super().__init__(location.location, file.tree, location.index_directory, expected=file)
 
@@ -150,48 +150,47 @@ class _TrackedFileSource(FileSource):
             super().start_readahead(ranges)
 
 
-class PacketSources:
-    """The open files of one packet. Publishes in `status` when the file that the executor needs is being read."""
+class RunSources:
+    """The open files of one run. Publishes in `status` when the file that the executor needs is being read."""
 
-    def __init__(self, packet: RunPacket, channel: ReadChannel, status: SharedStatus) -> None:
-        self._packet = packet
+    def __init__(self, spec: RunSpec, channel: ReadChannel, status: SharedStatus) -> None:
+        self._spec = spec
         self._status = status
         self._lock = threading.Lock()
         self._sources: dict[FileRecord, Source] = {}
         self._daemon_sources = {
-            chunk.file: DaemonSource(channel, _ReadTracker(self._publish_position, self._lock))
-            for chunk in packet.chunks
+            chunk.file: DaemonSource(channel, _ReadTracker(self._publish_position, self._lock)) for chunk in spec.chunks
         }
         self._selected_source: DaemonSource | None = None
 
     def select_chunk(self, position: int) -> DaemonSource:
         """From now on, the chunk at `position` is at fault if a read of its file or of its friends hangs."""
         with self._lock:
-            self._selected_source = self._daemon_sources[self._packet.chunks[position].file]
+            self._selected_source = self._daemon_sources[self._spec.chunks[position].file]
             self._selected_source.position = position
             self._publish_position()
             return self._selected_source
 
     def select_source(self, position: int) -> Source:
         """Select the chunk at `position`, and return the source of its file."""
-        file = self._packet.chunks[position].file
+        file = self._spec.chunks[position].file
         self.select_chunk(position)
         if (source := self._sources.get(file)) is None:
-            source = self._open_source(self._packet.chunks[position], self._packet.locations[position])
+            source = self._open_source(self._spec.chunks[position], self._spec.locations[position])
             self._sources[file] = source
-        if isinstance(source, FileSource) and (location := self._packet.locations[position]):
-            source.has_cached_runs = location.has_cached_runs
+        if isinstance(source, FileSource) and (location := self._spec.locations[position]):
+            source.has_cached_blocks = location.has_cached_blocks
         return source
 
     def close_other_files(self, position: int) -> None:
-        for file in self._sources.keys() - {self._packet.chunks[position].file}:
+        for file in self._sources.keys() - {self._spec.chunks[position].file}:
             self._sources.pop(file).close()
 
     def close(self) -> None:
         while self._sources:
             self._sources.popitem()[1].close()
         with self._lock:
-            self._status = SharedStatus()  # A read by a thread of the analysis must not affect the next packet.
+            self._status = SharedStatus()  # A read by a thread of the analysis must not affect the next run.
 
     def _open_source(self, chunk: Chunk, location: FileLocation | None) -> Source:
         if location is not None and not is_url(location.location):

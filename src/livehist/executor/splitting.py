@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from livehist.executor.allocation_hook import intercept_allocations
 from livehist.model.chunks import Chunk
-from livehist.outputs.user_values import convert_value
+from livehist.outputs.conversion.values import convert_value
 
 LARGE_ARRAY_BYTES = 32 << 20
 PART_ARRAY_BYTES = 8 << 20  # What the array that caused a split is expected to take in each part.

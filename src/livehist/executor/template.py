@@ -157,15 +157,15 @@ class Template:
                 isolation.lower_priority()
             memory = mmap.mmap(status_descriptor, ctypes.sizeof(protocol.SharedStatus))
             status = protocol.SharedStatus.from_buffer(memory)
-            packet_channel, read_channel = map(BlockingChannel, channel_descriptors)
+            run_channel, read_channel = map(BlockingChannel, channel_descriptors)
             if is_spare:
-                warm_up.prefault_memory(self._sample, packet_channel.wait_until_readable)
-            assignment = packet_channel.receive(protocol.AssignCode)[0]
+                warm_up.prefault_memory(self._sample, run_channel.wait_until_readable)
+            assignment = run_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment)
-            self._send_shared_memory_directory(packet_channel)
+            self._send_shared_memory_directory(run_channel)
             Executor(
                 self._settings, assignment, status, read_channel, self._library_objects, self._log_descriptor
-            ).serve_packets(packet_channel)
+            ).serve_runs(run_channel)
         except BaseException:
             traceback.print_exc()
         finally:

@@ -1,4 +1,4 @@
-"""Work that is done before the first packet: imports, first calls, kernel loading and page faults."""
+"""Work that is done before the first run: imports, first calls, kernel loading and page faults."""
 
 import importlib
 import sys

@@ -18,10 +18,10 @@ from livehist.model.queries import Status
 from livehist.model.user_classes import has_own_addition
 from livehist.model.view import View
 from livehist.outputs.column import Column
+from livehist.outputs.conversion.histograms import ACCUMULATOR_CLASSES
+from livehist.outputs.conversion.values import index_histogram_list
 from livehist.outputs.extrema import Extremum, TopK
-from livehist.outputs.user_histograms import ACCUMULATOR_CLASSES
 from livehist.outputs.user_instances import UnmergedInstances, get_state
-from livehist.outputs.user_values import index_histogram_list
 
 METADATA_DIRECTORY = "livehist"
 _WRAPPER_CLASS_NAMES = ("column_accumulator", "value_accumulator")

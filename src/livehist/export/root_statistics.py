@@ -6,7 +6,7 @@ from typing import Any
 import boost_histogram as bh
 import numpy as np
 
-from livehist.outputs.kernels import Floats
+from livehist.outputs.kernels.calls import Floats
 
 
 def list_coordinates(axis: Any) -> Floats:

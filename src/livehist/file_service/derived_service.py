@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 from livehist.errors import ReadError, UnavailableError
-from livehist.events.index import FileIndex, IndexBuilder
-from livehist.events.index_store import decode_record
+from livehist.events.index.file_index import FileIndex, IndexBuilder
+from livehist.events.index.store import decode_record
 from livehist.file_service.derived_store import DerivedStore
 from livehist.file_service.remote import read_remote_index, read_remote_ranges
 from livehist.file_service.store_calls import reply_when_done

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from livehist.events.files import describe_file
 from livehist.events.formats.parser import translate_errors
-from livehist.events.index import FileIndex
-from livehist.events.index_store import IndexStore
+from livehist.events.index.file_index import FileIndex
+from livehist.events.index.store import IndexStore
 from livehist.events.sources import join_location
 from livehist.file_service.derived_usage import DiskUsage
 from livehist.model.codec import Buffer

@@ -5,8 +5,8 @@ import contextlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from livehist.errors import LivehistError, ReadError
-from livehist.events.runs import BlockRun, unpack_buffers
-from livehist.model.catalog_messages import ProbeFileService, ReadIndex, ReadRanges, ReadRuns
+from livehist.events.index.block_ranges import BlockRange, unpack_buffers
+from livehist.model.catalog_messages import ProbeFileService, ReadBlocks, ReadIndex, ReadRanges
 from livehist.model.codec import Buffer, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord
@@ -20,7 +20,9 @@ PROBE_TIMEOUT = 10.0
 DERIVED_PROBE_TIMEOUT = 3.0  # A derived file has a second copy in its site, so the failover is cheap.
 
 
-async def _read(network: Network, address: str, message: ReadRanges | ReadIndex | ReadRuns, payload: Buffer) -> Buffer:
+async def _read(
+    network: Network, address: str, message: ReadRanges | ReadIndex | ReadBlocks, payload: Buffer
+) -> Buffer:
     try:
         if is_derived_root(message.root):
             return await call_with_probes(
@@ -40,10 +42,10 @@ async def read_remote_ranges(
     return await _read(network, address, ReadRanges(root, file), encode(ranges))
 
 
-async def read_remote_runs(
-    network: Network, address: str, root: str, file: FileRecord, runs: list[BlockRun]
+async def read_remote_blocks(
+    network: Network, address: str, root: str, file: FileRecord, block_ranges: list[BlockRange]
 ) -> list[Buffer]:
-    return unpack_buffers(await _read(network, address, ReadRuns(root, file), encode(runs)))
+    return unpack_buffers(await _read(network, address, ReadBlocks(root, file), encode(block_ranges)))
 
 
 async def read_remote_index(

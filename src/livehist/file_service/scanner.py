@@ -21,8 +21,8 @@ from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import expand_url, list_files, scan_file
 from livehist.events.identity import has_content_revision
-from livehist.events.index import INTERPRETATION_VERSION, FileIndex
-from livehist.events.index_store import IndexStore, decode_record, encode_record
+from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex
+from livehist.events.index.store import IndexStore, decode_record, encode_record
 from livehist.events.sources import BuildIndex, join_location
 from livehist.file_service.patterns import is_absolute, make_relative
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.backends.http_credentials import allow_bearer_token
-from livehist.events.column_cache import ColumnCache
-from livehist.events.index import FileIndex
-from livehist.events.index_store import decode_record
-from livehist.events.planning import MAX_PREFETCH_BYTES, plan_prefetch
-from livehist.events.runs import BlockRun, check_request_size, list_ranges, pack_buffers
+from livehist.events.cache.column_cache import ColumnCache
+from livehist.events.index.block_ranges import BlockRange, check_request_size, list_byte_ranges, pack_buffers
+from livehist.events.index.file_index import FileIndex
+from livehist.events.index.planning import MAX_PREFETCH_BYTES, plan_prefetch
+from livehist.events.index.store import decode_record
 from livehist.events.sources import FileSource, is_local, join_location, open_source
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
@@ -30,9 +30,9 @@ from livehist.model.catalog_messages import (
     ListFiles,
     Listing,
     ProbeFileService,
+    ReadBlocks,
     ReadIndex,
     ReadRanges,
-    ReadRuns,
     ScanDepth,
 )
 from livehist.model.codec import Buffer, decode, encode
@@ -93,11 +93,11 @@ class FileService:
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
                 return await self._read_file(root, file, byte_count, lambda source: source.read_ranges(ranges))
-            case ReadRuns(root, file):
-                runs = decode(request.payload, list[BlockRun])
-                byte_count = check_request_size(list_ranges(runs))
+            case ReadBlocks(root, file):
+                block_ranges = decode(request.payload, list[BlockRange])
+                byte_count = check_request_size(list_byte_ranges(block_ranges))
                 return await self._read_file(
-                    root, file, byte_count, lambda source: pack_buffers(self._read_runs(source, file, runs))
+                    root, file, byte_count, lambda source: pack_buffers(self._read_blocks(source, file, block_ranges))
                 )
             case ReadIndex(root, file, prediction) if 0 <= prediction.start <= prediction.stop:
                 return await self._serve_index(root, file, prediction)
@@ -173,19 +173,26 @@ class FileService:
         )
         return descriptions
 
-    def _read_runs(self, source: FileSource, file: FileRecord, runs: list[BlockRun]) -> list[Buffer]:
-        """A run that this node has transcoded is sent in that form, which spares the caller its decompression.
+    def _read_blocks(self, source: FileSource, file: FileRecord, block_ranges: list[BlockRange]) -> list[Buffer]:
+        """A block range that this node has transcoded is sent in that form, which spares the caller its decompression.
 
-        The stamp of a URL can survive an edit, so its runs need checksums for that.
+        The stamp of a URL can survive an edit, so its block ranges need checksums for that.
         """
-        cached = [self._column_cache.load_run(file, run) if run.checksums or is_local(source) else None for run in runs]
-        stored = iter(source.read_runs([run for run, entry in zip(runs, cached, strict=True) if entry is None]))
+        cached = [
+            self._column_cache.load_range(file, block_range) if block_range.checksums or is_local(source) else None
+            for block_range in block_ranges
+        ]
+        stored = iter(
+            source.read_blocks(
+                [block_range for block_range, entry in zip(block_ranges, cached, strict=True) if entry is None]
+            )
+        )
         return [next(stored) if entry is None else entry for entry in cached]
 
     def _read_index(self, source: FileSource, file: FileRecord, prediction: ColumnPrediction) -> list[Buffer]:
         if (index := decode_record(encoded := source.read_index() or b"", FileIndex)) is None:
             return [_NO_INDEX]
-        return pack_buffers([encoded, *self._read_runs(source, file, plan_prefetch(index, prediction))])
+        return pack_buffers([encoded, *self._read_blocks(source, file, plan_prefetch(index, prediction))])
 
     async def _serve_index(self, root_name: str, file: FileRecord, prediction: ColumnPrediction) -> Reply:
         read = functools.partial(self._read_index, file=file, prediction=prediction)

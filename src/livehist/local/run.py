@@ -32,7 +32,7 @@ from livehist.environment.requirements import RequirementsArgument, load_require
 from livehist.environment.resolver import Resolver
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
-from livehist.executor.protocol import FileLocation, RunPacket
+from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.file_service.derived_store import DirectoryStore
 from livehist.local.derived import (
     DEFAULT_DERIVED_DIRECTORY,
@@ -47,15 +47,15 @@ from livehist.model.derived import PartsByTarget
 from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import FailureKind, Job, Lock, QueryInfo, QueryOptions, Status, Usage
 from livehist.model.view import Split, View
-from livehist.outputs.encoding import Splits
+from livehist.outputs.encoding.partial_codec import Splits
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
 from livehist.shipping.query_environment import Variables
 from livehist.system.access_rules import get_user_cache_directory
 from livehist.worker.derived.executor_requests import combine_parts
-from livehist.worker.derived.packet_files import DerivedStorage
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.derived.run_files import DerivedStorage
+from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.pool import ExecutorPool
 
 T = TypeVar("T")
@@ -102,8 +102,8 @@ class _LocalPool:
     def prepare_environment(self, job: Job) -> None:
         self._run_coroutine(self._pool.prepare_environment(job))
 
-    def run_packet(self, packet: RunPacket) -> PacketResult:
-        return self._run_coroutine(self._pool.run_located_packet(packet))
+    def execute_run(self, spec: RunSpec) -> RunResult:
+        return self._run_coroutine(self._pool.execute_located_run(spec))
 
     def set_splits(self, job_id: str, splits: Splits) -> None:
         self._loop.call_soon_threadsafe(self._pool.set_splits, job_id, splits)
@@ -158,7 +158,7 @@ class _LocalRun:
 
     def process_chunks(self) -> None:
         while chunks := list(itertools.islice(self._pending.values(), _PACKET_CHUNK_COUNT)):
-            self._add_result(self._pool.run_packet(RunPacket(self._job, chunks, list(map(self._prepare_file, chunks)))))
+            self._add_result(self._pool.execute_run(RunSpec(self._job, chunks, list(map(self._prepare_file, chunks)))))
 
     def _prepare_file(self, chunk: Chunk) -> FileLocation | None:
         location = locate_file(chunk.file.replicas[0], self._root)
@@ -167,7 +167,7 @@ class _LocalRun:
             index_file(location, chunk.file, self._pool.index_directory)
         return FileLocation(location, self._pool.index_directory)
 
-    def _add_result(self, result: PacketResult) -> None:
+    def _add_result(self, result: RunResult) -> None:
         if result.partial is None and not result.failures:
             raise UnavailableError(result.printed_text.strip())
         sys.stdout.write(result.printed_text)

@@ -6,8 +6,8 @@ from collections.abc import Iterable
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.view import Split
-from livehist.outputs.encoding import Splits
-from livehist.outputs.parts import MAX_PART_COUNT
+from livehist.outputs.encoding.partial_codec import Splits
+from livehist.outputs.nodes.parts import MAX_PART_COUNT
 
 
 def _count_matching_names(chunk: Chunk, split: Split) -> int:

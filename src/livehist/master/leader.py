@@ -203,7 +203,7 @@ class Leader:
                 self._network.send(replica.address, message)
 
     async def _maintain_blobs(self) -> None:
-        # Listings are cheaper once the names are loaded, but a lost segment must not stop repair and collection.
+        # Listings are cheaper once the names are loaded, but a lost volume must not stop repair and collection.
         await asyncio.wait([self.tasks.spawn(self._table.archive.load_blob_names())], timeout=ARCHIVE_LOAD_SECONDS)
         await self._blobs.maintain(
             self._store,

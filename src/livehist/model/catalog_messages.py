@@ -79,8 +79,8 @@ class ReadRanges(Message):
     file: FileRecord
 
 
-class ReadRuns(Message):
-    """To a file service. The payload is an encoded list of `BlockRun`; the response packs a cache entry for each."""
+class ReadBlocks(Message):
+    """To a file service. The payload is an encoded list of `BlockRange`; the response packs a cache entry for each."""
 
     root: str
     file: FileRecord

@@ -1,4 +1,4 @@
-"""The sum of one packet's return values, with a fast path for small histograms; see journal/cluster-overhead.md."""
+"""The sum of one run's return values, with a fast path for small histograms; see journal/cluster-overhead.md."""
 
 import pickle
 from dataclasses import dataclass, field
@@ -7,10 +7,10 @@ from typing import Any
 import boost_histogram as bh
 import numpy as np
 
-from livehist.outputs.exact import ExactArray
-from livehist.outputs.histogram import HistogramNode
-from livehist.outputs.kernels import Floats, Rows
-from livehist.outputs.plain import encode_plain
+from livehist.outputs.arrays.exact import ExactArray
+from livehist.outputs.encoding.plain import encode_plain
+from livehist.outputs.kernels.calls import Floats, Rows
+from livehist.outputs.nodes.histogram import HistogramNode
 from livehist.outputs.tree import Outputs
 
 MAX_BUFFER_BYTES = 32 << 10  # Of one histogram.

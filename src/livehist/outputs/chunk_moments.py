@@ -15,9 +15,9 @@ import numpy as np
 from livehist.model.chunks import Chunk
 from livehist.model.client_messages import OutputSelection
 from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY
+from livehist.outputs.conversion.values import index_histogram_list
 from livehist.outputs.mixed_outputs import iter_mixed_paths
 from livehist.outputs.tree import Outputs
-from livehist.outputs.user_values import index_histogram_list
 
 MAX_HISTOGRAM_BIN_COUNT = 20_000
 MAX_TOTAL_BIN_COUNT = 100_000

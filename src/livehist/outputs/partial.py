@@ -13,11 +13,11 @@ from livehist.model.codec import Buffer
 from livehist.model.derived import REFERENCE_BYTES, PartsByTarget, merge_parts
 from livehist.model.queries import QueryInfo
 from livehist.model.view import View
-from livehist.outputs.encoding import PartialFields, Splits, decode_partial, encode_partial
-from livehist.outputs.kernels import PARAMETER_TYPES, load_kernel
-from livehist.outputs.mapping import AnyNode, DictNode
-from livehist.outputs.object_code import KernelGroup
-from livehist.outputs.segmented import SegmentedArray
+from livehist.outputs.arrays.segmented import SegmentedArray
+from livehist.outputs.encoding.partial_codec import PartialFields, Splits, decode_partial, encode_partial
+from livehist.outputs.kernels.calls import PARAMETER_TYPES, load_kernel
+from livehist.outputs.kernels.object_code import KernelGroup
+from livehist.outputs.nodes.mapping import AnyNode, DictNode
 from livehist.outputs.tree import Outputs
 
 

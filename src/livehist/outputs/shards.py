@@ -13,15 +13,15 @@ from msgspec.structs import replace
 
 from livehist.errors import ProtocolError
 from livehist.model.codec import encode
-from livehist.outputs.array_segment import SEGMENT_LENGTH
-from livehist.outputs.exact import ExactArray
-from livehist.outputs.histogram import HistogramNode
-from livehist.outputs.kernels import Rows
-from livehist.outputs.mapping import AnyNode, DictNode
-from livehist.outputs.nodes import ArrayNode, NoneNode
+from livehist.outputs.arrays.exact import ExactArray
+from livehist.outputs.arrays.segment import SEGMENT_LENGTH
+from livehist.outputs.arrays.segmented import MIN_SEGMENTED_LENGTH, WINDOW_LENGTH, SegmentedArray
+from livehist.outputs.kernels.calls import Rows
+from livehist.outputs.nodes.base import ArrayNode, NoneNode
+from livehist.outputs.nodes.histogram import HistogramNode
+from livehist.outputs.nodes.mapping import AnyNode, DictNode
+from livehist.outputs.nodes.sets import SetNode
 from livehist.outputs.partial import Partial
-from livehist.outputs.segmented import MIN_SEGMENTED_LENGTH, WINDOW_LENGTH, SegmentedArray
-from livehist.outputs.sets import SetNode
 from livehist.outputs.tree import Outputs
 
 

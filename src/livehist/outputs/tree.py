@@ -5,11 +5,11 @@ from typing import Any
 
 from livehist.errors import OutputError
 from livehist.model.client_messages import OutputSelection
+from livehist.outputs.conversion.values import build_value, convert_value
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
-from livehist.outputs.mapping import AnyNode, check_nodes, format_path, merge_nodes, prefix_error
-from livehist.outputs.nodes import NoneNode
-from livehist.outputs.selection import iter_leaves, select_nodes, to_path_key
-from livehist.outputs.user_values import build_value, convert_value
+from livehist.outputs.nodes.base import NoneNode
+from livehist.outputs.nodes.mapping import AnyNode, check_nodes, format_path, merge_nodes, prefix_error
+from livehist.outputs.nodes.selection import iter_leaves, select_nodes, to_path_key
 
 
 class Outputs:

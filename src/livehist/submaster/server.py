@@ -75,7 +75,7 @@ class SubmasterServer:
                 self._machine.receive_directive(message, get_time())
                 self._cancel_stale_deliveries()
                 if message.needs_capacity:  # A new connection costs a batch three round trips.
-                    self._tasks.spawn(self._network.pin_connection(message.address))
+                    self._tasks.spawn(self._network.open_connection(message.address))
             case PreloadArtifacts(artifacts):
                 self._artifacts.add_artifacts(artifacts)
             case Probe() if get_time() < self._machine.uplink.lease_deadline:

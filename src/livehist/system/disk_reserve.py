@@ -8,7 +8,7 @@ from pathlib import Path
 
 logger = logging.getLogger(__name__)
 
-MAX_RESERVE_BYTES = 512 << 20  # etcd keeps up to six log segments of 64 MB.
+MAX_RESERVE_BYTES = 512 << 20  # etcd keeps up to six log files of 64 MB.
 _MAX_RESERVE_FRACTION = 1 / 4
 _BALLAST_FRACTION = 1 / 8  # Of the reserve.
 _BALLAST_INTERVAL_SECONDS = 0.25

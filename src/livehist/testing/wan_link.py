@@ -5,11 +5,11 @@ import contextlib
 import math
 import time
 
-_MIN_SEGMENT_BYTES = 1500
-_MAX_SEGMENT_BYTES = 256 << 10
-_MAX_SEGMENTS_IN_FLIGHT = 256
-# Connections take turns of this duration, so a small message waits for one segment of each large transfer.
-_SEGMENT_SECONDS = 0.002
+_MIN_BURST_BYTES = 1500
+_MAX_BURST_BYTES = 256 << 10
+_MAX_BURSTS_IN_FLIGHT = 256
+# Connections take turns of this duration, so a small message waits for one burst of each large transfer.
+_BURST_SECONDS = 0.002
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 
@@ -32,39 +32,39 @@ class Link:
 
     async def forward_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Copy `reader` to `writer`. Return once the end of the stream has crossed the link, or `writer` fails."""
-        in_flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_MAX_SEGMENTS_IN_FLIGHT)
-        transmission = asyncio.create_task(self._transmit_segments(reader, in_flight))
+        in_flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_MAX_BURSTS_IN_FLIGHT)
+        transmission = asyncio.create_task(self._transmit_bursts(reader, in_flight))
         try:
             with contextlib.suppress(OSError):
-                await self._deliver_segments(in_flight, writer)
+                await self._deliver_bursts(in_flight, writer)
         finally:
             transmission.cancel()
 
-    async def _transmit_segments(
+    async def _transmit_bursts(
         self, reader: asyncio.StreamReader, in_flight: asyncio.Queue[tuple[float, bytes]]
     ) -> None:
-        segment = None
-        while segment != b"":
-            size = int(min(max(self.bytes_per_second * _SEGMENT_SECONDS, _MIN_SEGMENT_BYTES), _MAX_SEGMENT_BYTES))
+        burst = None
+        while burst != b"":
+            size = int(min(max(self.bytes_per_second * _BURST_SECONDS, _MIN_BURST_BYTES), _MAX_BURST_BYTES))
             try:
-                segment = await reader.read(size)
+                burst = await reader.read(size)
             except OSError:
-                segment = b""
+                burst = b""
             await self._is_connected.wait()
-            end_time = self._idle_time = max(self._idle_time, time.monotonic()) + len(segment) / self.bytes_per_second
-            await in_flight.put((end_time + self.delay_seconds, segment))
-            await _sleep_until(end_time - 2 * _SEGMENT_SECONDS)  # Early, so that a late timer leaves no idle time.
+            end_time = self._idle_time = max(self._idle_time, time.monotonic()) + len(burst) / self.bytes_per_second
+            await in_flight.put((end_time + self.delay_seconds, burst))
+            await _sleep_until(end_time - 2 * _BURST_SECONDS)  # Early, so that a late timer leaves no idle time.
 
-    async def _deliver_segments(
+    async def _deliver_bursts(
         self, in_flight: asyncio.Queue[tuple[float, bytes]], writer: asyncio.StreamWriter
     ) -> None:
         while True:
-            arrival_time, segment = await in_flight.get()
+            arrival_time, burst = await in_flight.get()
             await _sleep_until(arrival_time)
             await self._is_connected.wait()
-            if not segment or writer.is_closing():
+            if not burst or writer.is_closing():
                 return
-            writer.write(segment)
+            writer.write(burst)
             await writer.drain()
 
 

@@ -1,8 +1,8 @@
 """Large payloads, moved by a thread over a blocking socket.
 
 The `ssl` module takes the GIL once per 16 kB record, which serializes concurrent transfers. So on a TLS connection the
-frame carries a random single-use key, and the payload follows as AES-256-GCM segments of up to 2 MiB, each with its
-index as the nonce. The frame also fixes the number and sizes of the segments. See journal/bulk-transfer.md.
+frame carries a random single-use key, and the payload follows as AES-256-GCM records of up to 2 MiB, each with its
+index as the nonce. The frame also fixes the number and sizes of the records. See journal/bulk-transfer.md.
 """
 
 import socket
@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from livehist.errors import ProtocolError
 from livehist.model.codec import Buffer
 from livehist.system.spool import iter_slices, release_pages
-from livehist.transport.frames import MAX_SEGMENT_BYTES, Bulk
+from livehist.transport.frames import MAX_RECORD_BYTES, Bulk
 
 _TAG_BYTES = 16
 _NONCE_BYTES = 12
@@ -24,21 +24,21 @@ _MIN_UNCOPIED_BYTES = 64 << 10
 _SYSTEM_CALL_TIMEOUT = struct.pack("ll", 0, 250_000)  # struct timeval
 
 
-def split_segments(payload: Sequence[Buffer]) -> list[Buffer]:
+def split_records(payload: Sequence[Buffer]) -> list[Buffer]:
     """Slice the large buffers of `payload` without copying them, and join runs of small ones."""
-    segments: list[Buffer] = []
+    records: list[Buffer] = []
     for buffer in payload:
         view = memoryview(buffer)
         if view.nbytes >= _MIN_UNCOPIED_BYTES:
             data = view.cast("B")
-            segments += (data[start : start + MAX_SEGMENT_BYTES] for start in range(0, len(data), MAX_SEGMENT_BYTES))
-        elif segments and isinstance(last := segments[-1], bytearray) and len(last) + view.nbytes <= MAX_SEGMENT_BYTES:
+            records += (data[start : start + MAX_RECORD_BYTES] for start in range(0, len(data), MAX_RECORD_BYTES))
+        elif records and isinstance(last := records[-1], bytearray) and len(last) + view.nbytes <= MAX_RECORD_BYTES:
             last += view
             release_pages(view)
         elif view.nbytes:
-            segments.append(bytearray(view))
+            records.append(bytearray(view))
             release_pages(view)
-    return segments
+    return records
 
 
 class BulkSocket:
@@ -51,32 +51,32 @@ class BulkSocket:
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             tcp_socket.setsockopt(socket.SOL_SOCKET, option, _SYSTEM_CALL_TIMEOUT)
 
-    def send_segments(self, segments: Sequence[Buffer], key: bytes | None) -> None:
+    def send_records(self, records: Sequence[Buffer], key: bytes | None) -> None:
         if key is None:
-            for segment in segments:
-                self._transfer_all(self._socket.send, memoryview(segment))
-                release_pages(segment)
+            for record in records:
+                self._transfer_all(self._socket.send, memoryview(record))
+                release_pages(record)
             return
-        cipher, scratch = AESGCM(key), memoryview(bytearray(max(map(len, segments)) + _TAG_BYTES))
-        for index, segment in enumerate(segments):
-            ciphertext = scratch[: len(segment) + _TAG_BYTES]
-            cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), segment, None, ciphertext)
-            release_pages(segment)
+        cipher, scratch = AESGCM(key), memoryview(bytearray(max(map(len, records)) + _TAG_BYTES))
+        for index, record in enumerate(records):
+            ciphertext = scratch[: len(record) + _TAG_BYTES]
+            cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), record, None, ciphertext)
+            release_pages(record)
             self._transfer_all(self._socket.send, ciphertext)
 
-    def receive_segments(self, bulk: Bulk, destination: memoryview) -> None:
+    def receive_records(self, bulk: Bulk, destination: memoryview) -> None:
         if bulk.key is None:
             for part in iter_slices([destination]):
                 self._transfer_all(self._receive_into, part)
             return
-        cipher, scratch = AESGCM(bulk.key), memoryview(bytearray(max(bulk.segment_sizes) + _TAG_BYTES))
-        for index, size in enumerate(bulk.segment_sizes):
+        cipher, scratch = AESGCM(bulk.key), memoryview(bytearray(max(bulk.record_sizes) + _TAG_BYTES))
+        for index, size in enumerate(bulk.record_sizes):
             ciphertext = scratch[: size + _TAG_BYTES]
             self._transfer_all(self._receive_into, ciphertext)
             try:
                 cipher.decrypt_into(index.to_bytes(_NONCE_BYTES), ciphertext, None, destination[:size])
             except InvalidTag as error:
-                raise ProtocolError(f"payload segment {index} failed authentication") from error
+                raise ProtocolError(f"payload record {index} failed authentication") from error
             release_pages(destination[:size])
             destination = destination[size:]
 

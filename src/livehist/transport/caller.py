@@ -10,7 +10,7 @@ from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
 from livehist.tasks import run_all
 from livehist.transport import frames
-from livehist.transport.bulk import split_segments
+from livehist.transport.bulk import split_records
 from livehist.transport.connection import Connection, check_payload_size
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Envelope, Failure, Stripe
@@ -64,7 +64,7 @@ class Caller:
             raise frames.build_error(outcome)
         return outcome
 
-    async def pin_connection(self, address: str) -> None:
+    async def open_connection(self, address: str) -> None:
         with contextlib.suppress(LivehistError):
             self._pool.release(address, await self._pool.acquire(address, DEAD_PEER_TIMEOUT_SECONDS))
 
@@ -117,10 +117,10 @@ async def _exchange(
 async def _exchange_stripes(
     connections: Sequence[Connection], message: OutgoingMessage, payload: Sequence[Buffer], timeout: float
 ) -> Response | Failure | None:
-    segments, transfer_id, total_size = split_segments(payload), secrets.token_bytes(16), count_bytes(payload)
+    records, transfer_id, total_size = split_records(payload), secrets.token_bytes(16), count_bytes(payload)
     exchanges = []
     for index, connection in enumerate(connections):
-        start, stop = (len(segments) * boundary // len(connections) for boundary in (index, index + 1))
-        stripe = Stripe(transfer_id, count_bytes(segments[:start]), total_size)
-        exchanges.append(_exchange(connection, message, segments[start:stop], timeout, stripe))
+        start, stop = (len(records) * boundary // len(connections) for boundary in (index, index + 1))
+        stripe = Stripe(transfer_id, count_bytes(records[:start]), total_size)
+        exchanges.append(_exchange(connection, message, records[start:stop], timeout, stripe))
     return next((outcome for outcome in await run_all(exchanges) if outcome is not None), None)

@@ -10,7 +10,7 @@ from livehist.model.codec import Buffer, count_bytes, encode
 from livehist.system.spool import allocate_buffer, has_memory
 from livehist.tasks import create_bulk_threads
 from livehist.transport import frames
-from livehist.transport.bulk import split_segments
+from livehist.transport.bulk import split_records
 from livehist.transport.frames import Bulk, Envelope, Frame, Stripe, Trailer
 from livehist.transport.interface import OutgoingMessage
 from livehist.transport.stream import Stream
@@ -51,7 +51,7 @@ class Connection:
     async def receive_payload(self, envelope: Envelope, max_bytes: int, timeout: float) -> Buffer:
         if envelope.bulk is None:
             return envelope.inline_payload
-        size = sum(envelope.bulk.segment_sizes)
+        size = sum(envelope.bulk.record_sizes)
         check_payload_size(size, max_bytes)
         payload = await allocate_payload(size)
         await self.receive_bulk(envelope.bulk, payload, timeout)
@@ -61,7 +61,7 @@ class Connection:
         if self.stream.is_encrypted and bulk.key is None:
             raise ProtocolError("a payload on a TLS connection must be encrypted")
         await self.stream.run_bulk_transfer(
-            self._threads, lambda bulk_socket: bulk_socket.receive_segments(bulk, destination), timeout
+            self._threads, lambda bulk_socket: bulk_socket.receive_records(bulk, destination), timeout
         )
 
     async def receive_message(self, envelope: Envelope, timeout: float) -> bytes:
@@ -94,9 +94,9 @@ class Connection:
         if stripe is None and count_bytes(payload) <= frames.MAX_INLINE_PAYLOAD_BYTES:
             await self.send_frame(Envelope(message, bytearray().join(payload)), timeout)
             return
-        segments = split_segments(payload)
+        records = split_records(payload)
         key = secrets.token_bytes(32) if self.stream.is_encrypted else None
-        await self.send_frame(Envelope(message, bytearray(), Bulk(list(map(len, segments)), key), stripe), timeout)
+        await self.send_frame(Envelope(message, bytearray(), Bulk(list(map(len, records)), key), stripe), timeout)
         await self.stream.run_bulk_transfer(
-            self._threads, lambda bulk_socket: bulk_socket.send_segments(segments, key), timeout
+            self._threads, lambda bulk_socket: bulk_socket.send_records(records, key), timeout
         )

@@ -18,14 +18,14 @@ MAX_FRAME_BYTES = 64 << 20
 MAX_INLINE_PAYLOAD_BYTES = 128 << 10
 MAX_PAYLOAD_BYTES = 16 << 30
 MAX_USER_PAYLOAD_BYTES = 1 << 30
-MAX_SEGMENT_BYTES = 2 << 20  # Holds a segment of a partial.
+MAX_RECORD_BYTES = 2 << 20  # Holds a segment of a partial.
 MAX_ERROR_CHARACTERS = 1 << 20
 
 
 class Bulk(Struct, array_like=True):
-    """Announces a payload that follows its frame in segments. Under TLS, `key` encrypts this payload only."""
+    """Announces a payload that follows its frame in records. Under TLS, `key` encrypts this payload only."""
 
-    segment_sizes: Annotated[list[Annotated[int, Meta(gt=0, le=MAX_SEGMENT_BYTES)]], Meta(min_length=1)]
+    record_sizes: Annotated[list[Annotated[int, Meta(gt=0, le=MAX_RECORD_BYTES)]], Meta(min_length=1)]
     key: Annotated[bytes, Meta(min_length=32, max_length=32)] | None
 
 

@@ -70,5 +70,5 @@ class Network(Protocol):
         Cancellation closes the connection. The caller owns the response's payload, as a handler owns a request's.
         """
 
-    async def pin_connection(self, address: str) -> None:
+    async def open_connection(self, address: str) -> None:
         """Connect to `address` if it is reachable, so that the first call needs no handshake."""

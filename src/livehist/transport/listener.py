@@ -197,7 +197,7 @@ class Listener:
         if payload is None:
             payload = _StripedPayload(asyncio.create_task(allocate_payload(stripe.total_size)), stripe.total_size)
             self._striped_payloads[stripe.transfer_id] = payload
-        size = sum(bulk.segment_sizes)
+        size = sum(bulk.record_sizes)
         content = await asyncio.shield(payload.allocation)
         destination = content[stripe.offset : stripe.offset + size]
         if len(destination) != size:

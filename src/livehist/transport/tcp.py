@@ -36,8 +36,8 @@ class TcpNetwork:
     ) -> Response:
         return await self._caller.call(self._routes.get(address, address), message, payload, timeout)
 
-    async def pin_connection(self, address: str) -> None:
-        await self._caller.pin_connection(self._routes.get(address, address))
+    async def open_connection(self, address: str) -> None:
+        await self._caller.open_connection(self._routes.get(address, address))
 
     async def close(self) -> None:
         for listener in self._listeners:

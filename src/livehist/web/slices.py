@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livehist.model.client_messages import OutputSelection
-from livehist.outputs.selection import to_path_key
+from livehist.outputs.nodes.selection import to_path_key
 from livehist.web.plots import PlotCatalog
 from livehist.web.protocol import SliceRequest
 from livehist.web.selection import KEPT_ROLES, Contents, MemberSelection

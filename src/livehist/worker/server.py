@@ -32,7 +32,7 @@ from livehist.scheduling.slots import (
 )
 from livehist.tasks import TaskSet, get_time, run_all
 from livehist.transport.interface import Network, Reply, Request
-from livehist.worker.executors.interface import Executors, FetchArtifacts, PacketResult
+from livehist.worker.executors.interface import Executors, FetchArtifacts, RunResult
 from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_server import OutputRequest, OutputServer
 
@@ -71,7 +71,7 @@ class WorkerServer:
         )
         self._tasks = TaskSet()
         self._outputs = OutputServer(self._machine.outputs, name, network, self._tasks, self._execute_commands)
-        self._run_tasks: dict[Run, asyncio.Task[PacketResult]] = {}
+        self._run_tasks: dict[Run, asyncio.Task[RunResult]] = {}
         self._unanswered_report: Report | None = None
         self._ticked_at = 0.0
         metrics.SLOTS.set(slot_count)
@@ -93,7 +93,7 @@ class WorkerServer:
                 self._executors.end_jobs(message.ended_job_ids)
                 if self._machine.uplink.parent_incarnation != parent_incarnation:
                     # Otherwise a query on an idle site waits for a TLS handshake with every worker.
-                    self._tasks.spawn(self._network.pin_connection(message.address))
+                    self._tasks.spawn(self._network.open_connection(message.address))
                 report = self._unanswered_report
                 if report is not None and message.acknowledged_sequence >= report.sequence:
                     metrics.PULL_SECONDS.observe(now - report.sent_at)
@@ -151,18 +151,18 @@ class WorkerServer:
                 case _:
                     self._outputs.execute_command(command)
 
-    async def _execute_run(self, run: Run) -> PacketResult:
+    async def _execute_run(self, run: Run) -> RunResult:
         job = run.queue.spec
         try:
-            return await self._executors.run_packet(job, run.chunks, run.packet.assignment.servers, run.id)
+            return await self._executors.execute_run(job, run.chunks, run.packet.assignment.servers, run.id)
         except LivehistError as error:
             logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
             await asyncio.sleep(TICK_SECONDS)
-            return PacketResult()
+            return RunResult()
 
-    def _finish_run(self, run: Run, task: asyncio.Task[PacketResult]) -> None:
+    def _finish_run(self, run: Run, task: asyncio.Task[RunResult]) -> None:
         del self._run_tasks[run]
-        result = PacketResult() if task.cancelled() or task.exception() else task.result()
+        result = RunResult() if task.cancelled() or task.exception() else task.result()
         events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
         self._machine.finish_run(run, result.partial, events, get_time())
         self._execute_commands()
@@ -184,7 +184,7 @@ class WorkerServer:
         command.packet.is_ready = True
         self._execute_commands()
 
-    def _build_events(self, job_id: str, assignment: Assignment, result: PacketResult) -> JobEvents:
+    def _build_events(self, job_id: str, assignment: Assignment, result: RunResult) -> JobEvents:
         usage = result.usage
         if assignment.is_cross_site:
             usage.node_bytes, usage.remote_bytes = 0, usage.node_bytes

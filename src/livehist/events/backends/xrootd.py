@@ -21,9 +21,9 @@ from livehist.events.backends.retries import TransientError, call_with_retries, 
 from livehist.model.codec import Buffer
 from livehist.model.urls import redact_message, split_parameters, strip_credentials
 
-# A server's default limits are 1024 segments per vector read and 2 MiB - 16 bytes per segment.
-MAX_SEGMENT_COUNT = 1024
-MAX_SEGMENT_BYTES = 1 << 20
+# A server's default limits are 1024 elements per vector read and 2 MiB - 16 bytes per element.
+MAX_ELEMENT_COUNT = 1024
+MAX_ELEMENT_BYTES = 1 << 20
 MAX_CONCURRENT_READ_COUNT = 8
 MAX_CONCURRENT_STAT_COUNT = 16
 
@@ -92,29 +92,29 @@ class XrootdFile:
     def _read_status(self, file: Any) -> Any:
         return _call_server(self._url, functools.partial(file.stat, force=True))
 
-    def _read_segments(self, segments: list[ByteRange], byte_count: int, file: Any) -> list[bytes]:
-        response = _call_server(self._url, file.vector_read, segments, byte_count=byte_count)
+    def _read_elements(self, elements: list[ByteRange], byte_count: int, file: Any) -> list[bytes]:
+        response = _call_server(self._url, file.vector_read, elements, byte_count=byte_count)
         if _encode_stamp(self._read_status(file)) != self.stamp:
             raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
-        if [(chunk.offset, len(chunk.buffer)) for chunk in response.chunks] != segments:
+        if [(chunk.offset, len(chunk.buffer)) for chunk in response.chunks] != elements:
             raise TransientError("the server returned other ranges than those requested")
         return [chunk.buffer for chunk in response.chunks]
 
-    def _read_batch(self, segments: list[ByteRange]) -> list[bytes]:
-        byte_count = sum(size for _, size in segments)
-        operation = functools.partial(self._read_segments, segments, byte_count)
+    def _read_batch(self, elements: list[ByteRange]) -> list[bytes]:
+        byte_count = sum(size for _, size in elements)
+        operation = functools.partial(self._read_elements, elements, byte_count)
         return list(call_with_retries(functools.partial(self._use_file, operation), self._url, byte_count))
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
-        segments_by_range = [
-            [(offset + start, min(MAX_SEGMENT_BYTES, size - start)) for start in range(0, size, MAX_SEGMENT_BYTES)]
+        elements_by_range = [
+            [(offset + start, min(MAX_ELEMENT_BYTES, size - start)) for start in range(0, size, MAX_ELEMENT_BYTES)]
             for offset, size in ranges
         ]
-        remaining_segments = itertools.chain.from_iterable(segments_by_range)
-        batches = iter(lambda: list(itertools.islice(remaining_segments, MAX_SEGMENT_COUNT)), [])
+        remaining_elements = itertools.chain.from_iterable(elements_by_range)
+        batches = iter(lambda: list(itertools.islice(remaining_elements, MAX_ELEMENT_COUNT)), [])
         with ThreadPoolExecutor(MAX_CONCURRENT_READ_COUNT) as pool:
             remaining_contents = itertools.chain(*pool.map(self._read_batch, batches))
-        return [b"".join(itertools.islice(remaining_contents, len(segments))) for segments in segments_by_range]
+        return [b"".join(itertools.islice(remaining_contents, len(elements))) for elements in elements_by_range]
 
     def close(self) -> None:
         """Close in the background, since the server may not answer."""

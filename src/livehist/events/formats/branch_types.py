@@ -12,13 +12,13 @@ import numpy as np
 import uproot
 from uproot.interpretation.identify import parse_typename
 
-from livehist.events.basket_keys import SerializedEntries
-from livehist.events.conversions import parse_packing
+from livehist.events.decoding.basket_keys import SerializedEntries
+from livehist.events.decoding.conversions import parse_packing
+from livehist.events.decoding.root_framing import VECTOR_HEADER
 from livehist.events.formats.flat_tree import DTYPE_BY_LEAF_CLASS
 from livehist.events.formats.interface import UnsupportedTypeError
 from livehist.events.formats.streamers import PACKED_TYPE, ObjectVector
-from livehist.events.root_framing import VECTOR_HEADER
-from livehist.events.schema import VECTOR_HEADER_SIZE, Conversion
+from livehist.events.index.schema import VECTOR_HEADER_SIZE, Conversion
 
 _PACKED_TYPE_BY_LEAF_CLASS = {"TLeafF16": "Float16_t", "TLeafD32": "Double32_t"}
 _VECTOR_MODELS = uproot.containers.AsVector, uproot.containers.AsRVec

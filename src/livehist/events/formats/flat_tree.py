@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from livehist.events.root_framing import BYTE_COUNT_FLAG, NEW_CLASS_TAG, WORD
+from livehist.events.decoding.root_framing import BYTE_COUNT_FLAG, NEW_CLASS_TAG, WORD
 
 _POINTER = struct.Struct(">II")  # byte count, class tag
 

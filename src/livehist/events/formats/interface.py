@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING, Protocol, runtime_checkable
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
-from livehist.events.basket_keys import SerializedEntries
-from livehist.events.index import IndexBuilder
+from livehist.events.decoding.basket_keys import SerializedEntries
+from livehist.events.index.file_index import IndexBuilder
 from livehist.model.codec import Buffer
 
 if TYPE_CHECKING:  # Daemons import this module.

@@ -12,8 +12,8 @@ import pyarrow.parquet
 from livehist.events.backends.interface import ByteRange
 from livehist.events.formats.interface import CopyEntries, SourceFile, UnsupportedTypeError, translate_type_errors
 from livehist.events.forms import UNKNOWN_FORM
-from livehist.events.index import IndexBuilder
-from livehist.events.schema import Branch, Stream
+from livehist.events.index.file_index import IndexBuilder
+from livehist.events.index.schema import Branch, Stream
 
 _WIDEST_INTEGER_DECIMAL = pyarrow.decimal256(76)
 _MAGIC_SIZE = 4

@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 
 from livehist.errors import InternalReadError, InvalidRequestError, ReadError
-from livehist.events.compression import DECOMPRESSION_ERRORS, LZMA_FRAME_START
+from livehist.events.decoding.compression import DECOMPRESSION_ERRORS, LZMA_FRAME_START
 from livehist.events.formats.interface import BoundarySampler, ParsedTree, SourceFile, UnsupportedTypeError
-from livehist.events.index import FileIndex, IndexBuilder
+from livehist.events.index.file_index import FileIndex, IndexBuilder
 
 # What livehist's own parsers raise for corrupt input.
 _INPUT_ERRORS = (OverflowError, *DECOMPRESSION_ERRORS)

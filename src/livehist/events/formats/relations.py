@@ -8,10 +8,10 @@ import awkward as ak
 import uproot
 from msgspec.structs import replace
 
+from livehist.events.decoding.formulas import evaluate_formula
 from livehist.events.formats.tree_record import is_reshuffled, read_relations
 from livehist.events.forms import UNKNOWN_FORM, parse_form
-from livehist.events.formulas import evaluate_formula
-from livehist.events.schema import Branch, Layout
+from livehist.events.index.schema import Branch, Layout
 from livehist.model.urls import strip_credentials
 
 

@@ -12,8 +12,8 @@ import awkward as ak
 from livehist.events.backends.interface import ByteRange
 from livehist.events.formats.interface import CopyEntries, ReadRanges, SourceFile
 from livehist.events.formats.rntuple_columns import TypedRNTuple
-from livehist.events.index import IndexBuilder, verify_page
-from livehist.events.schema import PAGE_CHECKSUM_SIZE, Branch, Conversion, Layout, Stream
+from livehist.events.index.file_index import IndexBuilder, verify_page
+from livehist.events.index.schema import PAGE_CHECKSUM_SIZE, Branch, Conversion, Layout, Stream
 from livehist.model.codec import Buffer
 
 _COLUMN_KEY = re.compile(r"column-(\d+)(-cardinality)?")  # uproot's form key for a physical column

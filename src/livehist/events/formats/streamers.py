@@ -10,9 +10,9 @@ import numpy as np
 import uproot
 from numpy.typing import NDArray
 
-from livehist.events.conversions import DTYPE_BY_PACKED_TYPE, decode_numbers, parse_packing
+from livehist.events.decoding.conversions import DTYPE_BY_PACKED_TYPE, decode_numbers, parse_packing
+from livehist.events.decoding.root_framing import WORD
 from livehist.events.formats.interface import SourceFile, UnsupportedTypeError
-from livehist.events.root_framing import WORD
 
 PACKED_TYPE = re.compile(
     r"(?P<vector>(?:vector|ROOT::VecOps::RVec)<)?(?P<name>Float16_t|Double32_t)(?:>|(?P<pointer>\*))?"

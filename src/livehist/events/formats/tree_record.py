@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import uproot
 
-from livehist.events.basket_keys import KEY_END, KEY_START, POSITION_DTYPE, encode_basket
-from livehist.events.root_framing import BYTE_COUNT_FLAG, NEW_CLASS_TAG, WORD
+from livehist.events.decoding.basket_keys import KEY_END, KEY_START, POSITION_DTYPE, encode_basket
+from livehist.events.decoding.root_framing import BYTE_COUNT_FLAG, NEW_CLASS_TAG, WORD
 from livehist.model.codec import Buffer
 
 _ARRAY_HEADER_SIZE = 17  # An unnamed TObjArray, up to its length.

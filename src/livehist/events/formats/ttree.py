@@ -9,8 +9,8 @@ from typing import Any
 import awkward as ak
 from msgspec.structs import replace
 
-from livehist.events.basket_keys import SerializedEntries
-from livehist.events.compression import decompress_prefix
+from livehist.events.decoding.basket_keys import SerializedEntries
+from livehist.events.decoding.compression import decompress_prefix
 from livehist.events.formats import branch_types
 from livehist.events.formats.flat_tree import FlatTree, count_branches, parse_flat_tree
 from livehist.events.formats.interface import UnsupportedTypeError, translate_type_errors
@@ -22,8 +22,8 @@ from livehist.events.formats.tree_record import (
     read_relations,
 )
 from livehist.events.forms import UNKNOWN_FORM, parse_form
-from livehist.events.index import EntryOrder, IndexBuilder
-from livehist.events.schema import VECTOR_HEADER_SIZE, WILDCARD_NAME, Branch, Layout, Leaf, Stream
+from livehist.events.index.file_index import EntryOrder, IndexBuilder
+from livehist.events.index.schema import VECTOR_HEADER_SIZE, WILDCARD_NAME, Branch, Layout, Leaf, Stream
 
 # A record of this size takes tens of milliseconds to decompress and parse. If it is that of a wide tree, its first
 # branches define the cluster boundaries. Reads are correct at any boundaries.

@@ -1,4 +1,4 @@
-"""The stored form of a query: two values in the metadata store, which later move to an archive segment."""
+"""The stored form of a query: two values in the metadata store, which later move to an archive volume."""
 
 from typing import Any, NamedTuple, Self
 
@@ -14,7 +14,7 @@ from livehist.model.queries import Code, LogRecord, QueryInfo
 RECORD_FORMAT_VERSION = 2
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
-# A release without the archive fails to decode these values as states, instead of deleting the segments' blobs.
+# A release without the archive fails to decode these values as states, instead of deleting the volumes' blobs.
 ARCHIVE_PREFIX = STATE_PREFIX + "archive/"
 QUERY_ID_LENGTH = 16
 
@@ -65,12 +65,12 @@ class EncodedQuery(Struct, frozen=True, array_like=True):
     state: bytes
 
 
-class ArchiveSegment(Struct, frozen=True):
+class ArchiveVolume(Struct, frozen=True):
     """`query_ids` has a space after each ID, which takes far less memory than a list.
 
     Both blobs are MessagePack in a zstd frame. `records_blob` maps IDs to `EncodedQuery`, including those of queries
     that have left `query_ids`. `names_blob` lists the blobs that those records refer to.
-    `usage_by_user` covers the queries in `query_ids`. A segment is rewritten unless `is_compact`: it then has
+    `usage_by_user` covers the queries in `query_ids`. A volume is rewritten unless `is_compact`: it then has
     records of other queries, or is of version 1, which lacks `usage_by_user`.
     """
 

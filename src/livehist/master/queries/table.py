@@ -41,7 +41,7 @@ from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import map_bounded, run_in_thread_if_large
 
 MAX_SUBMISSION_BYTES = 1024**2
-SEGMENT_BYTES = 2 * 1024**2  # Of records, before compression.
+VOLUME_BYTES = 2 * 1024**2  # Of records, before compression.
 MAX_RETAINED_QUERIES = 1_000_000  # The leader holds the names of their blobs in memory.
 MAX_RETAINED_QUERIES_PER_USER = 250_000
 MAX_CONCURRENT_DELETIONS = 500  # They share one transaction.
@@ -76,7 +76,7 @@ class QueryTable:
         queries = []
         for key, value in entries.items():
             if key.startswith(ARCHIVE_PREFIX):
-                self.archive.add_segment(key, value)
+                self.archive.add_volume(key, value)
             elif key.startswith(STATE_PREFIX):
                 definition = entries[DEFINITION_PREFIX + key.removeprefix(STATE_PREFIX)]
                 queries.append(StoredQuery.decode_records(definition, value, self._storage))
@@ -87,7 +87,7 @@ class QueryTable:
         """The owner and the administrator may change a query. The users that it is shared with may read it."""
         if query_id not in self.queries:
             async with self._archive_lock:
-                if key := self.archive.find_segment_key(query_id):
+                if key := self.archive.find_volume_key(query_id):
                     self._add_query(await self.archive.restore_query(query_id, key))
         if query_id not in self.queries:
             raise NotFoundError(f"no query has the ID {query_id[:100]!r}; it may have been deleted or have expired")
@@ -164,7 +164,7 @@ class QueryTable:
 
     def list_blobs(self) -> set[str]:
         queries = [*(submission.query for submission in self._submissions.values()), *self.queries.values()]
-        return set[str]().union(*(query.list_blobs() for query in queries), self.archive.list_segment_blobs())
+        return set[str]().union(*(query.list_blobs() for query in queries), self.archive.list_volume_blobs())
 
     def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
         return [
@@ -220,7 +220,7 @@ class QueryTable:
         query.record_event("submission saved")
 
     def _check_limits(self, query_id: str, user: str) -> None:
-        if query_id in self.queries or query_id in self._submissions or self.archive.find_segment_key(query_id):
+        if query_id in self.queries or query_id in self._submissions or self.archive.find_volume_key(query_id):
             raise InvalidRequestError(f"a query with the ID {query_id} already exists")
         if len(self.queries) + self.archive.query_count >= MAX_RETAINED_QUERIES:
             raise InvalidRequestError(
@@ -252,7 +252,7 @@ class QueryTable:
         cutoff = time.time() - retention_seconds
         async with self._archive_lock:
             await self._delete_unarchived_queries(lambda query: _has_ended_before(query, cutoff))
-            await self.archive.expire_segments(cutoff)
+            await self.archive.expire_volumes(cutoff)
 
     async def _delete_unarchived_queries(self, is_deleted: Callable[[StoredQuery], bool]) -> int:
         async def delete_query(query: StoredQuery) -> bool:
@@ -267,12 +267,12 @@ class QueryTable:
 
     async def compact_archive(self) -> None:
         for key in self.archive.list_uncompacted_keys():
-            with contextlib.suppress(UnavailableError):  # An unreadable segment must not hold up the others.
+            with contextlib.suppress(UnavailableError):  # An unreadable volume must not hold up the others.
                 async with self._archive_lock:
-                    await self.archive.compact_segment(key)
+                    await self.archive.compact_volume(key)
 
     async def archive_queries(self) -> None:
-        """Move the finished queries beyond the newest `SEGMENT_BYTES` of records to segments of that size."""
+        """Move the finished queries beyond the newest `VOLUME_BYTES` of records to volumes of that size."""
         for queries in itertools.islice(self._group_finished_queries(), 1, None):
             async with self._archive_lock, contextlib.AsyncExitStack() as locks:
                 # A locked query is being read or resumed.
@@ -302,7 +302,7 @@ class QueryTable:
         ]:
             queries.append(query)
             byte_count += sum(map(len, query.encode_entries().values()))
-            if byte_count >= SEGMENT_BYTES:
+            if byte_count >= VOLUME_BYTES:
                 yield queries
                 queries, byte_count = [], 0
 

@@ -1,4 +1,4 @@
-"""Inner loops of float32 ufuncs, which `outputs.kernel_source` compiles together with its own kernels.
+"""Inner loops of float32 ufuncs, which `outputs.kernels.source` compiles together with its own kernels.
 
 glibc before 2.41 evaluates these functions by fdlibm's method, one value at a time and with unpredictable branches.
 The loops use the same coefficients and the same order of IEEE operations, so they give the same bits at any vector
@@ -14,7 +14,7 @@ import numpy as np
 from numba import types
 from numba.extending import register_jitable
 
-from livehist.outputs.intrinsics import allocate_float32, cast_to_float32_pointer
+from livehist.outputs.kernels.intrinsics import allocate_float32, cast_to_float32_pointer
 
 _BLOCK_LENGTH = 256
 _QUARTER, _HALF, _ONE, _TWO, _THREE, _SIX, _NAN = map(np.float32, (0.25, 0.5, 1, 2, 3, 6, np.nan))

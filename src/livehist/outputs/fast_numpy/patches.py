@@ -8,7 +8,7 @@ import numpy as np
 from numpy._core import _multiarray_umath
 
 from livehist.environment.library_patches import is_patching_enabled
-from livehist.outputs.kernels import UFUNC_NAMES, load_kernel
+from livehist.outputs.kernels.calls import UFUNC_NAMES, load_kernel
 
 _REPLACE_LOOP_INDEX = 30  # Of `PyUFunc_ReplaceLoopBySignature` in the table of the C API.
 _PROBE_LENGTH = 2**15

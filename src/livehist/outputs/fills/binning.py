@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.environment.library_patches import UnsupportedInputError, check_supported
-from livehist.outputs.kernels import Offsets, call_kernel
+from livehist.outputs.kernels.calls import Offsets, call_kernel
 
 CoreAxis = Any  # The C++ object in the `_ax` attribute of an axis.
 _core: Any = bh._core.axis

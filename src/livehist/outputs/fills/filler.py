@@ -15,7 +15,7 @@ from livehist.outputs.fills.binning import (
     locate_entries,
 )
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE_TYPE, SparseStorage, list_strides
-from livehist.outputs.kernels import Floats, call_kernel
+from livehist.outputs.kernels.calls import Floats, call_kernel
 from livehist.system.linux import libc
 
 _NUMBER_TYPES = (int, float, np.integer, np.floating, np.bool_)

@@ -1,4 +1,4 @@
-"""The kernels for fills, which `outputs.kernel_source` compiles together with its own, under the same rules."""
+"""The kernels for fills, which `outputs.kernels.source` compiles together with its own, under the same rules."""
 
 # numba supplies the first argument of an intrinsic.
 # mypy: disable-error-code="call-arg, var-annotated"
@@ -11,8 +11,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, register_jitable
 
-from livehist.outputs.intrinsics import prefetch_item, view_as_float32
-from livehist.outputs.kernels import MAX_RESIDUAL_COUNT
+from livehist.outputs.kernels.calls import MAX_RESIDUAL_COUNT
+from livehist.outputs.kernels.intrinsics import prefetch_item, view_as_float32
 
 _BLOCK_LENGTH = 4  # Both count bins.
 _PREFETCH_DISTANCE = 48

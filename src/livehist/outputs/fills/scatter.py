@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from livehist.outputs.exact import ExactArray
-from livehist.outputs.kernels import MAX_RESIDUAL_COUNT, Floats, Offsets, Rows, call_kernel
+from livehist.outputs.arrays.exact import ExactArray
+from livehist.outputs.kernels.calls import MAX_RESIDUAL_COUNT, Floats, Offsets, Rows, call_kernel
 
 
 class RowGroup(NamedTuple):

@@ -8,7 +8,7 @@ import numpy as np
 
 from livehist.outputs.fills.binning import CoreAxis, EntryBins
 from livehist.outputs.fills.scatter import RowGroup
-from livehist.outputs.kernels import Floats, Offsets
+from livehist.outputs.kernels.calls import Floats, Offsets
 
 FIELD_COUNT_BY_CORE_TYPE = {bh._core.hist.any_double: 1, bh._core.hist.any_weight: 2}
 # This slot has the C++ histogram, or a `SparseStorage` that `materialize_storage` turns into one.

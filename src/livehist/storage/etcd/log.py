@@ -81,40 +81,40 @@ def _iterate_frames(content: mmap.mmap) -> Iterator[tuple[int, int, int]]:
         yield start, end, offset
 
 
-def _read_records(segment: Path, max_count: int | None = None) -> Iterator[_Record]:
+def _read_records(log_file: Path, max_count: int | None = None) -> Iterator[_Record]:
     """Yield the last `max_count` records. Raise `ValueError` or `KeyError` at one that is not intact."""
     checksum = None
-    with segment.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+    with log_file.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
         for start, end, next_offset in deque(_iterate_frames(content), max_count):
             if end > len(content):
-                raise ValueError(f"the record at offset {start} is larger than {segment.name}")
+                raise ValueError(f"the record at offset {start} is larger than {log_file.name}")
             fields = _decode_fields(content[start:end])
             record = _Record(fields[_RECORD_TYPE], fields[_RECORD_CHECKSUM], fields.get(_RECORD_DATA, b""), next_offset)
             if checksum is not None and record.checksum != google_crc32c.extend(checksum, record.data):
-                raise ValueError(f"the record at offset {start} of {segment.name} has a wrong checksum")
+                raise ValueError(f"the record at offset {start} of {log_file.name} has a wrong checksum")
             checksum = record.checksum
             yield record
 
 
-def _append_state(segment: Path, previous: _Record, state: bytes) -> None:
+def _append_state(log_file: Path, previous: _Record, state: bytes) -> None:
     checksum = google_crc32c.extend(previous.checksum, state)
     record = _encode_fields({_RECORD_TYPE: _STATE_RECORD, _RECORD_CHECKSUM: checksum, _RECORD_DATA: state})
     padding_size = -len(record) % _HEADER_BYTES
     header = len(record).to_bytes(_HEADER_BYTES - 1, "little") + bytes([padding_size and _PADDING_FLAG | padding_size])
-    with segment.open("r+b", buffering=0) as file:
+    with log_file.open("r+b", buffering=0) as file:
         os.pwrite(file.fileno(), header + record + bytes(padding_size), previous.end_offset)
         os.fsync(file)
 
 
 def has_corrupt_frame(data_directory: Path) -> bool:
-    """Return whether a frame of the last segment has a wrong size, which a torn write cannot cause.
+    """Return whether a frame of the last log file has a wrong size, which a torn write cannot cause.
 
     etcd can mistake such a frame for a torn write, and truncate the acknowledged entries and votes after it.
     """
-    segment = max(data_directory.glob("member/wal/*.wal"), default=None)
-    if segment is None or not segment.stat().st_size:
+    log_file = max(data_directory.glob("member/wal/*.wal"), default=None)
+    if log_file is None or not log_file.stat().st_size:
         return False
-    with segment.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+    with log_file.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
         # After a wrong size, the next header is zero or is arbitrary data, so the iteration ends at once.
         for start, end, _ in deque(_iterate_frames(content), 2):
             prefix = _RECORD_PREFIX.match(content, start)
@@ -128,10 +128,10 @@ def has_corrupt_frame(data_directory: Path) -> bool:
 def read_log_position(data_directory: Path) -> tuple[int, int]:
     """Return the term and index of the last intact entry, or of a later snapshot."""
     snapshot_position = (0, 0)
-    for segment in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
+    for log_file in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
         last_entry = None
         with contextlib.suppress(ValueError, KeyError, TypeError):  # A power loss can tear the last record.
-            for record in _read_records(segment, _MAX_TORN_RECORDS):
+            for record in _read_records(log_file, _MAX_TORN_RECORDS):
                 if record.type == _ENTRY_RECORD:
                     last_entry = record.data
                 elif record.type == _SNAPSHOT_RECORD:
@@ -149,20 +149,20 @@ def commit_logged_entries(data_directory: Path) -> None:
     `--force-new-cluster` discards the entries after the stored commit index. etcd flushes the index only with a later
     entry, so acknowledged writes can be among them. See journal/etcd-forced-recovery.md.
     """
-    # A segment starts with the state, so the last entry is in one of the last two.
-    segments = sorted(data_directory.glob("member/wal/*.wal"))[-2:]
+    # A log file starts with the state, so the last entry is in one of the last two.
+    log_files = sorted(data_directory.glob("member/wal/*.wal"))[-2:]
     last_record_by_type = {}
     try:
-        for segment in segments:
+        for log_file in log_files:
             end_offset = 0
-            for record in _read_records(segment):
+            for record in _read_records(log_file):
                 last_record_by_type[record.type], end_offset = record, record.end_offset
-            if len(segment.read_bytes().rstrip(b"\0")) > end_offset:
-                raise ValueError(f"{segment.name} has data after its last record")
+            if len(log_file.read_bytes().rstrip(b"\0")) > end_offset:
+                raise ValueError(f"{log_file.name} has data after its last record")
         state = _decode_fields(last_record_by_type[_STATE_RECORD].data)
         last_index = _decode_fields(last_record_by_type[_ENTRY_RECORD].data)[_ENTRY_INDEX]
     except (ValueError, KeyError, TypeError) as error:
         logger.warning("cannot read the log in %s, so etcd may discard its last entries: %r", data_directory, error)
         return
     if last_index > state[_STATE_COMMIT_INDEX]:
-        _append_state(segments[-1], record, _encode_fields(state | {_STATE_COMMIT_INDEX: last_index}))
+        _append_state(log_files[-1], record, _encode_fields(state | {_STATE_COMMIT_INDEX: last_index}))

@@ -40,7 +40,7 @@ _RUNNING_PEERS_TIMEOUT_SECONDS = 5.0  # Two running peers that have not answered
 _WARNING_INTERVAL_SECONDS = 10.0
 _MAX_CONSECUTIVE_CRASHES = 3
 _MIN_HEALTHY_UPTIME_SECONDS = 30.0
-_MIN_FREE_BYTES = 256 << 20  # etcd preallocates two log segments of 64 MB
+_MIN_FREE_BYTES = 256 << 20  # etcd preallocates two log files of 64 MB
 
 
 class EtcdMember:

@@ -5,13 +5,13 @@ import itertools
 from msgspec.structs import replace
 
 from livehist.errors import UnavailableError
-from livehist.executor.protocol import FileLocation, RunPacket
+from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.model.chunks import MAX_CHUNK_COUNT, Chunk
 from livehist.model.derived import PartsByTarget, list_part_files
 from livehist.model.derived_messages import CombineParts, ExecutorRequest, RecomputeChunk
 from livehist.model.files import FriendPart, is_url
 from livehist.model.queries import FailureKind
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.pool import ExecutorPool
 from livehist.worker.root_directory import RootDirectory
 
@@ -23,7 +23,7 @@ class _UncombinablePartsError(UnavailableError):
     """No worker can combine the parts, for example because no type holds all their values."""
 
 
-def _describe_failure(result: PacketResult) -> str:
+def _describe_failure(result: RunResult) -> str:
     return result.failures[0].message if result.failures else result.printed_text
 
 
@@ -44,8 +44,8 @@ async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTar
     file = replace(first.file, friends=tuple(FriendPart("", part.file, 0) for part in request.parts))
     chunk = Chunk(_CHUNK_INDEX, first.rank, request.target.source, file, first.start, first.start + 1)
     job = replace(request.job, combination=(request.target, first.encoding))
-    result = await pool.run_located_packet(
-        RunPacket(job, [chunk], [FileLocation(file.name, None)]), run_id=next(_run_ids)
+    result = await pool.execute_located_run(
+        RunSpec(job, [chunk], [FileLocation(file.name, None)]), run_id=next(_run_ids)
     )
     parts = result.partial.derived if result.partial else {}
     if [file.entry_count for file in list_part_files(parts)] != [sum(part.file.entry_count for part in request.parts)]:
@@ -62,7 +62,7 @@ async def _recompute_chunk(pool: ExecutorPool, directory: RootDirectory, request
     pool.set_splits(job.id, {chunk.index: request.splits} if request.splits else {})
     for replica in chunk.file.replicas:
         if replica in servers or is_url(replica):
-            result = await pool.run_packet(job, [chunk.restrict_replicas((replica,))], servers, next(_run_ids))
+            result = await pool.execute_run(job, [chunk.restrict_replicas((replica,))], servers, next(_run_ids))
             if result.partial is not None:
                 return result.partial.derived
             reason = _describe_failure(result)

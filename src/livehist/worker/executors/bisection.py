@@ -7,21 +7,21 @@ from msgspec.structs import replace
 from livehist.errors import OutputError
 from livehist.executor import failures
 from livehist.model.chunks import Chunk
-from livehist.outputs.encoding import Splits
-from livehist.outputs.parts import MAX_PART_COUNT
+from livehist.outputs.encoding.partial_codec import Splits
+from livehist.outputs.nodes.parts import MAX_PART_COUNT
 from livehist.tasks import run_in_thread_if_large
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.interface import RunResult
 
-RunRanges = Callable[[list[Chunk], int | None], Awaitable[PacketResult]]  # Takes chunks, or one part and its index.
+RunRanges = Callable[[list[Chunk], int | None], Awaitable[RunResult]]  # Takes chunks, or one part and its index.
 
 # If even a quarter does not fit, one entry is tried: an analysis with a huge table then fails without 15 more halvings.
 _PROBE_DEPTH = 2
 
 
-async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: RunRanges) -> PacketResult:
+async def run_with_bisection(chunks: list[Chunk], splits: Splits, run_ranges: RunRanges) -> RunResult:
     """Run whole chunks, or else only the first one that needs splits. New splits are added to `splits`."""
     if chunk := next((chunk for chunk in chunks if chunk.index in splits), None):
-        return await _run_parts(chunk, splits, run_ranges, PacketResult())
+        return await _run_parts(chunk, splits, run_ranges, RunResult())
     result = await run_ranges(chunks, None)
     if result.is_oversized:
         chunk = next(chunk for chunk in chunks if chunk.index == result.failures[-1].chunk_index)
@@ -40,10 +40,10 @@ def _halve_range(part: Chunk, entries: tuple[int, ...]) -> tuple[int, ...] | Non
     return tuple(sorted([*entries, event_entries[len(event_entries) // 2]]))
 
 
-async def _run_parts(chunk: Chunk, splits: Splits, run_ranges: RunRanges, total: PacketResult) -> PacketResult:
+async def _run_parts(chunk: Chunk, splits: Splits, run_ranges: RunRanges, total: RunResult) -> RunResult:
     """Add the usage and text of the parts to `total`, and give it their partial if all of them succeed."""
 
-    async def run_part(part: Chunk) -> PacketResult:
+    async def run_part(part: Chunk) -> RunResult:
         result = await run_ranges([part], part_index)
         total.usage.add(replace(result.usage, chunk_count=0))
         total.printed_text += result.printed_text
@@ -77,4 +77,4 @@ async def _run_parts(chunk: Chunk, splits: Splits, run_ranges: RunRanges, total:
         part_index += 1
     assert partial is not None
     partial.splits = {chunk.index: entries}
-    return PacketResult(partial, [], total.usage, total.printed_text)
+    return RunResult(partial, [], total.usage, total.printed_text)

@@ -1,4 +1,4 @@
-"""Keeps a job's executors between its packets. An executor serves one job, so none of its state outlives the query."""
+"""Keeps a job's executors between its runs. An executor serves one job, so none of its state outlives the query."""
 
 import asyncio
 import time
@@ -77,7 +77,7 @@ class IdleExecutors:
                 executor.trim_heap()
 
     async def _wait_for_executor(self, key: _JobKey) -> ExecutorProcess | None:
-        """Return a new idle executor; or None if a packet releases one sooner, as a template forks one at a time."""
+        """Return a new idle executor; or None if a run releases one sooner, as a template forks one at a time."""
         if (start := _pop_last(self._unawaited_starts, key)) is None:
             start = self._launcher.start_task(self._add_executor(key))
             start.add_done_callback(lambda task: self._unawaited_starts.pop(task, None))

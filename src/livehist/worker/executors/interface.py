@@ -19,7 +19,7 @@ FetchArtifacts = Callable[[list[str]], Awaitable[Mapping[str, bytes]]]
 
 
 @dataclass
-class PacketResult:
+class RunResult:
     """`partial` covers the chunks that succeeded. A chunk neither in it nor in `failures` is simply issued again.
 
     `usage` counts every byte read as `node_bytes`; the worker knows the origin and reassigns them.
@@ -36,9 +36,9 @@ class PacketResult:
 
 
 class Executors(Protocol):
-    async def run_packet(
+    async def execute_run(
         self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0
-    ) -> PacketResult:
+    ) -> RunResult:
         """Run some or all of `chunks`. The caller has at most one unsuspended run per slot at a time.
 
         Each chunk is read from `chunk.file.replicas[0]`: a URL, a storage root of this node, or a storage root
@@ -70,4 +70,4 @@ class Executors(Protocol):
         """Discard the idle executors of `job_ids`, with their scratch directories."""
 
     def set_lease_deadline(self, deadline: float) -> None:
-        """Start no chunk after `deadline` on the monotonic clock: a packet then ends with the chunks that it has."""
+        """Start no chunk after `deadline` on the monotonic clock: a run then ends with the chunks that it has."""

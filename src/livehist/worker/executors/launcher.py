@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 MAX_SPARE_COUNT = 16  # Each holds about 50 MB.
-SPARE_DELAY_SECONDS = 0.02  # After a packet has ended, its report and the next packet go first.
+SPARE_DELAY_SECONDS = 0.02  # After a run has ended, its report and the next run go first.
 RETRY_DELAY_SECONDS = 0.5
 
 

@@ -15,7 +15,7 @@ logger = logging.getLogger(__name__)
 # The next check comes before executors that fault in pages at this rate can exhaust the headroom.
 MAX_GROWTH_BYTES_PER_SECOND = 8 << 30
 MIN_CHECK_SECONDS, MAX_CHECK_SECONDS = 0.005, 0.25
-ADMISSION_TIMEOUT_SECONDS = 2.0  # Doubles with each eviction, so a packet eventually outwaits any running chunk.
+ADMISSION_TIMEOUT_SECONDS = 2.0  # Doubles with each eviction, so a run eventually outwaits any running chunk.
 _MAX_UNEXPLAINED_EVICTION_COUNT = 2
 
 
@@ -40,9 +40,9 @@ class MemoryBudget:
         self._timer: asyncio.TimerHandle | None = None
 
     def can_admit(self, reservation: Reservation) -> bool:
-        """Return whether all packets can reach their expected sizes, after any evictions that this justifies."""
+        """Return whether all runs can reach their expected sizes, after any evictions that this justifies."""
         needed_bytes = sum(max(0, item.expected_bytes - item.used_bytes) for item in (reservation, *self._reservations))
-        # A small packet does not wait for the growth of large ones, which the next check can still evict.
+        # A small run does not wait for the growth of large ones, which the next check can still evict.
         needed_bytes = min(needed_bytes, 2 * reservation.expected_bytes)
         has_ample_memory = self._timer is not None and self._checked_headroom > self._slot_count * needed_bytes
         while not (has_ample_memory or self._free_memory(needed_bytes)):
@@ -74,7 +74,7 @@ class MemoryBudget:
             self.enforce_limits()
 
     def enforce_limits(self) -> None:
-        """End executors until the node is within its budget, and schedule the next call while packets run."""
+        """End executors until the node is within its budget, and schedule the next call while runs are active."""
         for item in self._reservations:
             if item.executor is not None:
                 item.used_bytes = item.executor.measure_memory()
@@ -88,7 +88,7 @@ class MemoryBudget:
             self._timer.cancel()
         self._timer, self._checked_headroom = None, headroom
         if self._reservations:
-            # An idle executor that starts a packet before the next check may already use half of its limit.
+            # An idle executor that starts a run before the next check may already use half of its limit.
             largest_bytes = max(self.executor_limit_bytes // 2, *(item.used_bytes for item in self._reservations))
             margin_bytes = min(headroom / self._slot_count, self.executor_limit_bytes - largest_bytes)
             delay = min(max(margin_bytes / MAX_GROWTH_BYTES_PER_SECOND, MIN_CHECK_SECONDS), MAX_CHECK_SECONDS)
@@ -116,7 +116,7 @@ class MemoryBudget:
         return bool(candidates)
 
     def _evict_active_executor(self) -> bool:
-        """Each eviction halves a packet's weight, so every packet eventually finishes."""
+        """Each eviction halves a run's weight, so every run eventually finishes."""
         if not (candidates := [item for item in self._reservations if item.executor is not None]):
             return False
         victim = select_victim({item: item.used_bytes >> item.eviction_count for item in candidates})

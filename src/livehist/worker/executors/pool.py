@@ -1,4 +1,4 @@
-"""Runs a worker's packets in executor processes, within the node's memory budget."""
+"""Executes a worker's runs in executor processes, within the node's memory budget."""
 
 import asyncio
 import functools
@@ -19,28 +19,28 @@ from pyroaring import BitMap
 
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
-from livehist.events.column_cache import ColumnCache
+from livehist.events.cache.column_cache import ColumnCache
 from livehist.executor import failures
-from livehist.executor.protocol import FileRequest, ReadRemote, RunPacket, TemplateSettings
+from livehist.executor.protocol import FileRequest, ReadRemote, RunSpec, TemplateSettings
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
-from livehist.outputs.encoding import Splits
+from livehist.outputs.encoding.partial_codec import Splits
 from livehist.system.memory import list_pids_by_group
 from livehist.transport.interface import Network
-from livehist.worker.derived.packet_files import DerivedStorage, PacketFiles
+from livehist.worker.derived.run_files import DerivedStorage, RunFiles
 from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
 from livehist.worker.executors.idle import IdleExecutors
-from livehist.worker.executors.interface import FetchArtifacts, PacketResult
+from livehist.worker.executors.interface import FetchArtifacts, RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, ExecutorLauncher
 from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.node_memory import WorkerMemory
 from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess
-from livehist.worker.executors.runs import Run
+from livehist.worker.executors.runs import RunState
 from livehist.worker.executors.shares import Termination, select_victim
-from livehist.worker.executors.supervision import PacketSupervisor
+from livehist.worker.executors.supervision import RunSupervisor
 from livehist.worker.executors.transfer_limit import TransferLimit
 from livehist.worker.reads.friends import FriendReader
 from livehist.worker.reads.service import ReadService, RequestIndex
@@ -56,7 +56,7 @@ MIN_SCRATCH_SHARE_COUNT = 8  # All executors together may use this many times th
 
 @dataclass
 class _JobHistory:
-    """What a job's earlier packets on this node have needed."""
+    """What a job's earlier runs on this node have needed."""
 
     expected_bytes: int = 0
     splits: Splits = field(default_factory=dict)
@@ -128,7 +128,7 @@ class ExecutorPool:
             self._launcher, idle_executors_per_slot * slot_count, lambda: (run.job for run in self._runs)
         )
         self._transfer_limit = TransferLimit(slot_count)
-        self._runs: list[Run] = []
+        self._runs: list[RunState] = []
         self._history_by_job_id: defaultdict[str, _JobHistory] = defaultdict(_JobHistory)
         self._lease_deadline = math.inf
 
@@ -191,31 +191,29 @@ class ExecutorPool:
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
         await self._reads.prefetch_chunk(job, chunk, servers)
 
-    async def run_packet(
+    async def execute_run(
         self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0
-    ) -> PacketResult:
-        packet, unreadable = RunPacket(job, [], []), []
+    ) -> RunResult:
+        spec, unreadable = RunSpec(job, [], []), []
         for chunk in sorted(chunks, key=operator.attrgetter("rank")):  # See `OutputAccumulator`.
             try:
-                packet.locations.append(self._reads.locate_file(chunk, servers))
-                packet.chunks.append(chunk)
+                spec.locations.append(self._reads.locate_file(chunk, servers))
+                spec.chunks.append(chunk)
             except LivehistError as error:
                 unreadable.append(failures.build_read_failure(chunk, error))
-        result = await self.run_located_packet(packet, servers, run_id) if packet.chunks else PacketResult()
+        result = await self.execute_located_run(spec, servers, run_id) if spec.chunks else RunResult()
         result.failures += unreadable
         return result
 
-    async def run_located_packet(
-        self, packet: RunPacket, servers: Mapping[str, str] = {}, run_id: int = 0
-    ) -> PacketResult:
-        """Like `run_packet`, for files whose locations the caller has resolved."""
-        self._reads.prefetch_packet(packet, servers)
-        history = self._history_by_job_id[packet.job.id]
-        self._runs.append(run := Run(run_id, packet, history.expected_bytes, history.has_own_timeout))
+    async def execute_located_run(self, spec: RunSpec, servers: Mapping[str, str] = {}, run_id: int = 0) -> RunResult:
+        """Like `execute_run`, for files whose locations the caller has resolved."""
+        self._reads.prefetch_run(spec, servers)
+        history = self._history_by_job_id[spec.job.id]
+        self._runs.append(run := RunState(run_id, spec, history.expected_bytes, history.has_own_timeout))
         try:
             run_ranges = functools.partial(self._run_ranges, run, servers)
             with self._reads.idle_queue.occupy_slot():
-                result = await run_with_bisection(packet.chunks, history.splits, run_ranges)
+                result = await run_with_bisection(spec.chunks, history.splits, run_ranges)
         finally:
             self._runs.remove(run)
             self._launcher.spare_check_due.set()
@@ -226,18 +224,18 @@ class ExecutorPool:
         return result
 
     async def _run_ranges(
-        self, run: Run, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
-    ) -> PacketResult:
-        """Run `ranges` in one executor, and again in another after each eviction."""
+        self, run: RunState, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
+    ) -> RunResult:
+        """RunState `ranges` in one executor, and again in another after each eviction."""
         while True:
             run.set_ranges(ranges)
             if not run.ranges:  # A truncation has released the chunk that was to be split.
-                return PacketResult()
+                return RunResult()
             try:
                 await self._wait_for_resources(run)
             except UnavailableError as error:
                 return await _report_startup_error(ranges[0], error)
-            files = PacketFiles(self._derived_storage)
+            files = RunFiles(self._derived_storage)
             with self._budget.hold_reservation(run.reservation):
                 started_at = time.monotonic()
                 try:
@@ -245,32 +243,32 @@ class ExecutorPool:
                 except (LivehistError, OSError) as error:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
-                packet = run.build_packet(part_index)
-                executor.read_handler = functools.partial(self._serve_request, packet, servers, files)
-                supervisor = PacketSupervisor(executor, packet, self._settings, self._transfer_limit)
-                result = await self._supervise_packet(run, executor, supervisor)
+                spec = run.build_spec(part_index)
+                executor.read_handler = functools.partial(self._serve_request, spec, servers, files)
+                supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
+                result = await self._supervise_run(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
-            has_died_idle = executor.packet_count > 1 and result.failures and executor.status.chunk_position < 0
+            has_died_idle = executor.run_count > 1 and result.failures and executor.status.chunk_position < 0
             if supervisor.has_analysis_raised and executor.was_stopped:
                 run.has_own_timeout = True
             elif not (is_evicted or has_died_idle):
                 if not result.failures:
-                    self._reads.schedule_transcoding(packet, servers, result.column_names, result.usage)
+                    self._reads.schedule_transcoding(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
 
     async def _serve_request(
-        self, packet: RunPacket, servers: Mapping[str, str], files: PacketFiles, request: FileRequest
+        self, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest
     ) -> list[Buffer]:
         if not isinstance(request, ReadRemote):
-            await files.serve_write(packet, request)
+            await files.serve_write(spec, request)
             return []
         if request.friend_index is not None:
-            return await self._friend_reader.serve_read(packet, request)
-        return await self._reads.serve_read(packet, servers, request)
+            return await self._friend_reader.serve_read(spec, request)
+        return await self._reads.serve_read(spec, servers, request)
 
-    async def _wait_for_resources(self, run: Run) -> None:
+    async def _wait_for_resources(self, run: RunState) -> None:
         def has_descriptors() -> bool:
             return run.job.id in self._idle.list_job_ids() or self._free_resource(bool, max_other_count)
 
@@ -287,10 +285,8 @@ class ExecutorPool:
         finally:
             self._update_executors()
 
-    async def _supervise_packet(
-        self, run: Run, executor: ExecutorProcess, supervisor: PacketSupervisor
-    ) -> PacketResult:
-        if executor.is_trimmed or not executor.packet_count:
+    async def _supervise_run(self, run: RunState, executor: ExecutorProcess, supervisor: RunSupervisor) -> RunResult:
+        if executor.is_trimmed or not executor.run_count:
             executor.is_trimmed = False
             self._trim_idle_executors()
         is_reusable = False
@@ -298,7 +294,7 @@ class ExecutorPool:
             with run.attach_executor(executor):
                 self._budget.monitor_executor(run.reservation, supervisor)
                 self._update_executors()
-                result = await supervisor.run_packet()
+                result = await supervisor.execute_run()
             has_failed = any(failure.kind is not FailureKind.READ for failure in result.failures)
             is_reusable = not has_failed and executor.is_alive and not self._exceeds_idle_limits(executor)
             return result
@@ -335,7 +331,7 @@ class ExecutorPool:
                 victim.eviction_count += 1
                 victim.executor.terminate(Termination.EVICTED)
 
-    def _find_run(self, run_id: int) -> Run | None:
+    def _find_run(self, run_id: int) -> RunState | None:
         return next((run for run in self._runs if run.id == run_id), None)
 
     def _set_suspended(self, run_id: int, is_suspended: bool) -> None:
@@ -412,10 +408,10 @@ def _make_absolute(root: StorageRoot) -> StorageRoot:
     return StorageRoot(root.name, location, root.index_directory and os.path.realpath(root.index_directory))
 
 
-async def _report_startup_error(chunk: Chunk, error: Exception) -> PacketResult:
+async def _report_startup_error(chunk: Chunk, error: Exception) -> RunResult:
     if isinstance(error, InvalidRequestError):
-        return PacketResult(failures=[ChunkFailure(chunk.index, FailureKind.USER, str(error))])
+        return RunResult(failures=[ChunkFailure(chunk.index, FailureKind.USER, str(error))])
     # The node is at fault, with a full disk or a lost link. The chunks are issued again and lose no attempt.
     logger.warning("cannot start an executor: %s", error)
     await asyncio.sleep(RETRY_DELAY_SECONDS)
-    return PacketResult(printed_text=f"cannot start an executor: {error}\n")
+    return RunResult(printed_text=f"cannot start an executor: {error}\n")

@@ -43,9 +43,9 @@ class ExecutorProcess:
         self.output = OutputCapture()
         self.read_handler: ReadHandler | None = None
         self.last_used_at = time.monotonic()
-        self.packet_count = 0
+        self.run_count = 0
         self.is_killed = self.is_stopped = False
-        self.was_stopped = False  # During the current packet.
+        self.was_stopped = False  # During the current run.
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.
         self.template_bytes = 0
         self._template = template
@@ -63,7 +63,7 @@ class ExecutorProcess:
 
     @property
     def is_alive(self) -> bool:
-        """Only meaningful between packets."""
+        """Only meaningful between runs."""
         return not self.is_killed and self.channel.is_idle()
 
     async def start(self, is_spare: bool) -> None:
@@ -78,24 +78,24 @@ class ExecutorProcess:
 
     async def assign_code(self, code_directory: Path, user: str) -> None:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
-        with suppress(ConnectionError):  # The first packet reports the exit.
+        with suppress(ConnectionError):  # The first run reports the exit.
             await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
             self._shared_memory_descriptor = await self.channel.receive_descriptor()
 
-    def prepare_packet(self, chunk_count: int) -> None:
+    def prepare_run(self, chunk_count: int) -> None:
         self.status.chunk_limit = chunk_count
         self.status.chunk_position = self.status.reading_position = -1
-        self.packet_count += 1
+        self.run_count += 1
         self._is_transferring = self.was_stopped = False
 
-    async def send_packet(self, packet: protocol.RunPacket) -> None:
-        """Send `packet` without the credentials in its URLs, which only reader processes receive."""
-        chunks = [replace(chunk, file=chunk.file.remove_credentials()) for chunk in packet.chunks]
-        locations = [item and replace(item, location=strip_credentials(item.location)) for item in packet.locations]
-        await self.channel.send(replace(packet, chunks=chunks, locations=locations))
+    async def send_run(self, spec: protocol.RunSpec) -> None:
+        """Send `spec` without the credentials in its URLs, which only reader processes receive."""
+        chunks = [replace(chunk, file=chunk.file.remove_credentials()) for chunk in spec.chunks]
+        locations = [item and replace(item, location=strip_credentials(item.location)) for item in spec.locations]
+        await self.channel.send(replace(spec, chunks=chunks, locations=locations))
 
     def trim_heap(self) -> None:
-        """Only allowed between packets."""
+        """Only allowed between runs."""
         if not self.is_trimmed and self.memory_bytes > _MAX_UNTRIMMED_BYTES:
             self.is_trimmed = True
             self.channel.send_hint(protocol.TrimHeap())
@@ -137,7 +137,7 @@ class ExecutorProcess:
             self._send_signal(signal.SIGSTOP if is_stopped else signal.SIGCONT)
 
     def start_transfer(self) -> None:
-        """Keep running until the next packet, since a stopped transfer would block a thread of the daemon."""
+        """Keep running until the next run, since a stopped transfer would block a thread of the daemon."""
         self.set_stopped(False)
         self._is_transferring = True
 
@@ -190,7 +190,7 @@ class ExecutorProcess:
     async def _serve_read(self, channel: AsyncChannel, request: protocol.FileRequest) -> None:
         try:
             if self.read_handler is None:
-                raise ReadError("the packet has ended")
+                raise ReadError("the run has ended")
             buffers = await self.read_handler(request)
         except LivehistError as error:
             await channel.send(protocol.ReadReply(str(error)))

@@ -1,4 +1,4 @@
-"""The state of one call of `run_packet`, which may use several executors in turn."""
+"""The state of one call of `execute_run`, which may use several executors in turn."""
 
 import asyncio
 import time
@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 from pyroaring import BitMap
 
-from livehist.executor.protocol import RunPacket
+from livehist.executor.protocol import RunSpec
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import WaitReason
 from livehist.model.queries import Usage
@@ -15,19 +15,19 @@ from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.shares import Reservation
 
 
-class Run:
+class RunState:
     """`ranges` are the chunks, or the one part of a chunk, that the current or next executor is given."""
 
-    def __init__(self, run_id: int, packet: RunPacket, expected_bytes: int, has_own_timeout: bool) -> None:
+    def __init__(self, run_id: int, spec: RunSpec, expected_bytes: int, has_own_timeout: bool) -> None:
         self.id = run_id
-        self.job = packet.job
-        self.user = packet.job.user
-        self.ranges: list[Chunk] = packet.chunks.copy()
+        self.job = spec.job
+        self.user = spec.job.user
+        self.ranges: list[Chunk] = spec.chunks.copy()
         self.reservation = Reservation(expected_bytes, self.user)
         self.is_waiting_for_resources = False
         self.has_own_timeout = has_own_timeout
         self.executor: ExecutorProcess | None = None
-        self._location_by_index = dict(zip((chunk.index for chunk in packet.chunks), packet.locations, strict=True))
+        self._location_by_index = dict(zip((chunk.index for chunk in spec.chunks), spec.locations, strict=True))
         self.held_chunks = BitMap(self._location_by_index)
         self._started_count = 0  # Of `ranges`, by the last executor.
         self._resumed = asyncio.Event()
@@ -52,13 +52,13 @@ class Run:
         """Give the next executor those of `ranges` that no truncation has released."""
         self.ranges, self._started_count = [chunk for chunk in ranges if chunk.index in self.held_chunks], 0
 
-    def build_packet(self, part_index: int | None) -> RunPacket:
+    def build_spec(self, part_index: int | None) -> RunSpec:
         locations = [self._location_by_index[chunk.index] for chunk in self.ranges]
-        return RunPacket(self.job, self.ranges.copy(), locations, part_index)
+        return RunSpec(self.job, self.ranges.copy(), locations, part_index)
 
     @contextmanager
     def attach_executor(self, executor: ExecutorProcess) -> Iterator[None]:
-        executor.prepare_packet(len(self.ranges))
+        executor.prepare_run(len(self.ranges))
         self.executor = executor
         self._cpu_seconds -= executor.measure_cpu_seconds()
         executor.take_contention_seconds()

@@ -20,7 +20,7 @@ class ActiveExecutor(Protocol):
 
 @dataclass(eq=False)
 class Reservation:
-    """The memory of one packet, across its evictions. `executor` is None until one has been started."""
+    """The memory of one run, across its evictions. `executor` is None until one has been started."""
 
     expected_bytes: int = 0
     user: str = ""

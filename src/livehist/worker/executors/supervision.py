@@ -1,4 +1,4 @@
-"""One packet in one executor, from the daemon's side: limits, crashes and validation of the result."""
+"""One run in one executor, from the daemon's side: limits, crashes and validation of the result."""
 
 import asyncio
 import signal
@@ -8,14 +8,14 @@ from pyroaring import BitMap
 
 from livehist.errors import ProtocolError
 from livehist.executor import failures
-from livehist.executor.protocol import MEMORY_ERROR_EXIT_CODE, PacketReport, RunPacket, TemplateSettings
+from livehist.executor.protocol import MEMORY_ERROR_EXIT_CODE, RunReport, RunSpec, TemplateSettings
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.model.urls import strip_credentials
+from livehist.outputs.nodes.parts import MAX_PART_COUNT
 from livehist.outputs.partial import Partial
-from livehist.outputs.parts import MAX_PART_COUNT
 from livehist.tasks import run_in_thread_if_large
-from livehist.worker.executors.interface import PacketResult
+from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.shares import Termination
 from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
@@ -33,19 +33,19 @@ def _describe_exit(exit_code: int | None) -> str:
     return f"its process was killed by signal {names.get(-exit_code, -exit_code)}"
 
 
-class PacketSupervisor:
+class RunSupervisor:
     """Implements `ActiveExecutor`."""
 
     def __init__(
-        self, executor: ExecutorProcess, packet: RunPacket, settings: TemplateSettings, transfer_limit: TransferLimit
+        self, executor: ExecutorProcess, spec: RunSpec, settings: TemplateSettings, transfer_limit: TransferLimit
     ) -> None:
         self.termination: Termination | None = None
         self.has_analysis_raised = False
         self._transfer_limit = transfer_limit
         self._executor = executor
-        self._packet = packet
+        self._spec = spec
         self._settings = settings
-        self._timeout = packet.job.options.chunk_timeout
+        self._timeout = spec.job.options.chunk_timeout
         self._check_interval = min(_CHECK_INTERVAL_SECONDS, self._timeout / 4)
         self._limit_failure: ChunkFailure | None = None
         self._position = self._reading_position = 0
@@ -53,7 +53,7 @@ class PacketSupervisor:
         self._chunk_check_count = self._read_check_count = 0
         self._timer: asyncio.TimerHandle
 
-    async def run_packet(self) -> PacketResult:
+    async def execute_run(self) -> RunResult:
         """Return the validated result. An executor that crashed, hung or broke the protocol is reaped."""
         try:
             result = await self._validate_result(*await self._call_executor())
@@ -75,9 +75,9 @@ class PacketSupervisor:
         self._executor.kill()
         self._executor.channel.close()  # A process in an uninterruptible read does not close its end.
 
-    def _build_failed_result(self, exit_code: int | None, reason: str) -> PacketResult:
+    def _build_failed_result(self, exit_code: int | None, reason: str) -> RunResult:
         chunk = self._update_position()
-        result = PacketResult(usage=Usage(chunk_count=self._position + 1))
+        result = RunResult(usage=Usage(chunk_count=self._position + 1))
         if self.termination is Termination.OVERSIZED or exit_code in (-signal.SIGSYS, MEMORY_ERROR_EXIT_CODE):
             reason = f"it exceeded the memory limit of {self._settings.memory_limit_bytes >> 20} MiB"
             result.failures, result.is_oversized = [failures.build_crash_failure(chunk, reason)], True
@@ -87,11 +87,11 @@ class PacketSupervisor:
             result.failures = [self._limit_failure or failures.build_crash_failure(chunk, reason)]
         return result
 
-    async def _call_executor(self) -> tuple[PacketReport, memoryview]:
+    async def _call_executor(self) -> tuple[RunReport, memoryview]:
         self._schedule_check()
         try:
-            await self._executor.send_packet(self._packet)
-            report, size = await self._executor.channel.receive(PacketReport, self._settings.memory_limit_bytes)
+            await self._executor.send_run(self._spec)
+            report, size = await self._executor.channel.receive(RunReport, self._settings.memory_limit_bytes)
             self._executor.start_transfer()
             if size < MIN_LIMITED_BYTES:
                 return report, await self._executor.channel.receive_bytes(size)
@@ -108,17 +108,17 @@ class PacketSupervisor:
         self._timer = asyncio.get_running_loop().call_later(self._check_interval, self._check_limits)
 
     def _update_position(self) -> Chunk:
-        """Return the running chunk. The executor reports its position, which may only advance within the packet."""
-        if self._position < (position := self._executor.status.chunk_position) < len(self._packet.chunks):
+        """Return the running chunk. The executor reports its position, which may only advance within the run."""
+        if self._position < (position := self._executor.status.chunk_position) < len(self._spec.chunks):
             self._position, self._chunk_check_count, self._read_check_count = position, 0, 0
-        return self._packet.chunks[self._position]
+        return self._spec.chunks[self._position]
 
     def _check_limits(self) -> None:
         if self._executor.is_stopped:
             self._schedule_check()
             return
         self._chunk_check_count += 1
-        if 0 <= (position := self._executor.status.reading_position) < len(self._packet.chunks):
+        if 0 <= (position := self._executor.status.reading_position) < len(self._spec.chunks):
             self._reading_position, self._read_check_count = position, self._read_check_count + 1
         chunk = self._update_position()
         if self._executor.scratch_bytes > self._settings.scratch_limit_bytes:
@@ -127,20 +127,20 @@ class PacketSupervisor:
             self._schedule_check()
             return
         elif 2 * self._read_check_count >= self._chunk_check_count:
-            chunk = self._packet.chunks[self._reading_position]
+            chunk = self._spec.chunks[self._reading_position]
             self._limit_failure = failures.build_read_failure(chunk, f"reading exceeded chunk_timeout={self._timeout}")
         else:
             self._limit_failure = failures.build_crash_failure(chunk, f"it exceeded chunk_timeout={self._timeout}")
         self._kill_executor()
 
-    async def _validate_result(self, report: PacketReport, payload: memoryview) -> PacketResult:
+    async def _validate_result(self, report: RunReport, payload: memoryview) -> RunResult:
         partial = await run_in_thread_if_large(len(payload), Partial.decode, payload) if payload else None
-        replicas = {chunk.index: chunk.file.replicas[0] for chunk in self._packet.chunks}
+        replicas = {chunk.index: chunk.file.replicas[0] for chunk in self._spec.chunks}
         coverage = BitMap() if partial is None else partial.coverage
         if not coverage.issubset(BitMap(replicas)) or (partial is not None and not coverage):
-            raise ProtocolError("the partial's coverage is empty or has chunks outside the packet")
+            raise ProtocolError("the partial's coverage is empty or has chunks outside the run")
         splits = {} if partial is None else partial.splits
-        for chunk in self._packet.chunks:
+        for chunk in self._spec.chunks:
             boundaries = [chunk.start, *splits.get(chunk.index, ()), chunk.stop]
             if boundaries != sorted(boundaries) or len(boundaries) > MAX_PART_COUNT:
                 raise ProtocolError(f"the splits of chunk {chunk.index} are malformed")
@@ -156,4 +156,4 @@ class PacketSupervisor:
         if not all(0 <= value < 2**48 for value in msgspec.structs.astuple(report.usage)):
             raise ProtocolError(f"{report.usage} is out of range")
         self.has_analysis_raised = any(failure.kind is FailureKind.USER for failure in report.failures)
-        return PacketResult(partial, report.failures, report.usage, column_names=report.column_names)
+        return RunResult(partial, report.failures, report.usage, column_names=report.column_names)

@@ -6,7 +6,7 @@ from cachetools import TTLCache
 from msgspec.structs import replace
 
 from livehist.errors import LivehistError, ReadError
-from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket
+from livehist.executor.protocol import FileLocation, ReadRemote, RunSpec
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.worker.reads.service import ReadService
@@ -25,8 +25,8 @@ class FriendReader:
         self._directory = directory
         self._failed_replicas = TTLCache[str, None](MAX_FAILED_REPLICAS, AVOIDANCE_SECONDS)
 
-    async def serve_read(self, packet: RunPacket, request: ReadRemote) -> list[Buffer]:
-        chunk = packet.get_chunk(request.position)
+    async def serve_read(self, spec: RunSpec, request: ReadRemote) -> list[Buffer]:
+        chunk = spec.get_chunk(request.position)
         if request.friend_index is None or not 0 <= request.friend_index < len(chunk.file.friends):
             raise ReadError(f"{chunk.file.name} has no friend at index {request.friend_index}")
         part = chunk.file.friends[request.friend_index]
@@ -36,8 +36,8 @@ class FriendReader:
             try:
                 is_path = self._directory is None and replica not in self._own_roots
                 location = FileLocation(replica, None) if is_path else self._reads.locate_file(friend_chunk, servers)
-                friend_packet = RunPacket(packet.job, [friend_chunk], [location])
-                return await self._reads.serve_read(friend_packet, servers, replace(request, position=0))
+                friend_spec = RunSpec(spec.job, [friend_chunk], [location])
+                return await self._reads.serve_read(friend_spec, servers, replace(request, position=0))
             except LivehistError as error:
                 reason, self._failed_replicas[replica] = str(error), None
         raise ReadError(f"cannot read {part.file.name} of friend {part.name!r}: {reason}")

@@ -30,7 +30,7 @@ class IdleQueue:
         self._dispatcher: asyncio.Task[None] | None = None
         self._budget_seconds = 0.0
         self._task_seconds = 0.2  # Of the last task.
-        self._peak_slot_count = 0  # Since the last poll. The gap between two packets is not idle time.
+        self._peak_slot_count = 0  # Since the last poll. The gap between two runs is not idle time.
 
     @contextmanager
     def occupy_slot(self) -> Iterator[None]:

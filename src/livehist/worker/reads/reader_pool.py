@@ -10,7 +10,7 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 
 from livehist.errors import ReadError
-from livehist.events.runs import split_content
+from livehist.events.index.block_ranges import split_content
 from livehist.executor.protocol import ReadReply
 from livehist.model.codec import Buffer
 from livehist.system.channel import AsyncChannel

@@ -4,9 +4,9 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from livehist.events.backends.interface import ByteRange
-from livehist.events.runs import BlockRun, list_ranges, split_content
+from livehist.events.index.block_ranges import BlockRange, list_byte_ranges, split_content
 from livehist.executor.file_reader import OpenFile, ReadFileIndex, ReadFileRanges
-from livehist.file_service.remote import fetch_url_index, read_remote_index, read_remote_ranges, read_remote_runs
+from livehist.file_service.remote import fetch_url_index, read_remote_blocks, read_remote_index, read_remote_ranges
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.transport.interface import Network
@@ -20,14 +20,14 @@ class ServedReplica:
     file: FileRecord
     network: Network
     address: str
-    cached_file: FileRecord  # For the keys of its runs in the column cache.
+    cached_file: FileRecord  # For the keys of its block ranges in the column cache.
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
-        """Return the encoded index or no bytes, and then an entry for each run of `plan_prefetch`."""
+        """Return the encoded index or no bytes, and then an entry for each block range of `plan_prefetch`."""
         return await read_remote_index(self.network, self.address, self.file.replicas[0], self.file, prediction)
 
-    async def read_runs(self, runs: list[BlockRun]) -> list[Buffer]:
-        return await read_remote_runs(self.network, self.address, self.file.replicas[0], self.file, runs)
+    async def read_blocks(self, block_ranges: list[BlockRange]) -> list[Buffer]:
+        return await read_remote_blocks(self.network, self.address, self.file.replicas[0], self.file, block_ranges)
 
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
         return await read_remote_ranges(self.network, self.address, self.file.replicas[0], self.file, ranges)
@@ -54,8 +54,11 @@ class LocatedReplica:
         await self.request_index()
         return await self._call_reader(ReadFileIndex(self.opening))
 
-    async def read_runs(self, runs: list[BlockRun]) -> list[Buffer]:
-        return split_content(await self.read_ranges(list_ranges(runs)), (run.byte_count for run in runs))
+    async def read_blocks(self, block_ranges: list[BlockRange]) -> list[Buffer]:
+        return split_content(
+            await self.read_ranges(list_byte_ranges(block_ranges)),
+            (block_range.byte_count for block_range in block_ranges),
+        )
 
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
         return (await self._call_reader(ReadFileRanges(self.opening, ranges)))[0]

@@ -13,17 +13,17 @@ from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
 from livehist.errors import LivehistError, ReadError
-from livehist.events.column_cache import ColumnCache, compute_key, compute_marker_key
+from livehist.events.cache.column_cache import ColumnCache, compute_key, compute_marker_key
+from livehist.events.cache.spans import SharedSpans
+from livehist.events.cache.transcoding import MIN_SPEEDUP, REQUEST_SECONDS, is_transcoded
 from livehist.events.identity import awaits_hashing
-from livehist.events.index import FileIndex
-from livehist.events.index_store import decode_record
-from livehist.events.planning import batch_cacheable_runs, plan_prediction, plan_prefetch
-from livehist.events.runs import BlockRun, RunRequest, check_request_size, list_ranges
+from livehist.events.index.block_ranges import BlockRange, BlockRequest, check_request_size, list_byte_ranges
+from livehist.events.index.file_index import FileIndex
+from livehist.events.index.planning import batch_cacheable_ranges, plan_prediction, plan_prefetch
+from livehist.events.index.store import decode_record
 from livehist.events.sources import join_location
-from livehist.events.spans import SharedSpans
-from livehist.events.transcoding import MIN_SPEEDUP, REQUEST_SECONDS, is_transcoded
-from livehist.executor.file_reader import OpenFile, TranscodeRuns
-from livehist.executor.protocol import FileLocation, ReadRemote, RunPacket
+from livehist.executor.file_reader import OpenFile, TranscodeBlocks
+from livehist.executor.protocol import FileLocation, ReadRemote, RunSpec
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
@@ -43,7 +43,7 @@ _TRANSCODING_RETRY_SECONDS = 600.0  # The entries may have been evicted since.
 
 T = TypeVar("T")
 RequestIndex = Callable[[StorageRoot, FileRecord], Awaitable[None]]
-_EntryByRun = dict[BlockRun, Buffer]
+_EntryByRange = dict[BlockRange, Buffer]
 _PrefetchKey = tuple[str, int, str]  # (job ID, chunk index, replica)
 
 logger = logging.getLogger(__name__)
@@ -62,13 +62,15 @@ def _compute_index_key(replica: Replica) -> str:
     return compute_key(replica.file, None) + (replica.opening.job_id if isinstance(replica, LocatedReplica) else "")
 
 
-async def _read_missing_runs(replica: Replica, runs: list[BlockRun], entry_by_run: _EntryByRun) -> _EntryByRun:
-    missing_runs = [run for run in runs if run not in entry_by_run]
-    return dict(zip(missing_runs, await replica.read_runs(missing_runs), strict=True)) if missing_runs else {}
+async def _read_missing_blocks(
+    replica: Replica, block_ranges: list[BlockRange], entry_by_range: _EntryByRange
+) -> _EntryByRange:
+    missing_ranges = [block_range for block_range in block_ranges if block_range not in entry_by_range]
+    return dict(zip(missing_ranges, await replica.read_blocks(missing_ranges), strict=True)) if missing_ranges else {}
 
 
 class ReadService:
-    """An executor names only a chunk of its packet, so it gets cached columns only of files that its query reads."""
+    """An executor names only a chunk of its run, so it gets cached columns only of files that its query reads."""
 
     def __init__(
         self,
@@ -110,8 +112,8 @@ class ReadService:
         replica = chunk.file.replicas[0]
         if (root := self._roots.get(replica)) is not None:
             location = join_location(root.location, chunk.file.name)
-            has_cached_runs = self._cache.touch_entry(compute_marker_key(chunk))
-            return FileLocation(location, root.index_directory, self._cache.is_persistent, has_cached_runs)
+            has_cached_blocks = self._cache.touch_entry(compute_marker_key(chunk))
+            return FileLocation(location, root.index_directory, self._cache.is_persistent, has_cached_blocks)
         if is_url(replica):
             return FileLocation(replica, None)
         if replica not in servers:
@@ -126,23 +128,23 @@ class ReadService:
             if task := self._prefetches.get(_get_prefetch_key(job, chunk)):
                 await asyncio.wait([task])
 
-    def prefetch_packet(self, packet: RunPacket, servers: Mapping[str, str], first_position: int = 0) -> None:
+    def prefetch_run(self, spec: RunSpec, servers: Mapping[str, str], first_position: int = 0) -> None:
         """Prefetch the next chunks, and the first of the following file, which takes the most round trips."""
-        chunks, positions = packet.chunks, range(first_position, len(packet.chunks))
+        chunks, positions = spec.chunks, range(first_position, len(spec.chunks))
         file_starts = (item for item in positions[PREFETCH_DEPTH:] if chunks[item].file != chunks[item - 1].file)
         for position in (*positions[:PREFETCH_DEPTH], *itertools.islice(file_starts, 1)):
-            self._start_prefetch(packet.job, chunks[position], packet.locations[position], servers)
+            self._start_prefetch(spec.job, chunks[position], spec.locations[position], servers)
 
-    async def serve_read(self, packet: RunPacket, servers: Mapping[str, str], request: ReadRemote) -> list[Buffer]:
-        job, chunk = packet.job, packet.get_chunk(request.position)
-        replica = self._get_replica(job, chunk, packet.locations[request.position], servers)
+    async def serve_read(self, spec: RunSpec, servers: Mapping[str, str], request: ReadRemote) -> list[Buffer]:
+        job, chunk = spec.job, spec.get_chunk(request.position)
+        replica = self._get_replica(job, chunk, spec.locations[request.position], servers)
         if request.ranges is not None:
             check_request_size(request.ranges)
             return [await replica.read_ranges(request.ranges)]
-        if request.runs is not None:
-            check_request_size(list_ranges(request.runs.runs))
-            self.predictor.record_names(job, request.runs.predicted_names)
-        self.prefetch_packet(packet, servers, request.position + 1)
+        if request.block_ranges is not None:
+            check_request_size(list_byte_ranges(request.block_ranges.block_ranges))
+            self.predictor.record_names(job, request.block_ranges.predicted_names)
+        self.prefetch_run(spec, servers, request.position + 1)
         if prefetch := self._prefetches.get(_get_prefetch_key(job, chunk)):
             try:
                 await asyncio.wait([prefetch])
@@ -150,37 +152,37 @@ class ReadService:
                 prefetch.cancel()  # If it hangs, it ends with the executor that has waited for it.
             if not prefetch.cancelled() and (error := prefetch.result()):
                 raise error
-        if request.runs is not None:
-            return await self._serve_runs(replica, request.runs)
+        if request.block_ranges is not None:
+            return await self._serve_blocks(replica, request.block_ranges)
         return [(await self._load_index(replica, self._predict_columns(job, chunk)))[0]]
 
     def schedule_transcoding(
-        self, packet: RunPacket, servers: Mapping[str, str], names: frozenset[str], usage: Usage
+        self, spec: RunSpec, servers: Mapping[str, str], names: frozenset[str], usage: Usage
     ) -> None:
         """Queue the branches `names` of the finished chunks for transcoding, unless a hit could not be faster."""
         cpu_seconds = usage.cpu_seconds - usage.startup_seconds
         if not (self._cache.is_persistent and names) or cpu_seconds < usage.chunk_count * MIN_SPEEDUP * REQUEST_SECONDS:
             return
-        for chunk, location in zip(packet.chunks[: usage.chunk_count], packet.locations, strict=False):
+        for chunk, location in zip(spec.chunks[: usage.chunk_count], spec.locations, strict=False):
             if (key := (compute_marker_key(chunk), hash(names))) not in self._scheduled_transcodings:
-                replica = self._get_replica(packet.job, chunk, location, servers)
+                replica = self._get_replica(spec.job, chunk, location, servers)
                 is_local = _is_path(location)
                 if self.idle_queue.add_task(functools.partial(self._transcode_chunk, replica, chunk, names, is_local)):
                     self._scheduled_transcodings[key] = None
 
     async def _transcode_chunk(self, replica: Replica, chunk: Chunk, names: frozenset[str], is_local: bool) -> None:
-        """Cache the runs in the form that is faster to decode. Nothing is read over the network for this."""
+        """Cache the block ranges in the form that is faster to decode. Nothing is read over the network for this."""
         prediction = ColumnPrediction(names, chunk.start, chunk.stop)
         encoded = (await replica.read_index(prediction))[0] if is_local else await self._load_cached_index(replica)
         index = decode_record(encoded or b"", FileIndex)
         if index is None or index.is_lzma or index.metadata_stream is not None:  # Parquet has no ROOT frames.
             return
-        for runs in batch_cacheable_runs(plan_prediction(index, prediction, SharedSpans())):
-            entry_by_run = await self._load_cached_runs(replica, runs)
+        for block_ranges in batch_cacheable_ranges(plan_prediction(index, prediction, SharedSpans())):
+            entry_by_range = await self._load_cached_blocks(replica, block_ranges)
             if is_local:
-                entry_by_run |= await _read_missing_runs(replica, runs, entry_by_run)
-            entry_by_run |= await self._transcode_runs(replica, entry_by_run, requires_speedup=True)
-            if is_local and any(itertools.starmap(is_transcoded, entry_by_run.items())):
+                entry_by_range |= await _read_missing_blocks(replica, block_ranges, entry_by_range)
+            entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=True)
+            if is_local and any(itertools.starmap(is_transcoded, entry_by_range.items())):
                 self._cache.save_entries({compute_marker_key(chunk): b""})
 
     def _get_replica(
@@ -188,7 +190,7 @@ class ReadService:
     ) -> Replica:
         cached_file = chunk.file
         if not _is_path(location) and awaits_hashing(chunk.file.revisions):
-            # A server's stamp can survive an edit, so only this job may reuse the runs that have no checksums.
+            # A server's stamp can survive an edit, so only this job may reuse the block ranges that have no checksums.
             cached_file = replace(chunk.file, revisions=(*chunk.file.revisions, job.id.encode()))
         if location is not None:
             request_index = None
@@ -213,22 +215,27 @@ class ReadService:
         if len(self._prefetches) >= self._max_prefetch_count:
             return False
         replica = self._get_replica(job, chunk, location, servers)
-        self._prefetches[key] = asyncio.create_task(self._prefetch_runs(key, replica, prediction))
+        self._prefetches[key] = asyncio.create_task(self._prefetch_blocks(key, replica, prediction))
         self._prefetches[key].add_done_callback(lambda _: self._prefetches.pop(key))
         return True
 
     def _predict_columns(self, job: Job, chunk: Chunk) -> ColumnPrediction:
         return ColumnPrediction(self.predictor.predict_names(job), chunk.start, chunk.stop)
 
-    async def _prefetch_runs(
+    async def _prefetch_blocks(
         self, key: _PrefetchKey, replica: Replica, prediction: ColumnPrediction
     ) -> LivehistError | None:
         """Return any error, for a read that has waited for it. Nothing is transcoded, as it may never be used."""
         try:
-            index, has_runs = await self._load_index(replica, prediction)
-            runs = [] if has_runs else plan_prefetch(decode_record(index, FileIndex), prediction)
-            await self._fetch_runs(
-                replica, [run for run in runs if compute_key(replica.cached_file, run) not in self._cache]
+            index, has_blocks = await self._load_index(replica, prediction)
+            block_ranges = [] if has_blocks else plan_prefetch(decode_record(index, FileIndex), prediction)
+            await self._fetch_blocks(
+                replica,
+                [
+                    block_range
+                    for block_range in block_ranges
+                    if compute_key(replica.cached_file, block_range) not in self._cache
+                ],
             )
         except LivehistError as error:
             return error
@@ -238,7 +245,7 @@ class ReadService:
         return None
 
     async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> tuple[Buffer, bool]:
-        """Return the encoded index, and whether the predicted runs arrived with it."""
+        """Return the encoded index, and whether the predicted block ranges arrived with it."""
         key = _compute_index_key(replica)
         async with self._index_locks.setdefault(key, asyncio.Lock()):
             if (index := await self._load_cached_index(replica)) is not None:
@@ -247,10 +254,12 @@ class ReadService:
                     self._checked_files[replica.job_id, key] = None
                 return index, False
             index, *entries = await replica.read_index(prediction)
-            runs = plan_prefetch(decode_record(index, FileIndex), prediction) if entries else []
-            for run, entry in zip(runs, entries, strict=True):
-                if compute_key(replica.cached_file, run) not in self._cache:  # The cached one may be transcoded.
-                    self._cache.save_runs(replica.cached_file, [run], [entry])
+            block_ranges = plan_prefetch(decode_record(index, FileIndex), prediction) if entries else []
+            for block_range, entry in zip(block_ranges, entries, strict=True):
+                if (
+                    compute_key(replica.cached_file, block_range) not in self._cache
+                ):  # The cached one may be transcoded.
+                    self._cache.save_ranges(replica.cached_file, [block_range], [entry])
             if isinstance(replica, LocatedReplica):
                 self._cache.keep_in_memory(key, index)
             elif index:
@@ -258,37 +267,45 @@ class ReadService:
                 self._checked_files[replica.job_id, key] = None
             return index, bool(entries)
 
-    async def _serve_runs(self, replica: Replica, request: RunRequest) -> list[Buffer]:
-        """A corrupt run is served as it was read, so that the executor reports it with the name of its branch."""
-        entry_by_run = await self._load_cached_runs(replica, request.runs)
+    async def _serve_blocks(self, replica: Replica, request: BlockRequest) -> list[Buffer]:
+        """A corrupt block range is served as it was read, so that the executor reports it with its branch's name."""
+        entry_by_range = await self._load_cached_blocks(replica, request.block_ranges)
         if request.is_lzma and self._cache.is_persistent:  # Transcoding adds little to so slow a decompression.
-            entry_by_run |= await _read_missing_runs(replica, request.runs, entry_by_run)
-            entry_by_run |= await self._transcode_runs(replica, entry_by_run, requires_speedup=False)
+            entry_by_range |= await _read_missing_blocks(replica, request.block_ranges, entry_by_range)
+            entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=False)
         elif not request.omits_misses:
-            entry_by_run |= await self._fetch_runs(replica, [run for run in request.runs if run not in entry_by_run])
-        return [entry_by_run.get(run, b"") for run in request.runs]
+            entry_by_range |= await self._fetch_blocks(
+                replica, [block_range for block_range in request.block_ranges if block_range not in entry_by_range]
+            )
+        return [entry_by_range.get(block_range, b"") for block_range in request.block_ranges]
 
-    async def _transcode_runs(self, replica: Replica, entry_by_run: _EntryByRun, requires_speedup: bool) -> _EntryByRun:
+    async def _transcode_blocks(
+        self, replica: Replica, entry_by_range: _EntryByRange, requires_speedup: bool
+    ) -> _EntryByRange:
         """Return replacements for the entries that are not transcoded. Those made from equal blocks are reused."""
-        stored = {run: entry for run, entry in entry_by_run.items() if not is_transcoded(run, entry)}
-        run_by_hashed_run = {run.add_checksums(entry): run for run, entry in stored.items()}
-        cached = await self._load_cached_runs(replica, list(run_by_hashed_run))
-        transcoded = {run: entry for run, entry in cached.items() if is_transcoded(run, entry)}
-        if runs := [run for run in run_by_hashed_run if run not in transcoded]:
-            payload = [stored[run_by_hashed_run[run]] for run in runs]
-            if entries := await self._readers.call_reader(TranscodeRuns(runs, requires_speedup), payload):
-                transcoded |= self._cache.save_runs(replica.cached_file, runs, entries)
-        return {run_by_hashed_run[run]: entry for run, entry in transcoded.items()}
+        stored = {
+            block_range: entry for block_range, entry in entry_by_range.items() if not is_transcoded(block_range, entry)
+        }
+        range_by_hashed_range = {block_range.add_checksums(entry): block_range for block_range, entry in stored.items()}
+        cached = await self._load_cached_blocks(replica, list(range_by_hashed_range))
+        transcoded = {block_range: entry for block_range, entry in cached.items() if is_transcoded(block_range, entry)}
+        if block_ranges := [block_range for block_range in range_by_hashed_range if block_range not in transcoded]:
+            payload = [stored[range_by_hashed_range[block_range]] for block_range in block_ranges]
+            if entries := await self._readers.call_reader(TranscodeBlocks(block_ranges, requires_speedup), payload):
+                transcoded |= self._cache.save_ranges(replica.cached_file, block_ranges, entries)
+        return {range_by_hashed_range[block_range]: entry for block_range, entry in transcoded.items()}
 
     async def _load_cached_index(self, replica: Replica) -> Buffer | None:
         key = _compute_index_key(replica)
         return await self._call_cache([key], lambda: self._cache.load_entry(key))
 
-    async def _load_cached_runs(self, replica: Replica, runs: list[BlockRun]) -> _EntryByRun:
+    async def _load_cached_blocks(self, replica: Replica, block_ranges: list[BlockRange]) -> _EntryByRange:
         return await self._call_cache(
-            (compute_key(replica.cached_file, run) for run in runs),
+            (compute_key(replica.cached_file, block_range) for block_range in block_ranges),
             lambda: {
-                run: entry for run in runs if (entry := self._cache.load_run(replica.cached_file, run)) is not None
+                block_range: entry
+                for block_range in block_ranges
+                if (entry := self._cache.load_range(replica.cached_file, block_range)) is not None
             },
         )
 
@@ -298,5 +315,9 @@ class ReadService:
             return await asyncio.to_thread(load)
         return load()
 
-    async def _fetch_runs(self, replica: Replica, runs: list[BlockRun]) -> dict[BlockRun, Buffer]:
-        return self._cache.save_runs(replica.cached_file, runs, await replica.read_runs(runs)) if runs else {}
+    async def _fetch_blocks(self, replica: Replica, block_ranges: list[BlockRange]) -> dict[BlockRange, Buffer]:
+        return (
+            self._cache.save_ranges(replica.cached_file, block_ranges, await replica.read_blocks(block_ranges))
+            if block_ranges
+            else {}
+        )

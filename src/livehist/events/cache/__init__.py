@@ -1,0 +1,1 @@
+"""What executors and worker daemons keep between chunks."""

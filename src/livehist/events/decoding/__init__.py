@@ -1,0 +1,1 @@
+"""Decoding of baskets and pages into numpy arrays."""

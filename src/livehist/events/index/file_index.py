@@ -1,0 +1,210 @@
+"""The basket index: where each basket of a TTree, or page of an RNTuple, is and which entries it holds."""
+
+import bisect
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+
+import msgspec
+import numpy as np
+import xxhash
+import zstandard
+from numpy.typing import NDArray
+
+from livehist.errors import ReadError
+from livehist.events.backends.interface import ByteRange
+from livehist.events.cache.building_blocks import LruCache
+from livehist.events.index.block_ranges import BlockRange, is_shared
+from livehist.events.index.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Schema, Stream
+from livehist.model.codec import Buffer
+
+# Raise it whenever a file gets other branches or types. A stored index of another version is rebuilt.
+INTERPRETATION_VERSION = 3
+FILE_ADDRESS_SPAN = 1 << 48  # Offsets from n times this on address `FileIndex.external_files[n - 1]`.
+EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
+
+_INTEGER = np.dtype("<i8")
+_CHECKSUM_BATCH_BYTES = 512 << 10
+
+_schemas: LruCache[Schema] = LruCache(MAX_SCHEMA_COUNT)
+
+
+def verify_page(block: memoryview) -> memoryview:
+    """Return `block` without its checksum."""
+    page, checksum = block[:-PAGE_CHECKSUM_SIZE], block[-PAGE_CHECKSUM_SIZE:]
+    if xxhash.xxh3_64_intdigest(page) != int.from_bytes(checksum, "little"):
+        raise ValueError("a page has an incorrect checksum")
+    return page
+
+
+def extract_pages(stream: Stream, blocks: Iterable[Buffer]) -> list[memoryview]:
+    return [verify_page(memoryview(block)) if stream.has_checksums else memoryview(block) for block in blocks]
+
+
+class EntryOrder(msgspec.Struct, frozen=True, array_like=True):
+    """What ROOT consults when it joins a tree and its friend.
+
+    `index_expressions` are the major and minor name of a `TTreeIndex`. `is_reshuffled` is the bit `kEntriesReshuffled`.
+    """
+
+    index_expressions: tuple[str, ...] = ()
+    is_reshuffled: bool = False
+
+
+class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION_VERSION):
+    """The index of one tree. Decoding it neither parses the schema nor copies the tables.
+
+    `block_table` has one row (offset, size, stop) per block; stream i has the rows [first_rows[i], first_rows[i + 1]).
+    `cluster_offsets` has, per RNTuple offset stream, the number of list elements before each cluster.
+    `checksums` has the XXH3-64 of each block, 0 for a block without one, or is empty. ROOT itself stores none for zstd
+    and uncompressed baskets.
+    """
+
+    fingerprint: bytes
+    tree: str
+    cluster_boundaries: tuple[int, ...]
+    schema_key: bytes
+    compressed_branches: memoryview
+    first_rows: memoryview
+    block_table: memoryview
+    embedded_baskets: memoryview
+    cluster_offsets: dict[int, list[int]]
+    checksums: memoryview = memoryview(b"")
+    external_files: tuple[str, ...] = ()
+    extent_checksums: memoryview = memoryview(b"")  # See `events.index.extents`. Empty if every branch is indexed.
+    metadata_stream: Stream | None = None  # The blocks that a library reads to open the file, as entries 0, 1, ...
+    is_lzma: bool = False
+    entry_order: EntryOrder | None = None  # None in an older stored index; see `FileCache.upgrade_index`.
+    untyped_names: tuple[str, ...] = ()  # The columns of a derived file whose values did not determine a type.
+
+    @property
+    def is_parquet(self) -> bool:
+        return self.metadata_stream is not None
+
+    def get_schema(self) -> Schema:
+        if (schema := _schemas.get(self.schema_key)) is None:
+            schema = Schema(msgspec.msgpack.decode(zstandard.decompress(self.compressed_branches), type=list[Branch]))
+            _schemas.put(self.schema_key, schema)
+        return schema
+
+    def find_cluster_span(self, start: int, stop: int) -> tuple[int, int]:
+        """Return the entry range of the clusters that overlap [start, stop)."""
+        boundaries = self.cluster_boundaries
+        end = bisect.bisect_left(boundaries, stop, hi=len(boundaries) - 1)
+        return boundaries[bisect.bisect_right(boundaries, start) - 1], boundaries[end]
+
+    def list_block_stops(self, stream: Stream) -> NDArray[np.int64]:
+        first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
+        return np.frombuffer(self.block_table, _INTEGER)[2::3][first_row:stop_row]
+
+    def find_metadata_ranges(self) -> list[BlockRange]:
+        if (stream := self.metadata_stream) is None:
+            return []
+        first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
+        return self.find_block_ranges(stream, 0, stop_row - first_row)
+
+    def find_block_ranges(self, stream: Stream, start: int, stop: int) -> list[BlockRange]:
+        """Return the blocks that overlap [start, stop). Raise `ValueError` if they do not cover it.
+
+        A block that is shared with neighbouring ranges is a block range of its own, so it is equal for all of them.
+        """
+        if start == stop:
+            return []
+        first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
+        table = self.block_table.cast("q")
+        stops = table[2::3]
+        first = bisect.bisect_right(stops, start, first_row, stop_row)
+        end = bisect.bisect_left(stops, stop, first, stop_row) + 1
+        if end > stop_row:
+            entry_count = stops[stop_row - 1] if first_row < stop_row else 0
+            raise ValueError(f"it has {entry_count} entries, expected at least {stop}")
+
+        def get_start(row: int) -> int:
+            return stops[row - 1] if row > first_row else 0
+
+        split_rows = {first, end}
+        for row in (first, end - 1):
+            if is_shared(get_start(row), stops[row], start, stop):
+                split_rows |= {row, row + 1}
+        checksums = self.checksums.cast("Q")
+        return [
+            BlockRange(stream, get_start(row), bytes(table[3 * row : 3 * end_row]), bytes(checksums[row:end_row]))
+            for row, end_row in itertools.pairwise(sorted(split_rows))
+        ]
+
+    def sample_blocks(self, count: int) -> list[ByteRange]:
+        """Return up to `count` blocks of the tree's own file, spread evenly over the bytes of all streams."""
+        rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
+        ends = np.where(rows[:, 0] < FILE_ADDRESS_SPAN, rows[:, 1].clip(0), 0).cumsum()
+        if not ends.any():
+            return []
+        samples = sorted(set(ends.searchsorted((np.arange(count) + 0.5) * (ends[-1] / count))))
+        return [(offset, size) for offset, size, _ in rows[samples].tolist()]
+
+    def add_checksums(self, read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]]) -> "FileIndex":
+        """Return a copy with `checksums`. This reads every block, in file order, with one call for neighbours."""
+        rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
+        order = np.argsort(rows[:, 0])[: np.count_nonzero(rows[:, 0] < EMBEDDED_OFFSET)]
+        batch_numbers = rows[order, 0] // _CHECKSUM_BATCH_BYTES
+        checksums = np.zeros(len(rows), "<u8")
+        for batch in np.split(order, np.flatnonzero(np.diff(batch_numbers)) + 1):
+            try:
+                checksums[batch] = list(map(xxhash.xxh3_64_intdigest, read_ranges(rows[batch, :2].tolist())))
+            except ReadError:
+                if (rows[batch, 0] < FILE_ADDRESS_SPAN).all():  # An absent external file affects only its branches.
+                    raise
+        return msgspec.structs.replace(self, checksums=memoryview(checksums.tobytes()))
+
+
+def _encode_integers(values: Iterable[int]) -> memoryview:
+    return memoryview(np.fromiter(values, _INTEGER).tobytes())
+
+
+class IndexBuilder:
+    def __init__(self) -> None:
+        self.branches: list[Branch] = []
+        self.cluster_boundaries = [0]
+        self.cluster_offsets: dict[int, list[int]] = {}
+        self.metadata_stream: Stream | None = None
+        self.entry_order = EntryOrder()
+        self._tables: list[memoryview] = []
+        self._first_rows = [0]
+        self._embedded_baskets = bytearray()
+        self._external_files: dict[str, int] = {}
+
+    def add_stream(self, rows: Iterable[tuple[int, int, int]]) -> int:
+        """Add the (offset, size, stop) of consecutive blocks, and return their stream's ID."""
+        table = _encode_integers(itertools.chain.from_iterable(rows))
+        return self.add_streams(table, [len(table) // (3 * _INTEGER.itemsize)])
+
+    def add_streams(self, table: memoryview, row_counts: Iterable[int]) -> int:
+        """Add a part of `FileIndex.block_table` with the rows of several streams, and return the ID of the first."""
+        first_id = len(self._first_rows) - 1
+        self._first_rows[-1:] = itertools.accumulate(row_counts, initial=self._first_rows[-1])
+        self._tables.append(table)
+        return first_id
+
+    def add_external_file(self, name: str) -> int:
+        """Return the offset that addresses the first byte of another file with baskets."""
+        return self._external_files.setdefault(name, (len(self._external_files) + 1) * FILE_ADDRESS_SPAN)
+
+    def embed_basket(self, content: bytes) -> int:
+        """Copy a basket that has no record of its own in the file, and return its offset."""
+        self._embedded_baskets += content
+        return EMBEDDED_OFFSET + len(self._embedded_baskets) - len(content)
+
+    def build_index(self, fingerprint: bytes, tree: str) -> FileIndex:
+        encoded_branches = msgspec.msgpack.encode(self.branches)
+        return FileIndex(
+            fingerprint=fingerprint,
+            tree=tree,
+            cluster_boundaries=tuple(self.cluster_boundaries),
+            schema_key=xxhash.xxh3_128_digest(encoded_branches),
+            compressed_branches=memoryview(zstandard.compress(encoded_branches)),
+            first_rows=_encode_integers(self._first_rows),
+            block_table=memoryview(b"".join(self._tables)),
+            embedded_baskets=memoryview(self._embedded_baskets),
+            cluster_offsets=self.cluster_offsets,
+            external_files=tuple(self._external_files),
+            metadata_stream=self.metadata_stream,
+            entry_order=self.entry_order,
+        )

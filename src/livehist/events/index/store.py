@@ -1,0 +1,93 @@
+"""Stored basket indexes. The store is a cache: no failure to read or write it is an error."""
+
+import contextlib
+import logging
+import os
+import struct
+from typing import TypeVar
+
+import msgspec
+import xxhash
+
+from livehist.events.cache.building_blocks import LruCache, write_cache_file
+from livehist.model.codec import Buffer
+
+INDEX_FORMAT_VERSION = 1
+MAX_UNSTORED_BYTES = 64 << 20
+
+_MAGIC = b"LHIX"
+_HEADER = struct.Struct("<4sIQ")  # magic, format version, checksum of the MessagePack body
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+class StoredIndex(msgspec.Struct, frozen=True, array_like=True):
+    """What is known about one location as of `stamp`. `index` is an encoded `FileIndex`, or empty.
+
+    `revision` is a content revision once the file has been hashed, and only then does `index` have checksums.
+    `first_stamp` is the stamp that this content had before it was touched or restored, if that has happened.
+    `cluster_boundaries` stand in for an index that is left for its first use.
+    """
+
+    stamp: bytes
+    fingerprint: bytes
+    revision: bytes
+    index: memoryview
+    first_stamp: bytes = b""
+    cluster_boundaries: tuple[int, ...] = ()
+    attributes: tuple[int, ...] = ()  # See `LocalFile`.
+
+
+# Indexes that have no index directory, or an unwritable one.
+_unstored_indexes: LruCache[StoredIndex] = LruCache(MAX_UNSTORED_BYTES)
+
+
+def _build_header(body: Buffer) -> bytes:
+    return _HEADER.pack(_MAGIC, INDEX_FORMAT_VERSION, xxhash.xxh3_64_intdigest(body))
+
+
+def encode_record(record: msgspec.Struct) -> bytes:
+    body = msgspec.msgpack.encode(record)
+    return _build_header(body) + body
+
+
+def decode_record(data: Buffer, record_type: type[T]) -> T | None:
+    """Return None if `data` is corrupt or has another format version. `memoryview` fields are not copied."""
+    body = memoryview(data)[_HEADER.size :]
+    if data[: _HEADER.size] != _build_header(body):
+        return None
+    try:
+        return msgspec.msgpack.decode(body, type=record_type)
+    except msgspec.DecodeError:
+        return None
+
+
+class IndexStore:
+    """The stored index of one tree of one file."""
+
+    def __init__(self, location: str, tree: str, index_directory: str | None) -> None:
+        digest = xxhash.xxh3_128_hexdigest(os.fsencode(f"{location}\0{tree}"))
+        self._path = None if index_directory is None else f"{index_directory}/{digest[:2]}/{digest[2:]}.index"
+        self._key = self._path or digest
+
+    def load(self) -> StoredIndex | None:
+        stored = _unstored_indexes.get(self._key)
+        if stored is None and self._path is not None:
+            with contextlib.suppress(OSError), open(self._path, "rb", buffering=0) as file:
+                stored = decode_record(file.read(), StoredIndex)
+        return stored
+
+    def delete(self) -> None:
+        if self._path is not None:
+            with contextlib.suppress(OSError):
+                os.unlink(self._path)
+
+    def save(self, stored: StoredIndex) -> None:
+        if self._path is not None and _unstored_indexes.get(self._key) is None:
+            try:
+                write_cache_file(self._path, encode_record(stored))
+                return
+            except OSError as error:
+                logger.warning("cannot store the basket index %s: %s", self._path, error.strerror)
+        _unstored_indexes.put(self._key, stored, len(stored.index) + 1024)

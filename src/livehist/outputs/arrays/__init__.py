@@ -1,0 +1,1 @@
+"""Arrays of exact sums, dense or in segments, and the array forms of moments and keys."""

@@ -1,0 +1,257 @@
+"""Large exact arrays as immutable segments, so that no operation needs a whole array in memory.
+
+See journal/segmented-partials.md.
+"""
+
+import itertools
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from livehist.model.codec import count_bytes
+from livehist.outputs.arrays.exact import ZERO_OFFSET, ExactArray
+from livehist.outputs.arrays.segment import (
+    SEGMENT_LENGTH,
+    ArraySegment,
+    Tiles,
+    borrow_sum,
+    build_full_mask,
+    merge_segments,
+    sum_segments,
+)
+from livehist.outputs.kernels.calls import Floats, Offsets, Rows
+from livehist.system.spool import count_retained_bytes, has_memory
+
+MIN_SEGMENTED_LENGTH = 2**15
+WINDOW_LENGTH = 16 * SEGMENT_LENGTH  # Rows that change their position are added through a dense array of this length.
+_MAX_WINDOW_COUNT = 8  # Longer arrays have longer windows, since each window may decode every source segment.
+_MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
+_MAX_DEFERRED_COUNT = 32
+_THREAD_COUNT = min(4, os.cpu_count() or 1)
+_MIN_PARALLEL_ADDENDS = 3  # With fewer per segment, handing over the GIL costs more than threads gain.
+
+Addends = tuple[ArraySegment, ...]
+
+
+class SegmentedArray(ExactArray):
+    """The elements from `index * SEGMENT_LENGTH` on are the sum of `addends_by_index[index]`, or zero without it.
+
+    Addends are summed at once while memory allows. Otherwise that is deferred, since spilled segments are best summed
+    in one pass. It has no `buffers` or `carries`; `to_dense` returns an array that has.
+    """
+
+    __slots__ = ("addends_by_index",)
+
+    def __init__(self, length: int, addends_by_index: dict[int, Addends]) -> None:
+        self.length = length
+        self.addends_by_index = addends_by_index
+
+    @classmethod
+    def wrap_array(cls, array: ExactArray) -> "SegmentedArray":
+        """Return `array` as segments that may share its memory."""
+        if isinstance(array, SegmentedArray):
+            return array
+        return cls(array.length, {index: (tiles.encode(dense=True),) for index, tiles in _iter_tiles(array)})
+
+    @classmethod
+    def pack_array(cls, array: ExactArray) -> "SegmentedArray":
+        """Return `array` with one packed addend per segment. A segmented `array` changes to that form itself."""
+        if isinstance(array, SegmentedArray):
+            array._pack_addends()
+            return array
+
+        return cls(array.length, {index: (tiles.pack(8 * array.length),) for index, tiles in _iter_tiles(array)})
+
+    def to_dense(self) -> ExactArray:
+        return self.get_slice(0, self.length)
+
+    def get_slice(self, start: int, stop: int) -> ExactArray:
+        index, offset = divmod(start, SEGMENT_LENGTH)
+        if index in self.addends_by_index and offset + stop - start <= SEGMENT_LENGTH:
+            return self._read_segment(index).get_slice(offset, offset + stop - start)
+        (result := ExactArray(stop - start)).add_rows(ZERO_OFFSET, self, Rows(ZERO_OFFSET + start, stop - start))
+        return result
+
+    @property
+    def terms(self) -> list[Floats]:
+        return self.to_dense().terms
+
+    def list_components(self) -> list[Floats]:
+        return self.to_dense().list_components()
+
+    def estimate_encoded_size(self) -> int:
+        sizes = (min(9 * SEGMENT_LENGTH, _estimate_size(addends)) for addends in self.addends_by_index.values())
+        return min(9 * self.length, sum(sizes))
+
+    def copy(self) -> "SegmentedArray":
+        return SegmentedArray(self.length, self.addends_by_index.copy())
+
+    def grow(self, length: int) -> None:
+        self.length = length
+
+    def add_rows(self, targets: Offsets, other: ExactArray, rows: Rows) -> None:
+        if isinstance(other, SegmentedArray) and _is_identity(targets, rows, other.length):
+            self._append_array(other, 0)
+        else:
+            self._append_moved_rows(targets, other, rows)
+        addends = self.addends_by_index.values()
+        if has_memory(self.estimate_encoded_size()):
+            self.replace_addends(lambda segments: len(segments) > 1, merge_segments)
+        elif (
+            sum(map(_estimate_size, addends)) > _MAX_DEFERRED_SIZE_RATIO * 9 * self.length
+            or max(map(len, addends)) > _MAX_DEFERRED_COUNT
+        ):
+            self._pack_addends()
+
+    def add_rows_to(self, total: ExactArray, targets: Offsets, rows: Rows) -> None:
+        if (np.diff(rows.columns) < 0).any():
+            total.add_rows(targets, self.to_dense(), rows)
+            return
+        locator = _RowLocator(rows)
+        for index in self.addends_by_index.keys() & locator.list_segment_indexes():
+            start = index * SEGMENT_LENGTH
+            if blocks := list(locator.iter_blocks(start, start + SEGMENT_LENGTH)):
+                with borrow_sum(self.addends_by_index[index], build_full_mask(self.length - start)) as values:
+                    for row_indexes, columns in blocks:
+                        block_rows = _slice_rows(rows, row_indexes, columns, start)
+                        total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
+
+    def round(self) -> "SegmentedArray":
+        def round_addends(segments: Addends) -> ArraySegment:
+            mask, values = sum_segments(segments)
+            return Tiles(mask, values.round()).pack(8 * self.length)
+
+        (result := self.copy()).replace_addends(bool, round_addends)
+        return result
+
+    def to_floats(self) -> Floats:
+        return self.to_canonical_terms(1)[0]
+
+    def to_canonical_terms(self, term_count: int) -> list[Floats]:
+        terms = [np.zeros(self.length) for _ in range(term_count)]
+        for index in list(self.addends_by_index):
+            for term, part in zip(terms, self._read_segment(index).to_canonical_terms(term_count), strict=True):
+                term[index * SEGMENT_LENGTH :][:SEGMENT_LENGTH] = part
+        return terms
+
+    def list_segments(self) -> list[tuple[int, ArraySegment]]:
+        return [(index, segment) for index in sorted(self.addends_by_index) for segment in self.addends_by_index[index]]
+
+    def append_addends(self, index: int, segments: Addends) -> None:
+        self.addends_by_index[index] = self.addends_by_index.get(index, ()) + segments
+
+    def _read_segment(self, index: int) -> ExactArray:
+        length = min(SEGMENT_LENGTH, self.length - index * SEGMENT_LENGTH)
+        return sum_segments(self.addends_by_index[index], build_full_mask(length)).values.get_slice(0, length)
+
+    def _append_array(self, other: "SegmentedArray", first_index: int) -> None:
+        for index, segments in list(other.addends_by_index.items()):
+            self.append_addends(first_index + index, segments)
+
+    def _append_moved_rows(self, targets: Offsets, other: ExactArray, rows: Rows) -> None:
+        locator = _RowLocator(Rows(targets, rows.length))
+        if has_memory(8 * self.length):
+            convert_window, window_count = self.wrap_array, 1
+        else:
+            convert_window, window_count = self.pack_array, _MAX_WINDOW_COUNT
+        window_length = WINDOW_LENGTH * (1 + self.length // (window_count * WINDOW_LENGTH))
+        indexes = locator.list_segment_indexes()
+        stop = min(self.length, indexes.stop * SEGMENT_LENGTH)
+        for start in range(indexes.start * SEGMENT_LENGTH, stop, window_length):
+            window = ExactArray(min(window_length, stop - start))
+            for row_indexes, columns in locator.iter_blocks(start, start + window.length):
+                window_targets = targets[row_indexes] + (columns.start - start)
+                window.add_rows(window_targets, other, _slice_rows(rows, row_indexes, columns, 0))
+            self._append_array(convert_window(window), start // SEGMENT_LENGTH)
+
+    def _pack_addends(self) -> None:
+        self.replace_addends(
+            lambda segments: len(segments) > 1 or not segments[0].is_packed,
+            lambda segments: sum_segments(segments).pack(8 * self.length),
+        )
+
+    def replace_addends(self, predicate: Callable[[Addends], bool], convert: Callable[[Addends], ArraySegment]) -> None:
+        """Each replacement frees its addends at once, and is atomic for other threads that read this array."""
+
+        def replace_segment(index: int) -> None:
+            self.addends_by_index[index] = (convert(self.addends_by_index[index]),)
+
+        indexes = [index for index, segments in self.addends_by_index.items() if predicate(segments)]
+        if sum(len(self.addends_by_index[index]) >= _MIN_PARALLEL_ADDENDS for index in indexes) < 2 * _THREAD_COUNT:
+            for index in indexes:
+                replace_segment(index)
+            return
+        with ThreadPoolExecutor(
+            _THREAD_COUNT, "segments"
+        ) as pool:  # In a shared pool, small sums would wait for large ones.
+            list(pool.map(replace_segment, indexes))
+
+
+def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
+    """Copy the segments of the packed `arrays` out of received partials, if merges have replaced most of those."""
+
+    def retains_unused_memory(segments: Sequence[ArraySegment]) -> bool:
+        buffers = [buffer for segment in segments for buffer in segment.buffers]
+        return count_retained_bytes(buffers) > 2 * count_bytes(buffers)
+
+    if retains_unused_memory([segment for array in arrays for _, segment in array.list_segments()]):
+        byte_count = sum(array.estimate_encoded_size() for array in arrays)
+        for array in arrays:
+            array.replace_addends(retains_unused_memory, lambda segments: segments[0].store(byte_count))
+
+
+class _RowLocator:
+    """Finds the elements of `rows`, whose columns must ascend, within a range of their array."""
+
+    def __init__(self, rows: Rows) -> None:
+        self._order = np.argsort(rows.offsets, kind="stable")
+        self._offsets = rows.offsets[self._order]
+        self._rows = rows
+        self._span = int(rows.columns[-1]) + 1 if len(rows.columns) else rows.length
+
+    def list_segment_indexes(self) -> range:
+        if not len(self._offsets) or not self._span:
+            return range(0)
+        return _list_indexes(self._offsets[-1] + self._span)[self._offsets[0] // SEGMENT_LENGTH :]
+
+    def iter_blocks(self, start: int, stop: int) -> Iterator[tuple[Offsets, slice]]:
+        """Yield row indexes, with the columns at which those rows are between the offsets `start` and `stop`."""
+        candidates = slice(*np.searchsorted(self._offsets, [start - self._span + 1, stop]))
+        limits = np.subtract.outer([start, stop], self._offsets[candidates])
+        columns = self._rows.columns
+        limits = np.searchsorted(columns, limits) if len(columns) else limits.clip(0, self._span)
+        boundaries = np.flatnonzero(np.diff(limits, prepend=-1).any(axis=0))
+        for first, last in itertools.pairwise([*boundaries, limits.shape[1]]):
+            if limits[0, first] < limits[1, first]:
+                yield self._order[candidates][first:last], slice(*limits[:, first].tolist())
+
+
+def _slice_rows(rows: Rows, row_indexes: Offsets, columns: slice, origin: int) -> Rows:
+    offsets = rows.offsets[row_indexes] + ((0 if len(rows.columns) else columns.start) - origin)
+    return Rows(offsets, columns.stop - columns.start, rows.columns[columns])
+
+
+def _is_identity(targets: Offsets, rows: Rows, length: int) -> bool:
+    """Return whether `rows` cover an array of `length` elements, each of which keeps its position."""
+    if len(rows.columns) or len(targets) * rows.length != length:
+        return False
+    offsets = np.arange(len(targets)) * rows.length
+    return np.array_equal(targets, offsets) and np.array_equal(rows.offsets, offsets)
+
+
+def _list_indexes(length: int) -> range:
+    return range(-(-length // SEGMENT_LENGTH))
+
+
+def _iter_tiles(array: ExactArray) -> Iterator[tuple[int, Tiles]]:
+    """Yield the index and the tiles of each segment that is not zero."""
+    for index, start in enumerate(range(0, array.length, SEGMENT_LENGTH)):
+        if tiles := Tiles.gather_filled(array.get_slice(start, min(start + SEGMENT_LENGTH, array.length))):
+            yield index, tiles
+
+
+def _estimate_size(segments: Addends) -> int:
+    records = (segment.content.record for segment in segments)
+    return sum(record.length * (9 if record.term_count > 1 else 8) for record in records)

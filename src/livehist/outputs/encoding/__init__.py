@@ -1,0 +1,1 @@
+"""The stored and transmitted form of partials, arrays and plain values."""

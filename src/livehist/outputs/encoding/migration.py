@@ -1,0 +1,41 @@
+"""Converts the nodes of a partial of an earlier format, so that they merge with new ones when a query is resumed.
+
+Version 1 stored the coffea Runner's instances as {_STATES_KEY: {(module, qualified name, chunk): attributes}},
+with each plain attribute in a list of one item. Its other nodes only lack fields that have defaults.
+"""
+
+from msgspec.structs import replace
+
+from livehist.model.view import MOMENT_SUMS_KEY
+from livehist.outputs.encoding.plain import decode_plain, encode_plain
+from livehist.outputs.nodes.base import NoneNode, SequenceNode
+from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry
+
+_STATES_KEY = encode_plain("livehist.accumulator_states")
+
+
+def migrate_version_2_moments(sums: AnyNode) -> AnyNode:
+    """Version 2 had the sums at the root of the moments, and no mixed paths."""
+    key = encode_plain(MOMENT_SUMS_KEY)
+    return DictNode("dict", "", 0, {key: Entry(key, 0, sums)})
+
+
+def _migrate_instance(entry: Entry) -> Entry:
+    module_name, qualified_name, _ = decode_plain(entry.key)
+    rank, parts = entry.order >> 32, [NoneNode(), migrate_version_1(entry.node, is_attribute=True)]
+    entries = [Entry(encode_plain(index), index, part) for index, part in enumerate(parts)]
+    state = DictNode("tuple", "", rank, {item.key: item for item in entries})
+    return Entry(encode_plain((module_name, str(qualified_name).rpartition(".")[2], rank)), entry.order, state)
+
+
+def migrate_version_1(node: AnyNode, is_attribute: bool = False) -> AnyNode:
+    if is_attribute and isinstance(node, SequenceNode) and node.container == "list":
+        return replace(node, container="constant")
+    if not isinstance(node, DictNode):
+        return node
+    if (states := node.entries.get(_STATES_KEY)) and isinstance(states.node, DictNode):
+        entries = map(_migrate_instance, states.node.entries.values())
+        return DictNode("instances", "", node.first_rank, {entry.key: entry for entry in entries})
+    for entry in node.entries.values():
+        entry.node = migrate_version_1(entry.node, is_attribute)
+    return node

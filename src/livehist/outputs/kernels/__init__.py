@@ -1,0 +1,1 @@
+"""Compiled loops over flat arrays, which daemons call without importing numba."""

@@ -1,0 +1,1 @@
+"""The data-only output tree, which daemons merge without user code."""

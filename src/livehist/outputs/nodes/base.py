@@ -1,0 +1,204 @@
+"""The interface of a node in the output tree, and the leaves other than histograms.
+
+The fields of the nodes are part of the stored format: changing them needs a new `encoding.FORMAT_VERSION`.
+"""
+
+import itertools
+import math
+from collections.abc import Iterator
+from typing import Annotated, Any, Literal, Self
+
+from msgspec import Meta, Struct, field
+from msgspec.structs import replace
+
+from livehist.errors import OutputError, ProtocolError
+from livehist.model.codec import Buffer
+from livehist.outputs.arrays.exact import ExactArray, ExactScalar
+from livehist.outputs.arrays.number_types import FlagsByField, merge_flags
+from livehist.outputs.limits import MAX_OUTPUT_BYTES
+
+NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
+_FRAGMENT_HEADER_BYTES = 12
+
+Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
+# The last five each hold one attribute of an instance, and are never merged.
+SequenceContainer = Literal[
+    "list",
+    "tuple",
+    "list_accumulator",
+    "Column",
+    "column_accumulator",
+    "SelectedEntries",
+    "constant",
+    "class",
+    "numpy_scalar",
+    "axis",
+    "awkward_array",
+]
+
+
+def iter_orders(rank: int) -> Iterator[int]:
+    """Yield sort keys for the dict keys or categories of one chunk, by `rank` and then by position."""
+    return itertools.count(rank << 32)
+
+
+def check_equal(property_name: str, left: object, right: object) -> None:
+    if left != right:
+        raise OutputError(f"the {property_name} differs between chunks: {left!s:.300} and {right!s:.300}")
+
+
+def check_size(byte_count: int) -> None:
+    if byte_count > MAX_OUTPUT_BYTES:
+        raise OutputError(f"the value has {byte_count:,} bytes; the limit is {MAX_OUTPUT_BYTES:,} bytes")
+
+
+def check_format(is_valid: bool, subject: str) -> None:
+    if not is_valid:
+        raise ProtocolError(f"malformed partial: invalid {subject}")
+
+
+class Node(Struct, array_like=True, tag=True):
+    """One output. The default methods are those of a node without contents."""
+
+    def get_size(self) -> int:
+        """Return the bytes that count toward `MAX_OUTPUT_BYTES`."""
+        return 0
+
+    def estimate_encoded_size(self) -> int:
+        return NODE_HEADER_BYTES
+
+    def check_merge(self, other: Self) -> int:
+        """Return how much merging `other` would add to `get_size`, or raise `OutputError`. Changes nothing."""
+        return 0
+
+    def merge(self, other: Self) -> None:
+        """Add `other`, which has passed `check_merge`, without sharing mutable memory with it."""
+
+    def copy(self) -> Self:
+        return replace(self)
+
+    def round(self) -> Self:
+        """Return a copy that converts to the same user value, with as few terms as possible."""
+        return self.copy()
+
+    def shift_ranks(self, offset: int) -> Self:
+        """Return a node with the same arrays and `offset` added to each rank. Only nodes in a `Bundle` support this."""
+        raise ProtocolError(f"malformed partial: a bundle contains a {type(self).__name__}")
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "none"}
+
+    def validate(self, depth: int) -> None:
+        """Raise `ProtocolError` unless the decoded fields are consistent."""
+
+
+class NoneNode(Node):
+    """`None`: the identity, which merges with a node of any type."""
+
+
+class NumberNode(Node):
+    total: ExactScalar
+    is_integer: bool
+
+    def get_size(self) -> int:
+        return 8
+
+    def estimate_encoded_size(self) -> int:
+        return NODE_HEADER_BYTES + self.total.numerator.bit_length() // 8
+
+    def merge(self, other: Self) -> None:
+        self.total += other.total
+        self.is_integer &= other.is_integer
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "number"}
+
+
+class ArrayNode(Node):
+    """A numpy or regular awkward array that is summed element by element. With `is_union`, users get sum != 0."""
+
+    shape: Annotated[tuple[Count, ...], Meta(max_length=64)]
+    total: ExactArray
+    is_integer: bool
+    is_awkward: bool = False
+    is_union: bool = False
+
+    def get_size(self) -> int:
+        return 8 * self.total.length
+
+    def estimate_encoded_size(self) -> int:
+        return NODE_HEADER_BYTES + len(self.shape) + self.total.estimate_encoded_size()
+
+    def check_merge(self, other: Self) -> int:
+        check_equal("shape of a summed array (livehist.Column concatenates instead)", self.shape, other.shape)
+        return 0
+
+    def merge(self, other: Self) -> None:
+        self.total.add(other.total)
+        self.is_awkward |= other.is_awkward
+        self.is_union &= other.is_union
+        self.is_integer &= other.is_integer
+
+    def copy(self) -> Self:
+        return replace(self, total=self.total.copy())
+
+    def round(self) -> Self:
+        return self.copy() if self.is_integer else replace(self, total=self.total.round())
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "array", "shape": list(self.shape)}
+
+    def validate(self, depth: int) -> None:
+        check_format(math.prod(self.shape) == self.total.length, "array shape")
+
+
+class Fragment:
+    """The immutable part of a list or column that the chunk with `rank` returned, encoded by `encode_plain`."""
+
+    __slots__ = ("data", "rank")
+
+    def __init__(self, rank: int, data: Buffer) -> None:
+        self.rank = rank
+        self.data = data
+
+
+class SequenceNode(Node):
+    """A list or column of `length` items. Its fragments, of `size` bytes in all, are sorted only for the user."""
+
+    container: SequenceContainer
+    item_type: str
+    fragments: list[Fragment]
+    length: int
+    size: int
+    number_flags: FlagsByField = field(default_factory=dict)
+
+    @property
+    def is_column(self) -> bool:
+        return self.container in ("Column", "column_accumulator")
+
+    def get_size(self) -> int:
+        return self.size
+
+    def estimate_encoded_size(self) -> int:
+        return NODE_HEADER_BYTES + len(self.item_type) + _FRAGMENT_HEADER_BYTES * len(self.fragments) + self.size
+
+    def check_merge(self, other: Self) -> int:
+        check_equal("item type", self.item_type, other.item_type)
+        merge_flags(self.number_flags, other.number_flags)
+        return other.size
+
+    def merge(self, other: Self) -> None:
+        self.container = max(self.container, other.container)
+        self.number_flags = merge_flags(self.number_flags, other.number_flags)
+        self.fragments += other.fragments
+        self.length += other.length
+        self.size += other.size
+
+    def copy(self) -> Self:
+        return replace(self, fragments=self.fragments.copy())
+
+    def describe(self) -> dict[str, Any]:
+        return {"kind": "column" if self.is_column else "list", "length": self.length}
+
+    def validate(self, depth: int) -> None:
+        check_format(0 < self.size == sum(len(fragment.data) for fragment in self.fragments), "sequence size")
