@@ -166,9 +166,7 @@ def test_zlib_is_transcoded_in_the_background_if_that_pays(worker, monkeypatch, 
         return await call_reader(request, payload, **options)
 
     async def transcode_branches(names):
-        worker.service.schedule_transcoding(
-            worker.packet, SERVERS, frozenset(names), Usage(chunk_count=1, cpu_seconds=1)
-        )
+        worker.service.schedule_transcoding(worker.spec, SERVERS, frozenset(names), Usage(chunk_count=1, cpu_seconds=1))
         await worker.service.idle_queue.wait_until_empty()
 
     def count_decompressions():
