@@ -84,7 +84,7 @@ _FIELDS_BY_COLLECTION = {
         "isolation": "rawFactor chEmEF neEmEF neHEF muEF muonSubtrFactor",
         "jet id": "jetId puId",
         "flavour": "hadronFlavour partonFlavour",
-        "count": "nConstituents",
+        "count": "nConstituents chMultiplicity neMultiplicity",
     },
     "FatJet": _KINEMATICS
     | {"high pt": "pt", "pt": "msoftdrop", "fraction": "area tau1 tau2 tau3 lsf3", "isolation": "rawFactor"}
