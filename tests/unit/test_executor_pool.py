@@ -1,5 +1,6 @@
 import asyncio
 import ctypes
+import importlib
 import json
 import os
 import re
@@ -142,6 +143,35 @@ def test_library_is_imported_once_and_only_for_the_analyses_that_use_it(node):
     wait_until_exited(template_pid)
     wait_until(lambda: psutil.Process(template_pid).num_threads() == 1)
     assert node.compute_outputs(use_pandas, job_id="third") != {(template_pid, False)}
+
+
+def test_dynamically_imported_library_is_preloaded_for_the_users_later_queries(node):
+    def import_pandas(events):
+        was_imported = "pandas" in sys.modules
+        importlib.import_module("pandas")
+        return {was_imported}
+
+    assert False in node.compute_outputs(import_pandas, user="importer", job_id="first")
+    assert node.compute_outputs(lambda events: import_pandas(events), user="importer", job_id="second") == {True}
+    assert False in node.compute_outputs(import_pandas, user="other", job_id="third")
+
+
+def test_preloaded_coffea_template_serves_only_coffea_analyses(tmp_path):
+    def inspect_template(events):
+        import coffea
+
+        return {(os.getppid(), hasattr(coffea, "lumi_tools"))}
+
+    def use_xgboost(events):
+        import xgboost  # noqa: F401
+
+        return inspect_template(events)
+
+    with start_node(tmp_path, preloads_coffea=True) as node:
+        ((template_pid, is_preloaded),) = node.compute_outputs(inspect_template, job_id="coffea")
+        ((child_pid, is_inherited),) = node.compute_outputs(use_xgboost, job_id="xgboost")
+        assert is_preloaded and is_inherited and psutil.Process(child_pid).ppid() == template_pid
+        assert node.compute_outputs(lambda events: {"coffea" in sys.modules}) == {False}
 
 
 def test_least_recently_used_executor_is_evicted(node):

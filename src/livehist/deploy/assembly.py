@@ -125,6 +125,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             ),
             request_index=file_service.index_requests.request_index,
             readable_paths=config.readable_paths,
+            preloads_coffea=config.preload_coffea,
             account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,
             node_memory_limit_bytes=config.memory_limit_bytes,

@@ -177,6 +177,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     column_cache_bytes: Annotated[int, msgspec.Meta(ge=0)] = 10 << 30
     environment_cache_bytes: PositiveInt = DEFAULT_ENVIRONMENT_CACHE_BYTES
     execution_log: str | None = None
+    preload_coffea: bool = True
     readable_paths: list[str] = msgspec.field(default_factory=list)
 
     def __post_init__(self) -> None:

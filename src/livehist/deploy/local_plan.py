@@ -87,6 +87,9 @@ class LocalPlanner:
             slot_count=slot_count,
             storage_roots=self._build_roots({name: local_location, site: self._location_by_site[site]}),
             scan_process_count=slot_count,
+            # It saves a first coffea query up to 6 s, but costs each worker that CPU time at its start. Turn it on for
+            # a cluster that runs for long. See journal/library-templates.md.
+            preload_coffea=False,
             execution_log=str(execution_log_directory / f"{name}.jsonl") if execution_log_directory else None,
             hidden_paths=self._hidden_paths,
         )

@@ -36,6 +36,7 @@ from livehist.executor.protocol import (
     SharedStatus,
     TemplateSettings,
     TrimHeap,
+    list_imported_libraries,
 )
 from livehist.executor.run_sum import RunSum, append_part
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
@@ -91,6 +92,7 @@ class Executor:
         code_directory = Path(assignment.code_directory)
         self._files_directory = code_directory / FILES_DIRECTORY
         self._status = status
+        self._preloaded_libraries = list_imported_libraries()
         self._log_descriptor = log_descriptor
         environment = decode((code_directory / ENVIRONMENT_FILE).read_bytes(), QueryEnvironment)
         set_analysis_variables(environment.variables)
@@ -140,7 +142,8 @@ class Executor:
                 self._chunk_seconds = time.monotonic() - started_at
         self._collect_garbage()
         self._sources.close()
-        report = msgspec.structs.replace(report, column_names=self._reader.predict_names())
+        libraries = list_imported_libraries() - self._preloaded_libraries
+        report = msgspec.structs.replace(report, column_names=self._reader.predict_names(), libraries=libraries)
         with _measure_merge(report.usage):
             partial = total.finish_partial(spec.part_index)
             payload = partial.encode(dense=True) if partial.coverage else []

@@ -1,6 +1,7 @@
 """Messages between a worker daemon, its template process and its executors. All three run the same livehist."""
 
 import ctypes
+import sys
 
 from msgspec import Struct
 
@@ -23,7 +24,7 @@ TEMPORARY_DIRECTORY = "tmp"
 
 # Each set of these that an analysis uses gets a template. Templates run unconfined, so they import nothing else.
 MODULES_BY_LIBRARY = {
-    "coffea": ("coffea.nanoevents.methods.nanoaod", "coffea.processor", "coffea.analysis_tools"),
+    "coffea": ("coffea.nanoevents.methods.nanoaod", "coffea.processor", "coffea.analysis_tools", "livehist.coffea"),
     # These compile numba functions when they are imported, for up to 5 s.
     **{f"coffea.{name}_tools": (f"coffea.{name}_tools",) for name in ("btag", "jetmet", "lookup", "lumi")},
     "correctionlib": ("correctionlib.highlevel",),
@@ -38,6 +39,22 @@ MODULES_BY_LIBRARY = {
     "torch": ("torch",),
     "xgboost": ("xgboost",),
 }
+# coffea and the libraries that it requires.
+COFFEA_LIBRARIES = frozenset(
+    [
+        *(name for name in MODULES_BY_LIBRARY if "coffea" in name),
+        "correctionlib",
+        "matplotlib",
+        "mplhep",
+        "pandas",
+        "scipy",
+    ]
+)
+
+
+def list_imported_libraries() -> frozenset[str]:
+    """Return the keys of `MODULES_BY_LIBRARY` whose modules this process has all imported."""
+    return frozenset(key for key, names in MODULES_BY_LIBRARY.items() if all(name in sys.modules for name in names))
 
 
 class TemplateSettings(Struct, frozen=True):
@@ -132,6 +149,7 @@ class RunReport(Struct, frozen=True, array_like=True):
     failures: list[ChunkFailure]
     usage: Usage
     column_names: frozenset[str] = frozenset()  # The branches that the last few chunks have read.
+    libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that the executor has had to import.
 
 
 class ReadRemote(Struct, frozen=True, array_like=True, tag=True):

@@ -30,11 +30,12 @@ _SPARE_HEAP_DELAY_SECONDS = 2.0
 
 
 def preload_libraries(libraries: Iterable[str]) -> None:
+    earlier_names = set(sys.modules)
     for library in sorted(libraries):
         with suppress(Exception):  # The executor reports it to the user.
             for name in MODULES_BY_LIBRARY[library]:
                 importlib.import_module(name)
-    install_patches(sys.modules)
+    install_patches(sys.modules.keys() - earlier_names)
 
 
 def warm_up_libraries() -> None:

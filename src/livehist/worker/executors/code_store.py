@@ -26,7 +26,7 @@ MAX_STORED_BYTES = 2 << 30
 
 class CodeDirectory(NamedTuple):
     path: Path
-    libraries: frozenset[str]  # Those that the template imports on demand.
+    libraries: frozenset[str]  # The installed packages that the shipped code imports.
     byte_count: int
 
 
@@ -101,7 +101,7 @@ class CodeStore:
             if error.errno in (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR):
                 raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
             raise
-        return CodeDirectory(directory, frozenset(protocol.MODULES_BY_LIBRARY.keys() & header.libraries), byte_count)
+        return CodeDirectory(directory, frozenset(header.libraries), byte_count)
 
 
 def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> AnalysisHeader:

@@ -7,11 +7,14 @@ from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from cachetools import LRUCache
+
+from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import LivehistError, UnavailableError
-from livehist.executor.protocol import TemplateSettings
+from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, TemplateSettings
 from livehist.tasks import run_all
-from livehist.worker.executors.code_store import CodeKey, CodeStore
+from livehist.worker.executors.code_store import CodeDirectory, CodeKey, CodeStore
 from livehist.worker.executors.environments import EnvironmentTemplates
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.templates import TemplateProcess, Templates
@@ -23,6 +26,7 @@ T = TypeVar("T")
 MAX_SPARE_COUNT = 16  # Each holds about 50 MB.
 SPARE_DELAY_SECONDS = 0.02  # After a run has ended, its report and the next run go first.
 RETRY_DELAY_SECONDS = 0.5
+MAX_LIBRARY_SET_COUNT = 1024
 
 
 class ExecutorLauncher:
@@ -46,13 +50,16 @@ class ExecutorLauncher:
         self._spare_count = min(slot_count, MAX_SPARE_COUNT)
         self._spares: list[ExecutorProcess] = []
         self._assigned: list[ExecutorProcess] = []
+        self._libraries_by_imports: LRUCache[tuple[str, int], set[str]] = LRUCache(MAX_LIBRARY_SET_COUNT)
         self.spare_check_due = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    async def start(self, can_start_spare: Callable[[], bool]) -> None:
+    async def start(self, can_start_spare: Callable[[], bool], preloads_coffea: bool) -> None:
         self._code_store.clear()
         await run_all(self._add_spare() for _ in range(self._spare_count))
         self.start_task(self._replace_spares(can_start_spare))
+        if preloads_coffea and "coffea" in get_profile() and can_start_spare():
+            self.start_task(self.templates.get_template(COFFEA_LIBRARIES))
 
     async def close(self) -> None:
         for executor in (*self._spares, *self._assigned):
@@ -71,15 +78,16 @@ class ExecutorLauncher:
     async def prepare_template(self, key: CodeKey) -> None:
         """Start what `start_executor` forks from. Only this call repeats a failed build."""
         self.environments.forget_failure(key[0], key[1].requirements)
-        await self._get_template(key, (await self._code_store.get_directory(key)).libraries)
+        await self._get_template(key, self._get_libraries(key[0], await self._code_store.get_directory(key)))
 
     async def start_executor(self, key: CodeKey, list_keys_in_use: Callable[[], Container[CodeKey]]) -> ExecutorProcess:
         user, code = key
         directory = await self._code_store.get_directory(key)
         await self._code_store.evict_directories(list_keys_in_use())
-        template = await self._get_template(key, directory.libraries)
-        spare = None if directory.libraries or code.requirements else self._take_spare()
+        template = await self._get_template(key, libraries := self._get_libraries(user, directory))
+        spare = None if libraries or code.requirements else self._take_spare()
         executor = spare or await self._fork_executor(template, is_spare=False)
+        executor.libraries = libraries
         self._assigned = [*self._assigned, executor]
         await executor.assign_code(directory.path, user)
         return executor
@@ -102,14 +110,19 @@ class ExecutorLauncher:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    async def _get_template(self, key: CodeKey, libraries: frozenset[str]) -> TemplateProcess:
+    def _get_libraries(self, user: str, directory: CodeDirectory) -> set[str]:
+        """Return the slow libraries that the code imports, or that code of `user` with equal imports has used."""
+        declared = MODULES_BY_LIBRARY.keys() & directory.libraries
+        return self._libraries_by_imports.setdefault((user, hash(directory.libraries)), declared)
+
+    async def _get_template(self, key: CodeKey, libraries: set[str]) -> TemplateProcess:
         (user, code), templates = key, self.templates
         if templates.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
             raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
         if code.requirements:
             directory = self._code_store.locate_parent_directory(key)
             templates = await self.environments.get_templates(user, code.requirements, directory)
-        return await templates.get_template(libraries)
+        return await templates.get_template(frozenset(libraries))
 
     def _take_spare(self) -> ExecutorProcess | None:
         self.spare_check_due.set()

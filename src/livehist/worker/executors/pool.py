@@ -93,7 +93,9 @@ class ExecutorPool:
         derived_storage: DerivedStorage | None = None,
         root_directory: RootDirectory | None = None,
         environment_store: EnvironmentStore | None = None,
+        preloads_coffea: bool = False,
     ) -> None:
+        self._preloads_coffea = preloads_coffea
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
@@ -147,7 +149,7 @@ class ExecutorPool:
         if self._settings.execution_log is not None:
             os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
         self._reads.start()
-        await self._launcher.start(self._can_start_spare)
+        await self._launcher.start(self._can_start_spare, self._preloads_coffea)
         if self.isolation is None and self._has_secrets:
             logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
         self._launcher.start_task(self._inspect_executors())

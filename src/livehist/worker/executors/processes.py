@@ -44,6 +44,7 @@ class ExecutorProcess:
         self.read_handler: ReadHandler | None = None
         self.last_used_at = time.monotonic()
         self.run_count = 0
+        self.libraries: set[str] = set()  # Shared with the launcher, which preloads them for similar code.
         self.is_killed = self.is_stopped = False
         self.was_stopped = False  # During the current run.
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.

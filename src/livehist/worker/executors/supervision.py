@@ -8,7 +8,7 @@ from pyroaring import BitMap
 
 from livehist.errors import ProtocolError
 from livehist.executor import failures
-from livehist.executor.protocol import MEMORY_ERROR_EXIT_CODE, RunReport, RunSpec, TemplateSettings
+from livehist.executor.protocol import MEMORY_ERROR_EXIT_CODE, MODULES_BY_LIBRARY, RunReport, RunSpec, TemplateSettings
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.model.urls import strip_credentials
@@ -134,6 +134,7 @@ class RunSupervisor:
         self._kill_executor()
 
     async def _validate_result(self, report: RunReport, payload: memoryview) -> RunResult:
+        self._executor.libraries.update(MODULES_BY_LIBRARY.keys() & report.libraries)
         partial = await run_in_thread_if_large(len(payload), Partial.decode, payload) if payload else None
         replicas = {chunk.index: chunk.file.replicas[0] for chunk in self._spec.chunks}
         coverage = BitMap() if partial is None else partial.coverage

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from livehist.errors import ProtocolError, RequirementsError, UnavailableError
 from livehist.executor import protocol
 from livehist.executor.environment import SCRATCH_VARIABLES, build_template_environment
+from livehist.executor.protocol import COFFEA_LIBRARIES
 from livehist.system.channel import AsyncChannel
 from livehist.system.confined_command import confine_command
 from livehist.system.memory import measure_process_memory
@@ -97,7 +98,13 @@ class Templates:
         return any(item.executor_count for item in templates) or any(lock.locked() for lock in self._locks.values())
 
     async def get_template(self, libraries: frozenset[str] = frozenset()) -> TemplateProcess:
-        """Return a template that has imported exactly `libraries`, which are keys of `MODULES_BY_LIBRARY`."""
+        """Return a template that has imported `libraries`, which are keys of `MODULES_BY_LIBRARY`.
+
+        If a template has all `COFFEA_LIBRARIES`, it serves every coffea analysis, or is forked for further libraries.
+        """
+        is_preloaded = COFFEA_LIBRARIES in self._template_by_libraries or self._locks[COFFEA_LIBRARIES].locked()
+        if is_preloaded and "coffea" in libraries:
+            libraries |= COFFEA_LIBRARIES
         async with self._locks[libraries]:
             if not libraries:
                 return await self._get_base_template()
@@ -114,7 +121,8 @@ class Templates:
     def evict_template(self) -> bool:
         """End the least recently used library template without executors, or return False if there is none."""
         for libraries, template in self._template_by_libraries.items():
-            if not template.executor_count:
+            is_parent = libraries == COFFEA_LIBRARIES and any(libraries < item for item in self._template_by_libraries)
+            if not (template.executor_count or is_parent):
                 self._template_by_libraries.pop(libraries).channel.close()
                 return True
         return False
@@ -199,7 +207,8 @@ class Templates:
         return template
 
     async def _fork_template(self, libraries: frozenset[str]) -> TemplateProcess:
-        base, template = await self.get_template(), TemplateProcess()
+        base = await self.get_template(COFFEA_LIBRARIES if libraries > COFFEA_LIBRARIES else frozenset())
+        template = TemplateProcess()
         try:
             with template.channel.peer_socket as peer:
                 template.pid = await base.fork_process(protocol.ForkTemplate(libraries), [peer.fileno()])
