@@ -4,14 +4,18 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import loky
+import numpy as np
 import typer
 
 import livehist
 from tests.history import workloads
 from tests.history.checker import check_history
 from tests.history.local_run import run_fault_test
-from tests.history.recorder import DRAIN_TIMEOUT_SECONDS, METADATA_BYTES, Recorder, record_audit
+from tests.history.recorder import AUDIT_TIMEOUT_SECONDS, DRAIN_TIMEOUT_SECONDS, Recorder, record_audit
+from tests.history.recorder_processes import RecorderProcesses
 from tests.history.records import HistoryWriter, iter_records
+from tests.history.reference import compute_file_spectra
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -22,64 +26,69 @@ def _exit_with_report(report):
 
 
 @app.command("run")
-def run_locally(output_directory: Path, seed: int = 1, round_count: int = 12, site_count: int = 6):
+def run_locally(output_directory: Path, seed: int = 1, round_count: int = 12, site_count: int = 6, long: bool = False):
     """Start a cluster on this machine, inject 17 faults per round of 70 s under load, and check the history."""
     output_directory.mkdir(parents=True)
-    _exit_with_report(run_fault_test(output_directory.resolve(), seed, round_count, site_count))
+    _exit_with_report(run_fault_test(output_directory.resolve(), seed, round_count, site_count, is_long=long))
 
 
 @app.command("generate")
-def generate_files(root: Path, worker_count: int, site_count: int = 6, worker_index: int | None = None):
-    """Write one worker's files of the small workload; without --worker-index, all of them, for the checker."""
-    for index in range(worker_count) if worker_index is None else [worker_index]:
-        workloads.write_small_shard(root, index, worker_count, site_count)
+def generate_files(root: Path, worker_count: int, worker_index: int, site_count: int = 6):
+    """Write one worker's files of the long workload. Workers are numbered site by site."""
+    workloads.write_small_shard(root, worker_index, worker_count, site_count, workloads.LONG_FILES_PER_WORKER)
+
+
+@app.command("register")
+def register_datasets(history_directory: Path, worker_count: int):
+    """Register the data sets of the long workload, as administrator. Every worker must be up."""
+    workload = workloads.build_long_workload(worker_count, seconds=0)
+    (path := history_directory / "setup.jsonl").unlink(missing_ok=True)
+    with closing(HistoryWriter(path)) as writer:
+        Recorder(livehist.connect, workload, writer, "setup", seed=0).register_datasets()
 
 
 @app.command("record")
 def record_load(
     history_directory: Path,
-    file_count: int,
+    worker_count: int,
     seconds: float = 600.0,
-    heavy_scale_count: int | None = None,
     drain_timeout: float = DRAIN_TIMEOUT_SECONDS,
+    hungry_chunk_bytes: int = workloads.HUNGRY_CHUNK_BYTES,
     seed: int = 1,
-    metadata_bytes: int = METADATA_BYTES,
 ):
-    """Load the cluster of livehist.connect(), as administrator. --heavy-scale-count selects the scale files."""
-    if heavy_scale_count is None:
-        workload = workloads.build_small_workload(file_count)
-    else:
-        workload = workloads.build_scale_workload(file_count, heavy_scale_count)
-    name = f"history-{seed}-{int(time.time())}"
-    with closing(HistoryWriter(history_directory / f"{name}.jsonl")) as writer:
-        recorder = Recorder(livehist.connect, workload, writer, name, seed, metadata_bytes)
-        recorder.start_load()
-        print(f"The load started at {time.time():.0f}; faults may begin.", flush=True)
-        time.sleep(seconds)
-        recorder.finish_load(drain_timeout)
+    """Run the long workload for --seconds, and wait up to --drain-timeout more for its queries."""
+    if not (history_directory / "setup.jsonl").exists():
+        raise typer.BadParameter(f"{history_directory} has no setup.jsonl; run the command `register` first")
+    workload = workloads.build_long_workload(worker_count, seconds, hungry_chunk_bytes)
+    recorder = RecorderProcesses(livehist.connect, workload, history_directory, f"history-{int(time.time())}", seed)
+    recorder.start_load()
+    print(f"The load started at {time.time():.1f}; faults may begin.", flush=True)
+    time.sleep(seconds)
+    recorder.finish_load(drain_timeout)
+    print(f"The load ended at {time.time():.1f}.")
 
 
 @app.command("audit")
-def audit_cluster(history_directory: Path):
-    """Read back every data set and query of a finished recording. Restart all masters first."""
-    with livehist.connect() as admin:
-        record_audit(admin, history_directory)
+def audit_cluster(history_directory: Path, timeout: float = AUDIT_TIMEOUT_SECONDS):
+    """Read back every data set, query and skim of a finished recording. Restart all masters first."""
+    record_audit(livehist.connect, history_directory, timeout)
+
+
+@app.command("reference")
+def compute_reference(spectra_path: Path, worker_count: int, process_count: int | None = None):
+    """Write the expected spectra of the long workload, for up to WORKER_COUNT workers, to a .npy file."""
+    file_indexes = range(workloads.LONG_FILES_PER_WORKER * worker_count)
+    with loky.ProcessPoolExecutor(process_count) as pool:
+        np.save(spectra_path, list(pool.map(compute_file_spectra, file_indexes, chunksize=20)))
 
 
 @app.command("check")
 def check_directories(
-    directories: list[Path],
-    data_directory: Path | None = None,
-    checksums: Path | None = None,
-    clock_tolerance: float = 0.1,
-    all_logs: bool = True,
+    directories: list[Path], spectra_path: Path | None = None, clock_tolerance: float = 0.1, all_logs: bool = True
 ):
     """Check the histories, fault logs and execution logs under DIRECTORIES. --no-all-logs permits lost worker logs."""
-    if (data_directory is None) == (checksums is None):
-        raise typer.BadParameter("give --data-directory for the small workload, or --checksums for the scale workload")
-    options = {"clock_tolerance": clock_tolerance, "has_all_logs": all_logs}
-    records = iter_records(directories)
-    _exit_with_report(check_history(records, data_directory=data_directory, checksums_path=checksums, **options))
+    options = {"spectra_path": spectra_path, "clock_tolerance": clock_tolerance, "has_all_logs": all_logs}
+    _exit_with_report(check_history(iter_records(directories), **options))
 
 
 if __name__ == "__main__":

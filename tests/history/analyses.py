@@ -1,5 +1,6 @@
 """Analyses whose exact result over any set of chunks is cheap to compute."""
 
+import math
 import time
 from dataclasses import dataclass
 
@@ -13,6 +14,7 @@ import livehist
 SPECTRUM_BIN_COUNT = 64
 SPECTRUM_BIN_WIDTH = 2
 SKIM_STEP = 5
+FRIEND_MASK = np.uint64(0x5555_5555_5555_5555)
 LARGE_BIN_COUNT = 1_250_000  # 20 MB in `Weight` storage
 
 
@@ -54,13 +56,34 @@ def process_skim(dataset, events):
     return livehist.Snapshot(events[["event", "Muon_pt"]][::SKIM_STEP], dataset)
 
 
+def process_friend(name, events):
+    return livehist.Friend({"masked_event": events.event.to_numpy() ^ FRIEND_MASK}, name)
+
+
+def process_friend_signature(events):
+    """Equals `process_signature` only if every row of the friend is paired with its own event."""
+    is_paired = events.masked_event.to_numpy() ^ FRIEND_MASK == events.event.to_numpy()
+    return compute_signature(events.event.to_numpy()[is_paired])
+
+
 @dataclass(frozen=True)
 class CombinedAnalysis:
-    """`delay_seconds` per chunk makes a query span several faults without using the CPU."""
+    """The costs do not affect the outputs.
+
+    `delay_seconds` per chunk makes a query span several faults without using the CPU. `cpu_seconds` does so with it.
+    Both apply only before the Unix time `slow_until`, which bounds the query's duration on machines of any speed.
+    """
 
     functions_by_key: dict
     delay_seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    slow_until: float = math.inf
+    bytes_per_event: int = 0
 
     def __call__(self, events):
-        time.sleep(self.delay_seconds)
+        np.ones(len(events) * self.bytes_per_event, np.uint8)
+        time.sleep(max(0.0, min(self.delay_seconds, self.slow_until - time.time())))
+        cpu_deadline = time.process_time() + self.cpu_seconds
+        while time.process_time() < cpu_deadline and time.time() < self.slow_until:
+            sum(range(10_000))
         return {key: function(events) for key, function in self.functions_by_key.items()}

@@ -24,7 +24,7 @@ class Report:
         return "\n".join([*lines, f"{len(self.violations)} violations"])
 
 
-def check_history(records, *, data_directory=None, checksums_path=None, clock_tolerance=0.0, has_all_logs=True):
+def check_history(records, *, spectra_path=None, clock_tolerance=0.0, has_all_logs=True):
     history = History(records, clock_tolerance)
     outages = Outages(history)
     for fault in history.list_confirmed("fault"):
@@ -32,7 +32,7 @@ def check_history(records, *, data_directory=None, checksums_path=None, clock_to
             history.statistics.update(["faults", f"faults: {fault['role']} {fault['kind']}"])
     violations = [
         *content_checks.check_ranges(history),
-        *content_checks.check_contents(history, Reference(history.layout, data_directory, checksums_path)),
+        *content_checks.check_contents(history, Reference(history.layout, spectra_path)),
         *content_checks.check_placement(history),
         *content_checks.check_missing(history, outages),
         *derived_checks.check_skims(history),

@@ -2,14 +2,13 @@
 
 import json
 
-import numpy as np
-
+from tests.history.evidence import compute_digest
 from tests.history.history import Violation
 from tests.history.records import decode_ranges, parse_file_name
 
 
 def _list_distinct_views(query):
-    fields = ("status", "event_count", "total_event_count", "coverage", "missing", "digests", "checksums", "keys")
+    fields = ("status", "event_count", "total_event_count", "coverage", "missing", "digests", "splits", "keys")
     fields += ("event_counts_by_dataset", "event_count_by_site")
     return list({json.dumps([view.get(name) for name in fields]): view for view in query.list_views()}.values())
 
@@ -42,6 +41,11 @@ def _iter_range_errors(layout, query, view):
     covered, missing = layout.count_chunks(view["coverage"]), layout.count_chunks(view["missing"])
     total_count = sum(stop - first for *_, first, stop in query.submission["datasets"]) * layout.events_per_file
     covered_count, missing_count = (int(counts.sum()) * layout.chunk_size for counts in (covered, missing))
+    for file_index, entry in view.get("splits", []):
+        if not query.submission.get("exceeds_memory"):
+            yield f"file {file_index} is split at {entry}, although its chunks fit in memory"
+        elif not covered[layout.get_chunk_index(file_index, entry)]:
+            yield f"the split of file {file_index} at {entry} is outside the coverage"
     if (covered + missing).max() > 1:
         yield f"{layout.describe_chunk((covered + missing).argmax())} is listed twice"
     if (view["event_count"], view["total_event_count"]) != (covered_count, total_count):
@@ -60,8 +64,7 @@ def check_ranges(history):
 
 
 def check_contents(history, reference):
-    """Compare each output with the reference, and bit for bit with every other view of the same chunks."""
-    digest_by_input = {}
+    """Compare each output with the reference, bit for bit."""
     for query in history.queries:
         history.statistics["views"] += len(query.list_views())
         for view in _list_distinct_views(query):
@@ -70,12 +73,11 @@ def check_contents(history, reference):
             if (keys := sorted(view["digests"])) != expected_keys:
                 yield query.build_violation("contents", view, f"has outputs {keys}, expected {expected_keys}")
                 continue
+            history.record_maximum("most splits in a view", len(view.get("splits", [])))
             for key, digest in view["digests"].items():
                 history.statistics[f"distinct outputs: {key}"] += 1
-                if not reference.matches_output(key, chunks, view):
+                if digest != compute_digest(reference.compute_output(key, chunks, view.get("splits"))):
                     yield query.build_violation("contents", view, f"output {key!r} is not that of the listed ranges")
-                elif digest_by_input.setdefault((key, np.packbits(chunks).tobytes()), digest) != digest:
-                    yield query.build_violation("contents", view, f"output {key!r} differs between equal coverages")
 
 
 def check_placement(history):

@@ -1,5 +1,7 @@
 """The rows of a skim are those of its query's coverage, in sequential order."""
 
+import operator
+
 import numpy as np
 
 from tests.history.analyses import SKIM_STEP
@@ -24,13 +26,12 @@ def check_skims(history):
     """A download may fail during a fault, but one must succeed in the end."""
     downloads = history.list_confirmed("download")
     for record in downloads:
-        history.statistics[f"skims: {record['status']}"] += 1
+        history.statistics["skims: audit" if record["source"] == "audit" else f"skims: {record['status']}"] += 1
         if record["digest"] != compute_digest(expected := list_skimmed_events(record["coverage"])):
             counts = f"{record['row_count']} rows, expected {len(expected)}"
             yield Violation("derived", f"the skim of {record['query_id']} is not that of its coverage: {counts}")
-    succeeded = {(record["query_id"], record["sequence"]) for record in downloads}
-    for key, record in {
-        (item["query_id"], item["sequence"]): item for item in history.records_by_type["download"]
-    }.items():
+    get_key = operator.itemgetter("query_id", "sequence", "source")
+    succeeded = set(map(get_key, downloads))
+    for key, record in {get_key(item): item for item in history.records_by_type["download"]}.items():
         if key not in succeeded:
             yield Violation("derived", f"the skim of {record['query_id']} stayed unreadable: {record['message']}")

@@ -47,6 +47,9 @@ def check_executions(history, has_all_logs):
         if has_all_logs and lacks_start.any():
             text = f"no executor started {layout.describe_chunk(lacks_start.argmax())} before its save"
             yield query.build_violation("evidence", None, text)
+    logged_workers = {execution.node for query in history.queries for execution in query.executions}
+    workers = history.list_confirmed("setup")[0]["site_by_worker"].keys()
+    history.statistics["workers without a logged start"] = len(workers - logged_workers)
     if not history.statistics["chunk starts"]:
         yield Violation("evidence", "the history has no execution records")
 

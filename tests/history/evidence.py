@@ -6,8 +6,7 @@ import numpy as np
 import uproot
 import xxhash
 
-from benchmarks.scale import checksums
-from tests.history.records import encode_ranges
+from tests.history.records import encode_ranges, parse_file_name
 
 MAX_REASON_COUNT = 3
 
@@ -58,7 +57,5 @@ def summarize_view(view):
         "event_count_by_site": view.info.event_count_by_site,
         "reasons": sorted({item.reason for item in view.missing})[:MAX_REASON_COUNT],
         "digests": {key: compute_digest(value) for key, value in outputs.items()},
-        "checksums": {
-            key: checksums.compute_checksum(outputs[key]).tolist() for key in checksums.ANALYSES if key in outputs
-        },
+        "splits": [(parse_file_name(split.file)[1], split.entry) for split in view.splits],
     }

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tests.history.records import FORMAT_VERSION, decode_ranges, parse_file_name
+from tests.history.workloads import REPLICA_COUNT_BY_DIRECTORY
 
 
 class Violation(NamedTuple):
@@ -85,7 +86,7 @@ class History:
         for record in records:
             if "type" in record:
                 self.records_by_type[record["type"]].append(record)
-            else:
+            elif record["file"].startswith(tuple(REPLICA_COUNT_BY_DIRECTORY)):  # Other traffic may share the logs.
                 fields = record["time"], record["node"], parse_file_name(record["file"])[1], record["start"]
                 executions_by_query_id[record["query_id"]].append(fields)
         self.layout = self._read_layout()

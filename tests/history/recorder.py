@@ -11,9 +11,10 @@ import traceback
 
 import livehist
 from livehist.errors import ReadError
+from tests.history.analyses import process_friend_signature
 from tests.history.evidence import summarize_info, summarize_skim, summarize_view
 from tests.history.records import FORMAT_VERSION, HistoryWriter, encode_ranges, iter_records
-from tests.history.workloads import CONTROL_CYCLE, REPLICA_COUNT_BY_DIRECTORY, Dataset
+from tests.history.workloads import CONTROL_CYCLE, REPLICA_COUNT_BY_DIRECTORY, Dataset, User
 
 ATTACH_INTERVAL_SECONDS = 0.5
 ATTACHMENTS_PER_CONNECTION = 10
@@ -24,6 +25,20 @@ REREAD_INTERVAL_SECONDS = 5.0
 METADATA_BYTES = 50_000  # Of each query, so that about 40 queries fill an archive volume.
 DRAIN_TIMEOUT_SECONDS = 180.0
 MAX_LISTED_QUERIES = 100_000
+AUDIT_THREAD_COUNT = 8
+AUDIT_TIMEOUT_SECONDS = 600.0
+
+
+def _start_thread(writer, function, *arguments):
+    def run_function():
+        try:
+            function(*arguments)
+        except Exception:
+            writer.write_record({"type": "exception", "traceback": traceback.format_exc()})
+
+    thread = threading.Thread(target=run_function, daemon=True)
+    thread.start()
+    return thread
 
 
 def record_view(writer, fetch_view, **fields):
@@ -33,6 +48,20 @@ def record_view(writer, fetch_view, **fields):
         record["end"] = time.time()
         record |= summarize_view(view)
     return view
+
+
+def _record_skim(writer, query, view, source):
+    """Download the skim, which has the name of its query. Both copies of a file may be unreachable for a while."""
+    is_complete = view.status == "complete"
+    download = query.client.download_dataset if is_complete else query.download_files
+    name = f"{view.info.user}/{view.info.name}" if is_complete and source == "audit" else view.info.name
+    fields = summarize_info(view.info) | {"coverage": encode_ranges(view.coverage), "source": source}
+    with tempfile.TemporaryDirectory() as directory:
+        while True:
+            with contextlib.suppress(ReadError), writer.record_interval("download", **fields) as record:
+                record |= summarize_skim(download(name, directory))
+                return
+            time.sleep(ATTACH_INTERVAL_SECONDS)
 
 
 class Recorder:
@@ -52,18 +81,23 @@ class Recorder:
         self._stop_requested = threading.Event()
         self._threads = []
 
-    def start_load(self):
-        """Register the data sets, which requires every node to be up, and start the users."""
+    def register_datasets(self):
+        """Every node must be up."""
         with self._connect() as admin:
             self._record_setup(admin)
             for dataset in sorted({dataset for user in self._workload.users for dataset in user.datasets}):
                 self._register_dataset(admin, dataset)
                 self._record_placement(admin, dataset)
+
+    def start_load(self, registers_datasets=True):
+        with self._connect() as admin:
             tokens = [admin.create_token(f"{self._name}-{user.name}") for user in self._workload.users]
         for user, token in zip(self._workload.users, tokens, strict=True):
-            self._threads.append(self._start_thread(self._run_user, user, token))
-        self._threads.append(self._start_thread(self._run_registrations, tokens[0]))
-        self._threads.append(self._start_thread(self._reread_finished_queries))
+            run_user = self._run_user if user.arrival_seconds is None else self._run_arrivals
+            self._threads.append(_start_thread(self._writer, run_user, user, token))
+        if registers_datasets:
+            self._threads.append(_start_thread(self._writer, self._run_registrations, tokens[0]))
+        self._threads.append(_start_thread(self._writer, self._reread_finished_queries))
 
     def finish_load(self, timeout=DRAIN_TIMEOUT_SECONDS):
         """Submit no more queries, and wait up to `timeout` seconds for the running ones."""
@@ -71,17 +105,6 @@ class Recorder:
         deadline = time.monotonic() + timeout
         for thread in self._threads:
             thread.join(max(0.0, deadline - time.monotonic()))
-
-    def _start_thread(self, function, *arguments):
-        def run_function():
-            try:
-                function(*arguments)
-            except Exception:
-                self._writer.write_record({"type": "exception", "traceback": traceback.format_exc()})
-
-        thread = threading.Thread(target=run_function, daemon=True)
-        thread.start()
-        return thread
 
     def _record_setup(self, admin):
         with self._writer.record_interval("setup", format_version=FORMAT_VERSION) as record:
@@ -122,17 +145,40 @@ class Recorder:
     def _run_user(self, user, token):
         rng = random.Random(f"{self._seed} {user.name}")
         with self._connect(token=token) as client:
-            for index, actions in enumerate(itertools.cycle(CONTROL_CYCLE)):
-                query = self._submit_query(client, user, f"{self._name}-{user.name}-{index}")
-                self._follow_query(query, token, actions, rng.uniform(0, MAX_CONTROL_DELAY_SECONDS), user.writes_skim)
-                self._finished_queries.append((query.id, token))
+            for index in itertools.count():
+                self._run_query(client, token, user, index, rng.uniform(0, MAX_CONTROL_DELAY_SECONDS))
                 if not user.is_repeating or self._stop_requested.wait(rng.uniform(0, 2 * user.idle_seconds)):
                     return
 
-    def _submit_query(self, client, user, name):
-        analysis = user.build_analysis(skim_name=name)
+    def _run_arrivals(self, user, token):
+        rng = random.Random(f"{self._seed} {user.name}")
+        threads = []
+        with self._connect(token=token) as client:
+            for index in itertools.count():
+                control_delay = rng.uniform(0, MAX_CONTROL_DELAY_SECONDS)
+                threads.append(_start_thread(self._writer, self._run_query, client, token, user, index, control_delay))
+                if self._stop_requested.wait(rng.expovariate(1 / user.arrival_seconds)):
+                    break
+            for thread in threads:
+                thread.join()
+
+    def _run_query(self, client, token, user, index, control_delay):
+        name = f"{self._name}-{user.name}-{index}"
+        query = self._submit_query(client, user, name)
+        status = self._follow_query(query, token, user, CONTROL_CYCLE[index % len(CONTROL_CYCLE)], control_delay)
+        self._finished_queries.append((query.id, token))
+        if not user.is_repeating:
+            self._writer.write_record({"type": "timeline", "query_id": query.id, "events": query.get_timeline()})
+        if user.writes_friend and status == "complete":
+            reader = User(user.name, user.datasets, {"friend_signature": process_friend_signature})
+            self._follow_query(self._submit_query(client, reader, f"{name}-reader", [name]), token, reader, (), 0.0)
+
+    def _submit_query(self, client, user, name, friends=()):
+        analysis = user.build_analysis(derived_name=name, submitted_at=time.time())
         options = {"chunk_size": self._workload.chunk_size, "unavailable_timeout": user.unavailable_timeout}
+        options["friends"] = friends
         fields = {"name": name, "datasets": user.datasets, "keys": list(analysis.functions_by_key), **options}
+        fields["exceeds_memory"] = analysis.bytes_per_event > 0
         padding = random.Random(name).randbytes(self._metadata_bytes // (2 * len(user.datasets))).hex()
         metadata_by_dataset = {dataset.name: {"padding": padding} for dataset in user.datasets}
         with self._writer.record_interval("submit", **fields) as record:
@@ -140,18 +186,26 @@ class Recorder:
             record["query_id"] = query.id
         return query
 
-    def _follow_query(self, query, token, actions, control_delay, writes_skim):
-        """Watch `query` to its end while other clients attach to it. An incomplete query is always resumed."""
+    def _follow_query(self, query, token, user, actions, control_delay):
+        """Watch `query` to its end while other clients attach to it, and return its last status.
+
+        An incomplete query is resumed, unless the recording has a deadline and its load has ended.
+        """
         for resume_count in itertools.count():
-            thread = self._start_thread(self._attach_repeatedly, query.id, token, actions[:1], control_delay)
+            thread = _start_thread(self._writer, self._attach_repeatedly, query.id, token, actions[:1], control_delay)
             status = self._watch_query(query)
             thread.join()
             self._record_result(query)
-            if writes_skim and status != "cancelled" and "skim" in (view := query.get_view(outputs="skim")).outputs:
-                self._record_skim(query, view)
+            if (
+                user.writes_skim
+                and status != "cancelled"
+                and "skim" in (view := query.get_view(outputs="skim")).outputs
+            ):
+                _record_skim(self._writer, query, view, "user")
             is_resumable = status == "incomplete" or (status == "stopped" and "resume" in actions)
-            if not is_resumable or resume_count == MAX_RESUME_COUNT:
-                return
+            is_late = self._workload.has_deadline and self._stop_requested.is_set()
+            if not is_resumable or resume_count == MAX_RESUME_COUNT or is_late:
+                return status
             self._control_query(query, "resume")
             actions = ()
 
@@ -174,17 +228,6 @@ class Recorder:
                 record |= summarize_view(error.view) | {"raised": type(error).__name__}
             except livehist.QueryCancelledError as error:
                 record |= summarize_info(query.get_info()) | {"raised": type(error).__name__}
-
-    def _record_skim(self, query, view):
-        """Download the skim, which has the name of its query. Both copies of a file may be unreachable for a while."""
-        download = query.client.download_dataset if view.status == "complete" else query.download_files
-        fields = summarize_info(view.info) | {"coverage": encode_ranges(view.coverage)}
-        with tempfile.TemporaryDirectory() as directory:
-            while True:
-                with contextlib.suppress(ReadError), self._writer.record_interval("download", **fields) as record:
-                    record |= summarize_skim(download(view.info.name, directory))
-                    return
-                time.sleep(ATTACH_INTERVAL_SECONDS)
 
     def _attach_repeatedly(self, query_id, token, actions, control_delay):
         """Use a new handle for every view, since a handle hides views older than those that it has seen."""
@@ -212,14 +255,33 @@ class Recorder:
             record |= summarize_info(getattr(query, action)())
 
 
-def record_audit(admin, history_directory):
-    """Record the cluster's data sets and queries, and the whole latest view of each query in `history_directory`."""
-    query_ids = {item.get("query_id") for item in iter_records([history_directory]) if item.get("type") == "submit"}
-    writer = HistoryWriter(history_directory / f"audit-{time.time_ns()}.jsonl")
-    with contextlib.closing(writer), contextlib.suppress(livehist.LivehistError):  # The checker reports what is absent.
+def _audit_query(admin, writer, query_id):
+    with contextlib.suppress(livehist.LivehistError):  # The checker reports what is absent.
+        query = admin.get_query(query_id)
+        view = record_view(writer, query.get_view, query_id=query_id, source="audit")
+        if "skim" in view.outputs and view.status != "cancelled":
+            _record_skim(writer, query, view, "audit")
+
+
+def _audit_cluster(connect, writer, query_ids):
+    with contextlib.suppress(livehist.LivehistError), connect() as admin:
         with writer.record_interval("audit") as record:
             datasets = admin.list_datasets()
             record["counts_by_dataset"] = {info.name: [info.file_count, info.event_count] for info in datasets}
             record["name_by_query_id"] = {info.id: info.name for info in admin.list_queries(MAX_LISTED_QUERIES)}
-        for query_id in sorted(record["name_by_query_id"].keys() & query_ids):
-            record_view(writer, admin.get_query(query_id).get_view, query_id=query_id, source="audit")
+        pending_ids = iter([query_id for query_id in query_ids if query_id in record["name_by_query_id"]])
+
+        def audit_pending_queries():
+            for query_id in pending_ids:
+                _audit_query(admin, writer, query_id)
+
+        for thread in [_start_thread(writer, audit_pending_queries) for _ in range(AUDIT_THREAD_COUNT)]:
+            thread.join()
+
+
+def record_audit(connect, history_directory, timeout=AUDIT_TIMEOUT_SECONDS):
+    """Record the cluster's data sets and queries, and the latest view and skim of each query in `history_directory`."""
+    submissions = [item for item in iter_records([history_directory]) if item.get("type") == "submit"]
+    query_ids = [item.get("query_id") for item in sorted(submissions, key=lambda item: item["start"])]
+    with contextlib.closing(HistoryWriter(history_directory / f"audit-{time.time_ns()}.jsonl")) as writer:
+        _start_thread(writer, _audit_cluster, connect, writer, query_ids).join(timeout)

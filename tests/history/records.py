@@ -63,6 +63,10 @@ def iter_records(directories):
                     yield from (json.loads(line) for line in file if line.endswith("\n"))
 
 
+def format_file_name(directory, file_index):
+    return f"{directory}/events_{file_index:06d}.root"
+
+
 def parse_file_name(name):
     directory, file_index = re.fullmatch(r"(.*)/events_(\d{6})\.root", name).groups()
     return directory, int(file_index)

@@ -4,13 +4,15 @@ A chunk's index is `file_index * chunks_per_file + start // chunk_size`.
 """
 
 import functools
+import itertools
 import math
+import tempfile
+from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
 import uproot
 
-from benchmarks.scale import checksums
 from tests.history.analyses import (
     SKIM_STEP,
     SPECTRUM_BIN_COUNT,
@@ -18,7 +20,7 @@ from tests.history.analyses import (
     compute_signature,
     list_source_bins,
 )
-from tests.history.evidence import compute_digest
+from tests.history.workloads import SMALL_CHUNK_SIZE, write_small_file
 
 
 def _sum_exactly(rows):
@@ -35,47 +37,67 @@ def _compute_spectrum(columns):
     return np.stack(sums, axis=1)
 
 
+@functools.cache
+def compute_file_spectra(file_index):
+    """Generate a file, and return the spectrum of each of its chunks."""
+    with tempfile.TemporaryDirectory() as directory:
+        write_small_file(path := Path(directory, "events.root"), file_index)
+        with uproot.open(path) as file:
+            steps = file["Events"].iterate(["Muon_pt", "genWeight"], step_size=SMALL_CHUNK_SIZE, library="np")
+            return list(map(_compute_spectrum, steps))
+
+
+def _tabulate_signatures(ranges):
+    signatures = [
+        compute_signature(np.arange(start, stop, dtype=np.uint64) + (file_index << 32))
+        for file_index, start, stop in ranges
+    ]
+    return {name: np.array([signature[name] for signature in signatures]) for name in signatures[0]}
+
+
 class Reference:
-    """The small workload needs its files under `data_directory`; the scale workload needs `checksums_path`."""
+    """`spectra_path` names a `.npy` file with `compute_file_spectra` of every file, which saves 0.1 s per file."""
 
-    def __init__(self, layout, data_directory=None, checksums_path=None):
+    def __init__(self, layout, spectra_path=None):
         self._layout = layout
-        self._data_directory = data_directory
-        self._checksums = None if checksums_path is None else np.load(checksums_path)
+        self._spectra_path = spectra_path
 
-    def compute_output(self, key, chunks):
-        """Return the exact value of output `key` over `chunks`, a non-empty boolean mask or array of indexes."""
-        if key == "signature":
-            return {name: _sum_exactly(rows[chunks]) for name, rows in self._signatures.items()}
-        if key == "skim":
-            return self._signatures["event_count"][chunks].sum() // SKIM_STEP
+    def compute_output(self, key, chunks, splits=()):
+        """Return the exact value of output `key` over `chunks`, a non-empty boolean mask or array of indexes.
+
+        `splits` are (file index, entry). They apply to signatures, and require `chunks` to be a mask.
+        """
+        if key in ("signature", "friend_signature"):
+            return {name: _sum_exactly(rows) for name, rows in self._select_signatures(chunks, splits).items()}
+        if key in ("skim", "friend"):
+            return self._signatures["event_count"][chunks].sum() // (SKIM_STEP if key == "skim" else 1)
         spectrum = _sum_exactly(self._spectra[chunks])
         return spectrum if key == "spectrum" else spectrum.take(list_source_bins(), axis=0)
 
-    def matches_output(self, key, chunks, view):
-        if key not in checksums.ANALYSES:
-            return view["digests"][key] == compute_digest(self.compute_output(key, chunks))
-        expected = _sum_exactly(self._checksums[np.flatnonzero(chunks), list(checksums.ANALYSES).index(key)])
-        return np.allclose(view["checksums"][key], expected, rtol=0, atol=checksums.TOLERANCE)
+    def _select_signatures(self, chunks, splits):
+        if not splits:
+            return {name: rows[chunks] for name, rows in self._signatures.items()}
+        entries_by_chunk, chunk_size = defaultdict(list), self._layout.chunk_size
+        for file_index, entry in splits:
+            entries_by_chunk[file_index, entry - entry % chunk_size].append(entry)
+        whole_chunks, ranges = chunks.copy(), []
+        for (file_index, start), entries in entries_by_chunk.items():
+            whole_chunks[self._layout.get_chunk_index(file_index, start)] = False
+            ranges += [
+                (file_index, *pair) for pair in itertools.pairwise([start, *sorted(entries), start + chunk_size])
+            ]
+        parts = _tabulate_signatures(ranges)
+        return {name: np.concatenate([rows[whole_chunks], parts[name]]) for name, rows in self._signatures.items()}
 
     @functools.cached_property
     def _signatures(self):
         layout = self._layout
-        signatures = [
-            compute_signature(np.arange(start, start + layout.chunk_size, dtype=np.uint64) + (file_index << 32))
-            for file_index in range(layout.file_count)
-            for start in range(0, layout.events_per_file, layout.chunk_size)
-        ]
-        return {name: np.array([signature[name] for signature in signatures]) for name in signatures[0]}
+        chunks = itertools.product(range(layout.file_count), range(0, layout.events_per_file, layout.chunk_size))
+        return _tabulate_signatures((file_index, start, start + layout.chunk_size) for file_index, start in chunks)
 
     @functools.cached_property
     def _spectra(self):
-        path_by_name = {path.name: path for path in Path(self._data_directory).rglob("*.root")}
-        spectra = []
-        for file_index in range(self._layout.file_count):
-            with uproot.open(path_by_name[f"events_{file_index:06d}.root"]) as file:
-                steps = file["Events"].iterate(
-                    ["Muon_pt", "genWeight"], step_size=self._layout.chunk_size, library="np"
-                )
-                spectra += map(_compute_spectrum, steps)
-        return np.array(spectra)
+        file_count = self._layout.file_count
+        if self._spectra_path is None:
+            return np.concatenate(list(map(compute_file_spectra, range(file_count))))
+        return np.concatenate(np.load(self._spectra_path)[:file_count])

@@ -3,20 +3,19 @@
 import copy
 import gzip
 import lzma
+import math
 
 import numpy as np
 import pytest
 
 import livehist
-from benchmarks.scale import checksums
-from benchmarks.scale.shards import format_file_name
 from tests.history import workloads
-from tests.history.analyses import SKIM_STEP
+from tests.history.analyses import SKIM_STEP, compute_signature
 from tests.history.checker import check_history
 from tests.history.driver import FAULT_SEQUENCES, draw_schedule
 from tests.history.evidence import compute_digest, summarize_view
 from tests.history.history import Layout
-from tests.history.records import FORMAT_VERSION, decode_ranges, encode_ranges, iter_records
+from tests.history.records import FORMAT_VERSION, decode_ranges, encode_ranges, format_file_name, iter_records
 from tests.history.reference import Reference
 
 LAYOUT = Layout(2, workloads.SMALL_EVENTS_PER_FILE, workloads.SMALL_CHUNK_SIZE)
@@ -35,8 +34,8 @@ def data_directory(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def reference(data_directory):
-    return Reference(LAYOUT, data_directory)
+def reference():
+    return Reference(LAYOUT)
 
 
 def build_range(chunk_index):
@@ -94,13 +93,13 @@ def correct_records(reference):
 
 
 @pytest.fixture
-def find_violated_rules(correct_records, data_directory):
+def find_violated_rules(correct_records):
     def check_changed_history(changes):
         """`changes` maps the name of a record to the fields to replace, or to None to delete the record."""
         records = copy.deepcopy(correct_records)
         for name, fields in changes.items():
             records[name] = None if fields is None else records.get(name, {}) | fields
-        report = check_history(filter(None, records.values()), data_directory=data_directory)
+        report = check_history(filter(None, records.values()))
         return {violation.rule for violation in report.violations}
 
     return check_changed_history
@@ -241,14 +240,16 @@ def test_rejects_replaced_chunk_although_the_event_count_grows(find_violated_rul
     assert find_violated_rules({"view1": view, "start7": build_execution(7, 101)}) == {"regression"}
 
 
-def test_checksums_must_add_up_over_the_listed_files(tmp_path):
-    table = np.random.default_rng(1).uniform(-1e4, 1e4, (3, len(checksums.ANALYSES), checksums.PROJECTION_COUNT))
-    np.save(tmp_path / "checksums.npy", table)
-    reference = Reference(Layout(3, 100, 100), checksums_path=tmp_path / "checksums.npy")
-    view = {"checksums": dict(zip(checksums.ANALYSES, table[0] + table[2], strict=True))}
+def test_split_chunk_is_compared_part_by_part(find_violated_rules, reference):
+    parts = [compute_signature(np.arange(*bounds)) for bounds in [(0, 250), (250, 500), (500, 1000)]]
+    signature = {name: np.sum([part[name] for part in parts], axis=0) for name in ("event_count", "integers")}
+    signature["floats"] = np.array([math.fsum(part["floats"][index] for part in parts) for index in range(4)])
+    view = {"keys": ["signature"], "digests": {"signature": compute_digest(signature)}, "splits": [[0, 250]]}
+    submission = {"submit": {"exceeds_memory": True}}
 
-    assert reference.matches_output("typical", np.array([True, False, True]), view)
-    assert not reference.matches_output("typical", np.array([True, True, False]), view)
+    assert find_violated_rules(submission | {"view1": view}) == set()
+    assert find_violated_rules(submission | {"view1": view | {"splits": []}}) == {"contents"}
+    assert find_violated_rules({"view1": view}) == {"ranges"}
 
 
 def test_reference_equals_run_local(data_directory, correct_records):
@@ -263,7 +264,7 @@ def test_reference_equals_run_local(data_directory, correct_records):
 def test_skim_must_have_the_rows_of_its_coverage(find_violated_rules):
     events = np.concatenate([np.arange(500, 1000, SKIM_STEP), np.arange(0, 500, SKIM_STEP) + (1 << 32)])
     record = {"type": "download", "query_id": "id", "sequence": 2, "status": "incomplete", "row_count": len(events)}
-    record |= build_coverage([4, 1]) | {"start": 105, "end": 106}
+    record |= build_coverage([4, 1]) | {"start": 105, "end": 106, "source": "user"}
     for rows, expected in [(events, set()), (events[1:], {"derived"}), (np.roll(events, 100), {"derived"})]:
         assert find_violated_rules({"download": record | {"digest": compute_digest(rows)}}) == expected
     assert find_violated_rules({"download": record | {"error": "ReadError", "message": "lost"}}) == {"derived"}

@@ -1,18 +1,21 @@
-"""The files, and what each user submits. Both workloads place their files as `benchmarks.scale.shards` does."""
+"""The files, and what each user submits."""
 
 import functools
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from benchmarks.scale import shards
-from benchmarks.workloads import HeavyAnalysis, process_light, process_typical
 from livehist.testing.generator import write_file
-from tests.history.analyses import CombinedAnalysis, process_large, process_signature, process_skim, process_spectrum
+from tests.history import analyses
+from tests.history.analyses import process_large, process_spectrum
+from tests.history.records import format_file_name
 
 REPLICA_COUNT_BY_DIRECTORY = {"single": 1, "replicated": 2}
 SMALL_EVENTS_PER_FILE = 2000
 SMALL_CHUNK_SIZE = 500
 SMALL_FILES_PER_WORKER = 8
+LONG_FILES_PER_WORKER = 30
+HUNGRY_CHUNK_BYTES = 3_000_000_000  # An executor of a 4 GiB worker has 2.5 GiB.
 # The requests that a user makes during successive queries. "resume" follows once the query has ended.
 CONTROL_CYCLE = ((), ("stop", "resume"), (), ("cancel",), ("stop", "resume"), (), ("stop",))
 
@@ -26,12 +29,16 @@ class Dataset(NamedTuple):
     stop_file: int
 
     def list_file_names(self):
-        return [shards.format_file_name(self.directory, index) for index in range(self.first_file, self.stop_file)]
+        return [format_file_name(self.directory, index) for index in range(self.first_file, self.stop_file)]
 
 
 @dataclass(frozen=True)
 class User:
-    """Submits one query after another, or only one if `is_repeating` is false."""
+    """Submits one query after another, or only one if `is_repeating` is false.
+
+    With `arrival_seconds`, queries instead arrive at random with that mean interval, whether or not others have ended.
+    `costs` are arguments of `CombinedAnalysis`.
+    """
 
     name: str
     datasets: list[Dataset]
@@ -41,10 +48,19 @@ class User:
     unavailable_timeout: float = 60.0
     is_repeating: bool = True
     writes_skim: bool = False
+    writes_friend: bool = False
+    arrival_seconds: float | None = None
+    slow_seconds: float = math.inf
+    costs: dict = field(default_factory=dict)
 
-    def build_analysis(self, skim_name=None):
-        skim = {"skim": functools.partial(process_skim, skim_name)} if self.writes_skim else {}
-        return CombinedAnalysis({"signature": process_signature, **self.functions_by_key, **skim}, self.delay_seconds)
+    def build_analysis(self, derived_name=None, submitted_at=0.0):
+        functions_by_key = {"signature": analyses.process_signature, **self.functions_by_key}
+        if self.writes_skim:
+            functions_by_key["skim"] = functools.partial(analyses.process_skim, derived_name)
+        if self.writes_friend:
+            functions_by_key["friend"] = functools.partial(analyses.process_friend, derived_name)
+        slow_until = submitted_at + self.slow_seconds
+        return analyses.CombinedAnalysis(functions_by_key, self.delay_seconds, slow_until=slow_until, **self.costs)
 
 
 @dataclass(frozen=True)
@@ -53,6 +69,7 @@ class Workload:
     events_per_file: int
     chunk_size: int
     users: list[User]
+    has_deadline: bool = False
 
 
 def build_dataset(directory, first_file, stop_file):
@@ -76,30 +93,48 @@ def build_small_workload(file_count):
     return Workload(file_count, SMALL_EVENTS_PER_FILE, SMALL_CHUNK_SIZE, users)
 
 
-def build_scale_workload(file_count, heavy_scale_count):
-    def select_files(directory, divisor):
-        return [build_dataset(directory, 0, max(1, file_count // divisor))]
+def build_long_workload(worker_count, seconds, hungry_chunk_bytes=HUNGRY_CHUNK_BYTES, uses_cpu=True):
+    """One query with a 20 MB result keeps `worker_count` slots busy for `seconds`, beside open traffic."""
+    file_count = LONG_FILES_PER_WORKER * worker_count
 
-    light, typical = {"light": process_light}, {"typical": process_typical}
-    heavy = typical | {"heavy": HeavyAnalysis(heavy_scale_count)}
+    def select_files(directory, divisor):
+        return [build_dataset(directory, 0, max(4, file_count // divisor))]
+
+    spectrum = {"spectrum": process_spectrum}
+    large = spectrum | {"large": process_large}
+    chunk_seconds = seconds * SMALL_CHUNK_SIZE / (LONG_FILES_PER_WORKER * SMALL_EVENTS_PER_FILE)
+    long_options = {"costs": {"cpu_seconds": chunk_seconds}} if uses_cpu else {"delay_seconds": chunk_seconds}
+    long_options |= {"slow_seconds": seconds, "is_repeating": False, "unavailable_timeout": 45.0}
+    hungry_costs = {"bytes_per_event": hungry_chunk_bytes // SMALL_CHUNK_SIZE}
     users = [
-        User("heavy", select_files("replicated", 1), heavy, is_repeating=False),
-        User("typical", select_files("replicated", 20), typical, idle_seconds=10.0),
-        User("light", select_files("replicated", 2), light, idle_seconds=20.0),
-        User("short", select_files("replicated", 200), light, idle_seconds=2.0),
-        User("single", select_files("single", 20), light, idle_seconds=5.0, unavailable_timeout=10.0),
+        User("long", select_files("replicated", 1), large, **long_options),
+        User("large", select_files("replicated", 10), large, arrival_seconds=40.0),
+        User("wide", select_files("replicated", 4), spectrum, arrival_seconds=20.0),
+        User("short", select_files("replicated", 150), spectrum, arrival_seconds=2.0),
+        User("single", select_files("single", 30), spectrum, arrival_seconds=15.0, unavailable_timeout=10.0),
+        User("skim", select_files("replicated", 100), {}, 0.2, arrival_seconds=25.0, writes_skim=True),
+        User("friend", select_files("replicated", 100), {}, 0.2, arrival_seconds=25.0, writes_friend=True),
+        User("hungry", select_files("replicated", 600), {}, arrival_seconds=60.0, costs=hungry_costs),
     ]
-    return Workload(file_count, shards.EVENTS_PER_FILE, shards.EVENTS_PER_FILE, users)
+    return Workload(file_count, SMALL_EVENTS_PER_FILE, SMALL_CHUNK_SIZE, users, has_deadline=True)
+
+
+def select_workers(file_index, worker_count, site_count):
+    """Return the workers of a file's two replicas, which are at different sites. Workers are numbered site by site."""
+    site_size = worker_count // site_count
+    round_index, primary = divmod(file_index, worker_count)
+    site = (primary // site_size + 1 + round_index % (site_count - 1)) % site_count
+    return primary, site * site_size + (primary + round_index) % site_size
 
 
 def write_small_file(path, file_index):
     write_file(path, seed=3, file_index=file_index, event_count=SMALL_EVENTS_PER_FILE, cluster_size=SMALL_CHUNK_SIZE)
 
 
-def write_small_shard(root, worker_index, worker_count, site_count):
-    """Write one worker's files of the small workload. Workers are numbered site by site."""
-    for file_index in range(SMALL_FILES_PER_WORKER * worker_count):
-        holders = shards.select_workers(file_index, worker_count, site_count)
+def write_small_shard(root, worker_index, worker_count, site_count, files_per_worker=SMALL_FILES_PER_WORKER):
+    """Write one worker's files."""
+    for file_index in range(files_per_worker * worker_count):
+        holders = select_workers(file_index, worker_count, site_count)
         for directory, replica_count in REPLICA_COUNT_BY_DIRECTORY.items():
             if worker_index in holders[:replica_count]:
-                write_small_file(root / shards.format_file_name(directory, file_index), file_index)
+                write_small_file(root / format_file_name(directory, file_index), file_index)
