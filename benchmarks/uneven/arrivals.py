@@ -16,7 +16,7 @@ BURST_SIZE = 6
 
 
 class Arrival(NamedTuple):
-    """`seconds` counts from the start of the traffic. `kind` is "trial", "whole", "burst" or "neighbor"."""
+    """`seconds` counts from the start of the traffic. `kind` is "trial", "whole" or "burst"."""
 
     seconds: float
     kind: str

@@ -13,11 +13,12 @@ import loky
 import numpy as np
 
 import livehist
-from benchmarks.uneven.arrivals import ANALYSIS_WEIGHTS, Arrival, plan_arrivals, plan_datasets
+from benchmarks.uneven.arrivals import ANALYSIS_WEIGHTS, plan_arrivals, plan_datasets
 from benchmarks.uneven.checksums import Checksums
 from benchmarks.uneven.edits import PROGRESS_KEY
 from benchmarks.uneven.layout import Layout
 from benchmarks.uneven.monitoring import report_node_load
+from benchmarks.uneven.neighbors import NEIGHBORS, run_neighbor
 from benchmarks.uneven.queries import add_cluster_arguments, describe_usage, open_cluster, register_files, watch_query
 
 SMALL_TRIAL_FILE_COUNT = 30
@@ -31,7 +32,7 @@ def parse_arguments(argv):
     parser.add_argument("--seconds", type=float, default=180, help="the interval of the arrivals")
     parser.add_argument("--drain-seconds", type=float, default=120, help="queries are cancelled this long after it")
     parser.add_argument("--min-replicas", type=int, default=1, help="2 lets queries complete while nodes are down")
-    parser.add_argument("--neighbor", help="an analysis that one more user runs: endless, memory_hungry, ...")
+    parser.add_argument("--neighbor", choices=NEIGHBORS, help="what one more user runs during the arrivals")
     parser.add_argument("--processes", type=int, default=6)
     parser.add_argument("--slowest", type=int, default=0, help="trials and scans whose timeline and usage to print")
     parser.add_argument("--list", action="store_true", help="print every query")
@@ -91,7 +92,7 @@ def print_stages(runs, slowest_count):
 
 
 def print_summary(results, datasets, arguments):
-    usages = [(arrival.analysis, run.usage) for arrival, run in results if run.usage and arrival.kind != "neighbor"]
+    usages = [(arrival.analysis, run.usage) for arrival, run in results if run.usage]
     cpu_seconds = sum(usage.cpu_seconds for _, usage in usages)
     heavy_cpu_seconds = sum(usage.cpu_seconds for name, usage in usages if name == "combinatorics")
     print(
@@ -103,12 +104,12 @@ def print_summary(results, datasets, arguments):
     print(describe_usage([usage for _, usage in usages], arguments.workers))
     runs_by_group = defaultdict(list)
     for arrival, run in results:
-        if arguments.list or arrival.kind == "neighbor":
+        if arguments.list:
             print(
                 f"{arrival.seconds:6.1f} {arrival.user} {arrival.analysis}, {len(datasets[arrival.dataset])} files: "
                 f"{run.status} in {run.seconds:.2f} s, longest gap {run.max_gap:.2f}"
             )
-        if arrival.cancel_after == math.inf and arrival.kind != "neighbor":
+        if arrival.cancel_after == math.inf:
             size = "small" if len(datasets[arrival.dataset]) <= SMALL_TRIAL_FILE_COUNT else "large"
             group = {"trial": f"{size} trials", "whole": f"whole {arrival.analysis}"}.get(arrival.kind, arrival.kind)
             runs_by_group[group].append(run)
@@ -125,21 +126,21 @@ def main(argv=None):
     layout = Layout.from_arguments(arguments)
     datasets = plan_datasets(layout, arguments.min_replicas)
     arrivals = plan_arrivals(layout.seed, datasets, arguments.rate, arguments.seconds)
-    if arguments.neighbor:
-        cancel_after = arguments.seconds if arguments.neighbor == "endless" else math.inf
-        arrivals.append(Arrival(0.0, "neighbor", "neighbor", arguments.neighbor, list(datasets)[-1], cancel_after))
-    users = sorted({arrival.user for arrival in arrivals})
+    users = sorted({"neighbor", *(arrival.user for arrival in arrivals)})
     with open_cluster(arguments.local, layout) as settings, livehist.connect(**settings) as client:
         with ThreadPoolExecutor(8) as threads:
             list(threads.map(lambda name: register_files(client, name, datasets[name]), datasets))
             tokens = threads.map(client.create_token, users)
             settings_by_user = {user: settings | {"token": token} for user, token in zip(users, tokens, strict=True)}
         start_at = time.time() + START_DELAY_SECONDS
-        print(f"{len(arrivals)} queries of {len(users)} users start at Unix time {start_at:.0f}", flush=True)
+        print(f"{len(arrivals)} queries of {len(users) - 1} users start at Unix time {start_at:.0f}", flush=True)
         shared = (settings_by_user, min(datasets, key=lambda name: len(datasets[name])), start_at, arguments)
         count = min(arguments.processes, len(arrivals))
-        with report_node_load(arguments.metrics), loky.ProcessPoolExecutor(count) as pool:
+        with report_node_load(arguments.metrics), loky.ProcessPoolExecutor(count + 1) as pool:
             futures = [pool.submit(run_arrivals, arrivals[index::count], *shared) for index in range(count)]
+            if arguments.neighbor:
+                inputs = (list(datasets)[-1], start_at + arguments.seconds, arguments.checksums, layout)
+                print(pool.submit(run_neighbor, arguments.neighbor, settings_by_user["neighbor"], *inputs).result())
             results = [result for future in futures for result in future.result()]
     print_summary(sorted(results, key=lambda result: result[0]), datasets, arguments)
 
