@@ -10,6 +10,7 @@ import pytest
 import uproot
 
 import livehist
+from livehist.master.job_queues import SATURATING_JOB_COUNT
 
 TIMEOUT = 120
 EVENT_COUNT = 1000
@@ -101,6 +102,21 @@ def test_usage_and_query_list_name_the_owner(data_directory):
         (row,) = (line for line in run_command(cluster, "cluster", "usage").splitlines() if "user_a" in line)
         assert row.split()[-4:-2] == ["66", "0"]
         assert "user_a" in run_command(cluster, "query", "list")
+
+
+def test_deferred_jobs_complete_across_a_restart_of_the_master(data_directory):
+    with livehist.LocalCluster({"cern": data_directory}) as cluster:
+        client = cluster.connect()
+        client.register_dataset("sample", "events.root")
+        blockers = [client.submit(build_analysis(1), "sample", chunk_size=1) for _ in range(SATURATING_JOB_COUNT)]
+        cancelled, *queries = (client.submit(build_analysis(0), "sample") for _ in range(5))
+        assert "waiting for earlier queries of its user" in dict(map(reversed, cancelled.get_timeline()))
+        cancelled.cancel()
+        assert queries[-1].result(TIMEOUT).outputs == sum(range(EVENT_COUNT))
+        cluster.restart_node("master-0")
+        for query in blockers:
+            query.cancel()
+        assert {query.result(TIMEOUT).outputs for query in queries} == {sum(range(EVENT_COUNT))}
 
 
 def test_local_cluster_keeps_its_addresses_across_an_immediate_restart(tmp_path):

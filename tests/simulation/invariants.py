@@ -68,7 +68,8 @@ def _list_resources(host):
         leader = get_leader(host)
         resources["queries"] = [*leader._runner.committers, *(query.id for query in leader._runner.list_active())]
         resources["flush schedules"] = list(parent.flush_schedules)
-        resources["admissions"] = leader._runner._starting_counts.total()
+        resources["admissions"] = sum(map(len, leader._runner.admission._admitted_by_user.values()))
+        resources["job queues"] = list(parent._queues._queues)
         resources["protected blobs"] = sorted(leader._blobs.get_protected_names())
     elif host.role == "submaster":
         resources["outboxes"] = list(server._machine._outboxes)

@@ -164,9 +164,8 @@ class Leader:
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()
-        for committer in self._runner.committers.values():
-            if schedule := machine.flush_schedules.get(committer.job.spec.id):
-                schedule.backlog_bytes = committer.backlog_bytes
+        for job_id, schedule in machine.flush_schedules.items():
+            schedule.backlog_bytes = self._runner.committers[machine.jobs[job_id].spec.query_id].backlog_bytes
         machine.tick(now)
         self._execute_commands()
         sites = machine.children.values()
@@ -179,7 +178,7 @@ class Leader:
         in_flight_bytes = sum(schedule.count_in_flight_bytes(now) for schedule in machine.flush_schedules.values())
         metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, in_flight_bytes)
         metrics.QUERIES.labels(Status.RUNNING).set(len(self._runner.committers))
-        metrics.QUERIES.labels(Status.QUEUED).set(self._runner.count_queued())
+        metrics.QUERIES.labels(Status.QUEUED).set(self._runner.admission.count_queued())
 
     def _execute_commands(self) -> None:
         for command in self._machine.take_commands(get_time()):

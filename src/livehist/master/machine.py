@@ -10,8 +10,9 @@ from livehist.control.commands import Send
 from livehist.control.parent import Child, Parent
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
+from livehist.master.job_queues import JobQueues
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents
+from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents, Report
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.grants import concentrate_grant, select_grant
@@ -55,12 +56,29 @@ class MasterMachine(Parent[ClusterJob]):
         self._sites_without_report = set(site_names)
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
+        self._queues = JobQueues()
         self._history = CostHistory()
         self._priorities = Priorities()
         self._job_counts: Counter[str] = Counter()  # By user.
         self._commands: list[Command] = []
 
     def start_job(self, job: ClusterJob, now: float) -> None:
+        """Add `job` to `jobs`, at once or after other jobs of its user."""
+        self._queues.add_job(job, now)
+        self._start_due_jobs(now)
+        if job.spec.id not in self.jobs:
+            self._record_stage(job, "waiting for earlier queries of its user")
+
+    def receive_report(self, report: Report, now: float) -> list[JobEvents]:
+        for job in filter(None, map(self._queues.take_job, report.job_reports)):  # An earlier leader had started it.
+            self._add_job(job, now)
+        return super().receive_report(report, now)
+
+    def _start_due_jobs(self, now: float) -> None:
+        for job in self._queues.take_due_jobs(self.slot_count, now):
+            self._add_job(job, now)
+
+    def _add_job(self, job: ClusterJob, now: float) -> None:
         self.jobs[job.spec.id] = job
         self._job_counts[job.spec.user] += 1
         if self._sites_without_report:
@@ -82,6 +100,7 @@ class MasterMachine(Parent[ClusterJob]):
             self._plan_job(job, now)
 
     def end_job(self, job_id: str) -> None:
+        self._queues.remove_job(job_id)
         if job := self.jobs.get(job_id):
             del self.flush_schedules[job_id]
             self._planner.remove_job(job)
@@ -102,6 +121,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
         if now >= self._adoption_deadline:
             self._sites_without_report.clear()
+        self._start_due_jobs(now)
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)

@@ -31,6 +31,7 @@ from livehist.model.codec import decode, encode
 from livehist.model.derived import list_part_files
 from livehist.model.files import DatasetInfo
 from livehist.model.message import Done, Message
+from livehist.model.plans import PlanKey
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
@@ -137,6 +138,10 @@ class StoredQuery:
     @property
     def status(self) -> Status:
         return self.state.info.status
+
+    @property
+    def plan_key(self) -> PlanKey:
+        return PlanKey.from_query(self.definition.datasets, self.state.info.options)
 
     def list_blobs(self) -> list[str]:
         manifests = (dataset.manifest_blob for dataset in self.definition.datasets)

@@ -186,7 +186,7 @@ class QueryTable:
 
     @contextlib.asynccontextmanager
     async def open_submission(
-        self, request: Submit, artifacts: dict[str, bytes], user: str, status: Status
+        self, request: Submit, artifacts: dict[str, bytes], user: str
     ) -> AsyncIterator[Submission]:
         """Validate `request`. Inside the context, its artifacts are served and its blobs are not collected."""
         _check_submission(request)
@@ -194,7 +194,7 @@ class QueryTable:
             if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
                 raise InvalidRequestError(f"artifact {digest[:100]!r} does not match its digest")
         async with self.inputs.open_inputs(request, artifacts, user) as datasets:
-            query = await self._build_query(request, datasets, user, status)
+            query = await self._build_query(request, datasets, user)
             self._check_limits(query.id, user)
             self.check_disk_share(user, sum(map(len, artifacts.values())))
             submission = self._submissions[query.id] = Submission(query, {})
@@ -324,9 +324,7 @@ class QueryTable:
         queries = itertools.chain(saved, (submission.query for submission in self._submissions.values()))
         return next(filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries)), None)
 
-    async def _build_query(
-        self, request: Submit, datasets: list[DatasetInfo], user: str, status: Status
-    ) -> StoredQuery:
+    async def _build_query(self, request: Submit, datasets: list[DatasetInfo], user: str) -> StoredQuery:
         now = time.time()
         plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
@@ -340,7 +338,7 @@ class QueryTable:
             now,
             now,
             plan.total_event_count,
-            status,
+            Status.QUEUED,
             source=request.source,
         )
         # Sites may hold outputs of an earlier submission of this query that was never saved, with another plan.
