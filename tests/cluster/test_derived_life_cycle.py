@@ -1,6 +1,8 @@
 """The privacy, replacement, repair and accounting of derived data on a cluster."""
 
 import functools
+import itertools
+import os
 import shutil
 import time
 from pathlib import Path
@@ -11,7 +13,7 @@ import pytest
 
 import livehist
 from livehist.client.downloads import download_files
-from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, QueryFailedError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, QueryFailedError, RegistrationError
 from tests.cluster.test_derived_data import read_rows, wait_until, write_tree
 
 IDS = list(range(400))
@@ -124,6 +126,27 @@ def test_only_a_covering_query_or_replace_replaces_a_skim_and_its_download(clust
         client.download_dataset("full", tmp_path)
 
 
+def test_second_tree_is_refused_if_each_executor_writes_only_one(cluster):
+    def write_own_tree(events):
+        time.sleep(0.2)
+        return livehist.Snapshot({"id": events.id}, "trees", tree=f"tree_{os.getpid()}")
+
+    with pytest.raises(QueryFailedError, match="both trees"):
+        cluster.connect().submit(write_own_tree, "main", chunk_size=20).result(120)
+
+
+def test_storage_root_that_contains_the_stores_does_not_expose_them(tmp_path):
+    write_tree(tmp_path / "0.root", {"id": np.array(IDS)})
+    with livehist.LocalCluster({"site": tmp_path}, workers_per_site=2, state_directory=tmp_path / "state") as cluster:
+        (query := submit_skim(cluster.connect("user_a"), "private", "0.root")).result(120)
+        (path, _), other = list_stored_paths(cluster, query), cluster.connect("user_b")
+        (tmp_path / "link").symlink_to(path.parent)
+        assert read_ids(other, "**/*.root") == IDS
+        for pattern in (str(path), f"link/{path.name}"):
+            with pytest.raises(RegistrationError, match="matches no file"):
+                other.register_dataset("exposed", pattern)
+
+
 def test_trial_of_run_local_needs_replace(data_directory, tmp_path):
     def write_skim(pattern, replace=False):
         run = functools.partial(livehist.run_local, paths=data_directory / pattern, derived_directory=tmp_path)
@@ -170,6 +193,54 @@ def test_parts_without_any_copy_are_recomputed(cluster):
     query.resume()
     assert query.result(120).outputs.row_count == len(IDS)
     assert read_ids(client, "recomputed") == IDS
+
+
+@pytest.fixture
+def lose_saved_parts(tmp_path):
+    """Return a function that resumes a skim whose saved parts are lost, with `marker` in `tmp_path` for one chunk."""
+
+    def write_skim(events):
+        markers = [path.suffix for path in tmp_path.glob(f"{events.metadata['entrystart']}.*")]
+        time.sleep(300 if ".stall" in markers else 0.2)
+        return livehist.Snapshot({"id": events.id[1:] if ".drop_row" in markers else events.id}, "lost")
+
+    def resume_query(marker):
+        query = client.submit(write_skim, "data.root", chunk_size=20, view_interval=0.1)
+        start = next(view for view in query.iter_views() if view.coverage).coverage[0].start
+        assert query.stop().event_count < len(IDS)
+        for name in (names := ("submaster-site", WORKERS[0])):
+            cluster.kill_node(name)
+            shutil.rmtree(cluster.get_node(name).state_directory / "derived")
+        (path := tmp_path / f"{start}.{marker}").touch()
+        for name in names:
+            cluster.restart_node(name)
+        query.resume()
+        return client, query, path
+
+    write_tree(tmp_path / "data.root", {"id": np.array(IDS)})
+    with livehist.LocalCluster({"site": tmp_path}, workers_per_site=1) as cluster:
+        client = cluster.connect()
+        yield resume_query
+
+
+def test_part_that_cannot_be_recomputed_fails_the_query_without_missing_ranges(lose_saved_parts):
+    client, query, marker_path = lose_saved_parts("drop_row")
+    with pytest.raises(QueryFailedError, match=rf"data.root \[{marker_path.stem}, .*another number of rows"):
+        query.result(120)
+    view = query.get_view()
+    assert (view.event_count, view.missing, client.list_datasets()) == (len(IDS), [], [])
+    marker_path.unlink()
+    query.resume()
+    assert query.result(120).outputs.row_count == len(IDS)
+    assert read_ids(client, "lost") == IDS
+
+
+def test_stalled_publication_has_new_views_and_can_be_cancelled(lose_saved_parts):
+    client, query, _ = lose_saved_parts("stall")
+    full_views = (view for view in query.iter_views() if view.event_count == len(IDS))
+    assert [view.status for view in itertools.islice(full_views, 3)] == ["running"] * 3
+    assert query.cancel().status == "cancelled"
+    assert client.list_datasets() == []
 
 
 def test_deleted_skim_counts_towards_the_quota_while_a_query_pins_it(data_directory):

@@ -25,7 +25,7 @@ from livehist.model.queries import FailureKind, Status
 from livehist.model.view import View
 from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
-from tests.simulation.derived_checks import DerivedChecker, list_rows, reports_lost_files
+from tests.simulation.derived_checks import DerivedChecker, reports_lost_files
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.missing_data import check_full_disk, check_missing_chunks, check_partition, is_unstartable
@@ -186,11 +186,7 @@ class Checker:
         event_count = sum(item.stop - item.start for item in view.coverage)
         if not event_count == view.event_count == sum(info.event_count_by_site.values()):
             raise Violation("P1", f"{subject} lists {event_count} events, but its counts differ: {info}")
-        if reports_lost_files(history.query, state):
-            lost = history.query.plan.list_byte_ranges(BitMap().union(*state.missing_chunks_by_reason.values()))
-            if sorted(list_rows(item[:4] for item in view.missing)) != sorted(list_rows(lost)):
-                raise Violation("P4", f"{subject} lists {view.missing} as missing, but its commit has {lost}")
-        elif view.status in (Status.COMPLETE, Status.INCOMPLETE):
+        if view.status in (Status.COMPLETE, Status.INCOMPLETE):
             check_partition(self._world.scenario, history.query, view)
 
     def check_lag(self, query_id, sequence, attached_at):
@@ -249,13 +245,12 @@ class Checker:
         if status is Status.FAILED and state.info.error.startswith("cannot publish"):
             timeout = query.options.unavailable_timeout / (1 + self._world.scenario.max_clock_drift)
             check_full_disk(self._world, subject, history.started_at, timeout)
+        elif reports_lost_files(state.info):
+            self.derived.check_lost_files(history, state, subject)
         elif status is Status.FAILED and not {"exception", "schema"}.intersection(query.defects.values()):
             self._world.counts["query failed because no worker could start it"] += 1
             if not is_unstartable(self._world, history, state):
                 raise Violation("P4", f"{subject} fails a correct analysis: {state.info.error}")
-        if self.derived is not None and reports_lost_files(query, state):
-            self.derived.check_lost_files(history, state, subject)
-            return
         # A query with derived files completes in a commit of its own, after it has published them.
         may_be_unpublished = self.derived is not None and status not in (Status.COMPLETE, Status.INCOMPLETE)
         is_covered = state.coverage == query.plan.all_chunks

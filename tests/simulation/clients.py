@@ -18,6 +18,7 @@ from livehist.model.client_messages import (
 from livehist.model.codec import encode
 from livehist.model.queries import Code, Status
 from tests.simulation.cluster import ADMIN_TOKEN, CLIENT_PROFILE
+from tests.simulation.derived_checks import reports_lost_files
 from tests.simulation.kernel import Violation
 from tests.simulation.network import SimulatedNetwork
 
@@ -49,7 +50,7 @@ class QueryClient:
         await self._submit_query()
         async with asyncio.TaskGroup() as tasks:
             await self._watch_query(tasks, tasks.create_task(self._control_query(query.actions)))
-            if self._info.status is Status.INCOMPLETE and query.resumes_incomplete:
+            if (self._info.status is Status.INCOMPLETE or reports_lost_files(self._info)) and query.resumes_incomplete:
                 await self._watch_query(tasks, tasks.create_task(self._control_query([(0, "resume")])))
 
     async def _submit_query(self):

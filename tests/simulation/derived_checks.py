@@ -1,9 +1,8 @@
 """Checks the rows of derived files against coverage, from its own record of fsyncs, deletions and transactions."""
 
 import json
+import re
 from collections import defaultdict
-
-from pyroaring import BitMap
 
 from livehist.model.codec import decode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, list_part_files
@@ -17,8 +16,8 @@ def list_rows(ranges):
     return [(name, entry) for *_, name, start, stop in ranges for entry in range(start, stop)]
 
 
-def reports_lost_files(query, state):
-    return state.info.status is Status.INCOMPLETE and state.coverage == query.plan.all_chunks
+def reports_lost_files(info):
+    return info.status is Status.FAILED and info.error.startswith("no data set was published")
 
 
 class DerivedChecker:
@@ -70,7 +69,7 @@ class DerivedChecker:
         self._dataset_files_by_query_id[query.id] = files
 
     def check_lost_files(self, history, state, subject):
-        """A saved chunk may be reported missing only if one of its files had no reachable copy."""
+        """A saved chunk may be named in the query's error only if one of its files had no reachable copy."""
         self._world.counts["lost files reported"] += 1
         files, hosts = self._files_by_query_id[history.query.id], self._world.hosts
 
@@ -83,11 +82,13 @@ class DerivedChecker:
             if not any(is_reachable(file, hosts[root.removeprefix(DERIVED_ROOT_PREFIX)]) for root in file.replicas)
             for row in list_rows(self._ranges_by_name[file.name])
         }
-        chunks = [BitMap([index]) for chunks in state.missing_chunks_by_reason.values() for index in chunks]
-        if not chunks or any(
-            lost_rows.isdisjoint(list_rows(history.query.plan.list_byte_ranges(item))) for item in chunks
-        ):
-            raise Violation("P4", f"{subject} reports {chunks} as missing, but their files were reachable")
+        plan, ranges = history.query.plan, re.findall(r"^(\S+) \[(\d+), (\d+)\): ", state.info.error, re.MULTILINE)
+        reported_rows = set(list_rows((name, int(start), int(stop)) for name, start, stop in ranges))
+        chunk_rows = [set(list_rows([(chunk.file.name, chunk.start, chunk.stop)])) for chunk in plan.chunks]
+        if not reported_rows or any(rows & reported_rows and not rows & lost_rows for rows in chunk_rows):
+            raise Violation("P4", f"{subject} reports {ranges} as lost, but their files were reachable")
+        if state.coverage != plan.all_chunks or state.missing_chunks_by_reason:
+            raise Violation("P4", f"{subject} reports lost files, but does not cover all chunks and miss none")
 
     def forget_query(self, query_id):
         self._files_by_query_id.pop(query_id, None)

@@ -191,6 +191,7 @@ def load_processor(project, load, initial_value, body):
         ("59.0", "self.x *= 1000; return self.x * len(events)", 59_000 * 30),
         ("dict(pt=20)", "self.x['pt'] += 5; return int(sum(events.x > self.x['pt']))", 4),
         ("numpy.ones(2)", "self.x *= 2; return self.x.sum()", 12),
+        ("2.0", "self.x *= events.x; return float(sum(self.x))", 870),
     ],
 )
 def test_processor_may_modify_what_its_constructor_set(project, load, initial_value, body, expected):
@@ -203,6 +204,11 @@ def test_processor_may_modify_what_its_constructor_set(project, load, initial_va
         ("0", "self.x += len(events); return self.x"),
         ("collections.Counter()", "self.x['all'] += len(events); return float(self.x['all'])"),
         ("create()", "return self.x.fill(events.x).sum()"),
+        ("0", "self.x += 2 * len(events); return self.x / 2"),
+        ("dict(all=0)", "self.x['all'] += len(events); return float(self.x['all'])"),
+        ("numpy.zeros(2)", "self.x += len(events); return self.x.mean()"),
+        ("[]", "self.x += events.x.tolist(); return len(self.x)"),
+        ("0.0", "self.x += 3.0 * sum(events.x % 29 < 2) * (events.x[0] > 0); return self.x + 9"),
     ],
 )
 def test_accumulator_of_a_processor_is_refused_after_a_trial_call(project, initial_value, body):

@@ -44,7 +44,7 @@ def test_parts_with_different_types_are_never_published():
     assert list(publication.start_attempts({}, Counter(), now=publication.job.options.unavailable_timeout + 1)) == []
     publication.receive_audit(SimpleNamespace(new_files=publication.unaudited_files, has_copy=bool), {}, now=100.0)
     assert publication.has_ended and publication.files_by_name is None
-    assert list(publication.missing_chunks_by_reason.values()) == [BitMap([0, 1])]
+    assert list(publication.failed_chunks_by_reason.values()) == [BitMap([0, 1])]
 
 
 def test_parts_with_equal_types_are_published_uncombined():

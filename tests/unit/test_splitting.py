@@ -205,6 +205,13 @@ def test_explicit_chunk_size_is_split_only_on_request(path):
     assert livehist.run_local(describe_large_call, path, splits=view.splits).outputs == view.outputs
 
 
+def test_given_splits_replace_those_at_large_arrays(path):
+    """A worker without the fast paths creates other arrays, so its view may have fewer splits."""
+    splits = livehist.run_local(describe_large_call, path).splits
+    for expected in ([], splits[1:2]):
+        assert livehist.run_local(describe_large_call, path, splits=expected).splits == expected
+
+
 @pytest.mark.parametrize("function", [allocate_per_event, catch_memory_error, fail_for_last_part])
 def test_abandoned_calls_leave_no_rows_or_files(path, tmp_path, function):
     def analysis(events):

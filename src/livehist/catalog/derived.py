@@ -56,6 +56,16 @@ def group_targets(targets: Iterable[Target], owner: str) -> dict[str, list[Targe
     return targets_by_name
 
 
+def check_trees(parts_by_target: PartsByTarget) -> None:
+    """Raise `OutputError` if the chunks of one source, on whichever executors, wrote two trees to one data set."""
+    for target, parts in parts_by_target.items():
+        if len(trees := sorted({part.encoding.tree for part in parts if part.encoding})) > 1:
+            raise OutputError(
+                f"data set {target.name!r} would count the rows of both trees {trees[0]!r} and {trees[1]!r} as events; "
+                "give each tree its own dataset"
+            )
+
+
 def group_products(parts_by_target: PartsByTarget, owner: str) -> dict[str, Product]:
     products = {}
     for name, targets in group_targets(parts_by_target, owner).items():

@@ -34,7 +34,7 @@ from livehist.outputs.nodes.mapping import prefix_error
 
 _VISITED_CLASSES = (Rows, EntryList, dict)
 
-_tree_by_target: dict[Target, str] = {}  # Of the files that this executor has written.
+_written_trees: set[tuple[Target, str]] = set()  # By this executor.
 
 
 class _MemorySource:
@@ -111,16 +111,11 @@ class DerivedOutputs:
         target, records = Target(rows.kind, rows.name, self._chunk.dataset, rows.replace), rows.records
         if rows.kind == "friend":
             self._check_friend(rows, columns)
-        tree = rows.encoding.tree
-        if (other_tree := _tree_by_target.get(target, tree)) != tree:
-            raise OutputError(
-                f"data set {rows.name!r} would count the rows of both trees {other_tree!r} and {tree!r} as events; "
-                "give each tree its own dataset"
-            )
+        tree = target, rows.encoding.tree
         # A data set without rows keeps one file with its columns. The few chunks with moments always write one.
-        if len(records) or self._chunk.has_moments or not self._chunk.stop or target not in _tree_by_target:
+        if len(records) or self._chunk.has_moments or not self._chunk.stop or tree not in _written_trees:
             self._store_table(target, rows.encoding, build_table(records, columns, rows.encoding.format == "ttree"))
-            _tree_by_target[target] = tree
+            _written_trees.add(tree)
         else:
             self._channel.call_daemon(DeclareTarget(self._position, target))
         return StoredRows({rows.name: len(records)})

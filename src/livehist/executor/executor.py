@@ -3,11 +3,12 @@
 import copy
 import functools
 import gc
+import itertools
 import math
 import os
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -266,6 +267,11 @@ class Executor:
             with self._environment_guard.check_reads():
                 return next(monitors, call_unmonitored)(self._loader.analysis, events)
 
+        def iter_half_calls() -> Iterator[Callable[[], Any]]:
+            for start, stop in itertools.pairwise([part.start, (part.start + part.stop) // 2, part.stop]):
+                half = msgspec.structs.replace(part, start=start, stop=stop)
+                yield functools.partial(self._analyze_part, spec, position, usage, None, half, call_unmonitored)
+
         def record_startup(seconds: float) -> None:
             usage.startup_seconds += seconds
 
@@ -277,7 +283,7 @@ class Executor:
             with install_timer("numba:compiler_lock", record_startup):  # Otherwise the file would count as costly.
                 if channel is None:
                     return run_chunk()
-                value = self._state_guard.run_analysis(run_chunk, reset_state)
+                value = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls())
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))

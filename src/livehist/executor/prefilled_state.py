@@ -2,7 +2,7 @@
 
 Having entries and being modified is not enough: that also describes a memo cache, a reused buffer and a list of
 timings. Such state is refused only if the outputs change when it is carried over from one call to the next. A
-processor's attribute is also accepted unless it is an accumulator, since its constructor may have set it.
+processor's constructor may have set an attribute, so that is also accepted unless its new value depends on the events.
 """
 
 import io
@@ -10,7 +10,7 @@ import math
 import numbers
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from contextlib import redirect_stderr, redirect_stdout, suppress
 from types import FunctionType
 from typing import Any
@@ -83,7 +83,8 @@ def _is_prefilled(old: Any, new: Any) -> bool:
     """A string counts only if it was extended, since one that was replaced may be a flag."""
     if isinstance(old, str | bytes):
         return type(new) is type(old) and 0 < len(old) < len(new) and old in (new[: len(old)], new[-len(old) :])
-    return _has_entries(old)
+    is_unchanged = isinstance(old, numbers.Number) and type(new) is type(old) and new == old
+    return _has_entries(old) and not is_unchanged
 
 
 def _find_number(record: Record, number: float | None) -> list[Any]:
@@ -125,12 +126,23 @@ def _list_prefilled_keys(record: Record, snapshot: Snapshot) -> list[Any]:
     return [_ALL_ENTRIES] if _has_entries(record.saved) else []
 
 
+def _read_entry(record: Record, key: Any) -> tuple[Any, Any]:
+    """Return the saved and the current value."""
+    if key is _ALL_ENTRIES:
+        return record.saved, record.owner
+    return record.saved[key], record.read_contents().get(key)
+
+
 def _is_accumulator(record: Record, key: Any, output_ids: set[int]) -> bool:
     """Return whether a modified attribute is of a type that counts, or holds numbers and is part of the outputs."""
-    old, new = (
-        (record.saved, record.owner) if key is _ALL_ENTRIES else (record.saved[key], record.read_contents().get(key))
-    )
+    old, new = _read_entry(record, key)
     return isinstance(record.owner, _ACCUMULATOR_TYPES) or (id(new) in output_ids and _has_entries(old))
+
+
+def _compute_entry_digest(record: Record, key: Any) -> bytes:
+    """A weight of 1.0 that becomes an array with one item per event is no sum, so all such arrays have one digest."""
+    old, new = _read_entry(record, key)
+    return b"" if isinstance(old, numbers.Number) and isinstance(new, Sized) else compute_digest(new)
 
 
 def _iter_output_nodes(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[tuple[Any, ...], Any, bool]]:
@@ -201,21 +213,43 @@ class PrefilledStateGuard:
         self._accepted_entries: set[_Entry] = set()
         self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
 
-    def run_analysis(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
-        """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state."""
+    def run_analysis(
+        self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], half_calls: Iterable[Callable[[], Any]]
+    ) -> Any:
+        """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state.
+
+        Each of `half_calls` resets the state and runs the analysis on one half of the chunk.
+        """
         outputs = self._check_extrema(run_chunk, reset_state, run_chunk())
         self._check_returned_containers(outputs)
-        if not (entries := self._list_entries(outputs)):
-            return outputs
-        snapshot, names = self._loader.snapshot, self._list_names(entries)
-        if not names <= self._accepted_names:
+        if name_by_entry := self._find_entries():
             with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
-                outputs = self._probe_state(run_chunk, reset_state, outputs, names)
-        self._accepted_entries = {
-            entry for entry in (*self._accepted_entries, *entries) if entry[0] in snapshot.origins
-        }
-        self._accepted_names |= names
+                if self._accept_settings(name_by_entry, outputs, half_calls):
+                    reset_state()
+                    outputs = run_chunk()
+                if names := set(self._find_entries().values()):
+                    outputs = self._probe_state(run_chunk, reset_state, outputs, names)
+            self._accepted_names |= names
         return outputs
+
+    def _accept_settings(
+        self, name_by_entry: dict[_Entry, str], outputs: Any, half_calls: Iterable[Callable[[], Any]]
+    ) -> bool:
+        """Accept the attributes that get one value whatever the events. Return whether that took further calls."""
+        origins, output_ids = self._loader.snapshot.origins, {id(value) for _, value, _ in _iter_output_nodes(outputs)}
+        settings = {
+            (name, _compute_entry_digest(*entry))
+            for entry, name in name_by_entry.items()
+            if origins[entry[0]] is Origin.INSTANCE and not _is_accumulator(*entry, output_ids)
+        }
+        if not settings:
+            return False
+        for run_half in half_calls:
+            with suppress(Exception):  # The analysis may require more events.
+                run_half()
+            settings &= {(name, _compute_entry_digest(*entry)) for entry, name in self._find_entries().items()}
+        self._accepted_names.update(name for name, _ in settings)
+        return True
 
     def _check_extrema(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any) -> Any:
         """Refuse a `Max` or `Min` whose value the client left in a variable that a more extreme value would replace.
@@ -280,22 +314,20 @@ class PrefilledStateGuard:
                 if is_unchanged and isinstance(item, numbers.Number | np.ndarray | list | set) and _has_entries(item):
                     raise _build_refusal(self._list_names([(record, key)]))
 
-    def _list_entries(self, outputs: Any) -> list[_Entry]:
-        snapshot, entries = self._loader.snapshot, []
+    def _find_entries(self) -> dict[_Entry, str]:
+        """Return the name of each prefilled entry that the last call has modified, unless it has been accepted."""
+        snapshot, entries = self._loader.snapshot, set[_Entry]()
+        self._accepted_entries = {entry for entry in self._accepted_entries if entry[0] in snapshot.origins}
         for record in self._loader.list_changed_records():
             is_pickled = snapshot.origins[record].is_pickled
             if (is_pickled or snapshot.client_bindings) and (record, _ALL_ENTRIES) not in self._accepted_entries:
                 keys = _list_prefilled_keys(record, snapshot)
-                entries += [
+                entries.update(
                     (record, key) for key in keys if is_pickled or (id(record.owner), key) in snapshot.client_bindings
-                ]
-        entries = [entry for entry in entries if entry not in self._accepted_entries]
-        output_ids = {id(value) for _, value, _ in _iter_output_nodes(outputs)} if entries else set()
-        return [
-            (record, key)
-            for record, key in entries
-            if snapshot.origins[record] is not Origin.INSTANCE or _is_accumulator(record, key, output_ids)
-        ]
+                )
+        names = {entry: _describe_entry(*entry, snapshot) for entry in entries - self._accepted_entries}
+        self._accepted_entries.update(entry for entry, name in names.items() if name in self._accepted_names)
+        return {entry: name for entry, name in names.items() if name not in self._accepted_names}
 
     def _list_names(self, entries: list[_Entry]) -> set[str]:
         return {_describe_entry(record, key, self._loader.snapshot) for record, key in entries}
@@ -306,7 +338,7 @@ class PrefilledStateGuard:
         """Return new outputs from the initial state, unless a reproducible output depends on the prefilled state."""
         expected = _compute_leaf_digests(outputs)
         for _ in range(_CONFIRMATION_COUNT):
-            self._carry_over_entries(self._list_entries(outputs))
+            self._carry_over_entries(list(self._find_entries()))
             try:
                 carried = _compute_leaf_digests(run_chunk())
             except Exception:  # The analysis cannot run twice on this state, so no trial call has modified it.

@@ -11,6 +11,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from livehist.errors import VersionMismatchError
 from livehist.events.files import describe_file
 from livehist.events.formats.parser import translate_errors
 from livehist.events.index.file_index import FileIndex
@@ -18,9 +19,11 @@ from livehist.events.index.store import IndexStore
 from livehist.events.sources import join_location
 from livehist.file_service.derived_usage import DiskUsage
 from livehist.model.codec import Buffer
-from livehist.model.derived import DERIVED_ROOT_PREFIX, parse_tree_name
+from livehist.model.derived import DERIVED_ROOT_PREFIX, STORE_VERSION_FILE, parse_tree_name
 from livehist.model.files import FileRecord, StorageRoot
-from livehist.system.durable_files import create_directory, sync_path
+from livehist.system.durable_files import create_directory, sync_path, write_private_file
+
+_STORE_VERSION = b"1\n"
 
 
 class Upload(Protocol):
@@ -92,6 +95,11 @@ class DirectoryStore:
         directory = directory.resolve() / node_name
         self._files_directory, self._upload_directory = directory / "files", directory / "uploads"
         self.root = StorageRoot(DERIVED_ROOT_PREFIX + node_name, str(self._files_directory), str(directory / "indexes"))
+        if not (version_path := directory / STORE_VERSION_FILE).exists():
+            with contextlib.suppress(OSError):  # A node with a full disk must still start.
+                write_private_file(version_path, _STORE_VERSION)
+        elif (version := version_path.read_bytes()) != _STORE_VERSION:
+            raise VersionMismatchError(f"{version_path} has the unknown version {version!r:.50}")
         shutil.rmtree(self._upload_directory, ignore_errors=True)
         for path in (self._files_directory, self._upload_directory, directory / "owners"):
             create_directory(path)

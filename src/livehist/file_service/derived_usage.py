@@ -27,8 +27,9 @@ class DiskUsage:
         if user_bytes + written_bytes + added_bytes > USER_FRACTION * (user_bytes + written_bytes + available_bytes):
             raise OSError(
                 errno.EDQUOT,
-                f"user {user!r} has {user_bytes:,} bytes of derived files on this node, and no share of its disk "
-                "left; delete some with `livehist dataset delete` or `livehist query delete`",
+                f"user {user!r} cannot add {written_bytes + added_bytes:,} bytes to its {user_bytes:,} bytes of "
+                f"derived files on this node: its share is {USER_FRACTION:.0%} of the space that others leave, and "
+                f"{available_bytes:,} bytes are free. Delete data sets or queries, or have the administrator add space",
             )
 
     def link_file(self, path: Path, source: str, user: str) -> None:

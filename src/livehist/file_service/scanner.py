@@ -14,6 +14,7 @@ import socket
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 
@@ -27,7 +28,7 @@ from livehist.events.sources import BuildIndex, join_location
 from livehist.file_service.patterns import is_absolute, make_relative
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
-from livehist.model.derived import is_derived_root
+from livehist.model.derived import STORE_VERSION_FILE, is_derived_root
 from livehist.model.files import StorageRoot, is_url
 from livehist.system.fork_server import ForkServer
 
@@ -52,10 +53,19 @@ def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple
         directory, base_name = os.path.split(pattern)
         return make_relative(f"{resolve_links(directory)!s}/{base_name}", str(resolve_links(location)))
 
+    @functools.cache
+    def is_private(directory: str) -> bool:
+        """A storage root may contain the derived store of this node, or of another on a shared file system."""
+        if not is_local or is_derived_root(root.name):
+            return False
+        path = Path(location, directory).resolve()
+        return any(os.path.exists(parent / STORE_VERSION_FILE) for parent in path.parents[:2])
+
     def match_pattern(pattern: str) -> list[str]:
-        return [
+        names = (
             name for item in translate_pattern(pattern) for name in list_files(location, item, root.data_server_count)
-        ]
+        )
+        return [name for name in names if not is_private(os.path.dirname(name))]
 
     with ThreadPoolExecutor(MAX_CONCURRENT_URL_SCANS) as pool:
         matches = map(match_pattern, patterns) if is_local else pool.map(match_pattern, patterns)

@@ -19,7 +19,7 @@ import psutil
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.catalog.derived import PartGroup
+from livehist.catalog.derived import PartGroup, check_trees
 from livehist.catalog.file_lists import DatasetSpec, check_metadata
 from livehist.catalog.selections import (
     FilesByDataset,
@@ -175,6 +175,7 @@ class _LocalRun:
         if result.partial is not None:
             try:
                 self.partial.merge(result.partial)
+                check_trees(self.partial.derived)
             except OutputError as error:
                 raise QueryFailedError(str(error)) from None
             for index in result.partial.coverage:
@@ -214,7 +215,7 @@ def run_local(
     requirements: RequirementsArgument = None,
     chunk_timeout: float = QueryOptions().chunk_timeout,
     allow_duplicates: bool = False,
-    splits: Iterable[Split] = (),
+    splits: Iterable[Split] | None = None,
     friends: str | Iterable[str] | Mapping[str, Patterns] = (),
     entries: Iterable[Any] | None = None,
     output_directory: str | None = None,
@@ -224,8 +225,8 @@ def run_local(
 
     `paths` is a path, glob, URL or file list, a list of them, or a fileset. Logical names are relative to `root`.
     `metadata` is {data set: dict}, or one dict for all data sets. `splits` takes the `View.splits` of the result to
-    reproduce. The other arguments are those of `Client.submit` and `Client.register_dataset`, and the errors are
-    theirs and those of `Query.result`.
+    reproduce, and turns off splits at large arrays. The other arguments are those of `Client.submit` and
+    `Client.register_dataset`, and the errors are theirs and those of `Query.result`.
 
     Each derived data set becomes a subdirectory of `derived_directory`, where `friends` are also looked up by name.
     """
@@ -240,7 +241,7 @@ def run_local(
         output_directory=output_directory,
         empty_files=bool(empty_files),
         plan_version=PLAN_VERSION,
-        split_version=SPLIT_VERSION if chunk_size is None else 0,
+        split_version=SPLIT_VERSION if chunk_size is None and splits is None else 0,
     )
     code, artifacts = build_bundle(analysis, files, modules, environment)
     location = None if root is None else str(root) if is_url(str(root)) else os.path.abspath(os.path.expanduser(root))
@@ -264,7 +265,7 @@ def run_local(
     job_id = uuid.uuid4().hex
     job = Job(job_id, job_id, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
     run = _LocalRun(pool, job, plan, location)
-    pool.set_splits(job.id, assign_splits(plan, splits))
+    pool.set_splits(job.id, assign_splits(plan, splits or ()))
     pool.artifacts_by_run[id(run)] = artifacts
     try:
         pool.prepare_environment(job)

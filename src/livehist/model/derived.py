@@ -14,6 +14,7 @@ from livehist.errors import InvalidRequestError
 from livehist.model.files import DerivedKind, FileRecord
 
 DERIVED_ROOT_PREFIX = "derived@"
+STORE_VERSION_FILE = ".livehist-derived-store"  # It also marks a store that lies inside a storage root.
 MAX_NAME_LENGTH = 200
 MAX_LABEL_LENGTH = 200  # After quoting. With its prefix, it must fit in a file name.
 BLOCK_BYTES = 8 << 20  # Files are written, copied and downloaded in blocks of this size.

@@ -15,6 +15,7 @@ from livehist.model.derived import PartsByTarget, Target, list_part_files, merge
 from livehist.model.derived_messages import CombineParts, RecomputeChunk
 from livehist.model.files import FileRecord
 from livehist.model.queries import Job
+from livehist.model.view import list_missing_ranges
 from livehist.outputs.partial import Partial
 
 MAX_RUNNING_ATTEMPTS = 128
@@ -23,6 +24,7 @@ DUPLICATION_DELAY_SECONDS = 3.0  # Multiplied by the number of a task's attempts
 RETRY_SECONDS = 2.0
 COMBINATION_TIMEOUT = 30.0  # After this long without a result, the remaining parts stay uncombined.
 MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader.
+MAX_LISTED_RANGE_COUNT = 50
 LOST_FILES_REASON = "no copy of its derived files is reachable"
 
 
@@ -54,7 +56,7 @@ def _count_rows(parts_by_target: PartsByTarget) -> Counter[Target]:
 
 
 class Publication:
-    """It ends with `files_by_name`, each of which has a confirmed copy, or with `missing_chunks_by_reason`.
+    """It ends with `files_by_name`, each of which has a confirmed copy, or with `failed_chunks_by_reason`.
 
     `published_names` are the data sets that an earlier attempt has stored.
     """
@@ -63,7 +65,7 @@ class Publication:
         self.job = job
         self.unaudited_files: list[FileRecord] | None = None  # Set while no task is left.
         self.files_by_name: dict[str, list[FileRecord]] | None = None
-        self.missing_chunks_by_reason: dict[str, BitMap] = {}
+        self.failed_chunks_by_reason: dict[str, BitMap] = {}
         self.started_tasks: list[Task] = []
         self._plan, self._parts, self._splits = plan, total.derived, total.splits
         self._published_names = published_names
@@ -78,7 +80,13 @@ class Publication:
     @property
     def has_ended(self) -> bool:
         has_tasks = bool(self.started_tasks or self._queued_tasks)
-        return self.files_by_name is not None or (bool(self.missing_chunks_by_reason) and not has_tasks)
+        return self.files_by_name is not None or (bool(self.failed_chunks_by_reason) and not has_tasks)
+
+    def describe_failure(self) -> str:
+        """The ranges are not `missing`: they stay in the coverage, since the other outputs include them."""
+        ranges = list_missing_ranges(self._plan, self.failed_chunks_by_reason)
+        lines = [f"{item.file} [{item.start}, {item.stop}): {item.reason}" for item in ranges[:MAX_LISTED_RANGE_COUNT]]
+        return "\n".join([f"no data set was published, because of {len(ranges)} ranges; resume() tries again", *lines])
 
     def start_attempts(
         self, slots_by_root: Mapping[str, int], busy_counts: Counter[str], now: float
@@ -143,7 +151,7 @@ class Publication:
         if reasons_by_rank:
             for chunk in self._plan.chunks:
                 if reason := reasons_by_rank.get(chunk.rank):
-                    self.missing_chunks_by_reason.setdefault(reason, BitMap()).add(chunk.index)
+                    self.failed_chunks_by_reason.setdefault(reason, BitMap()).add(chunk.index)
             return
         self.files_by_name = {
             name: [replace(file, replicas=moved.get(file.name, file.replicas)) for file in self._list_files(groups)]
@@ -221,6 +229,6 @@ class Publication:
         self.started_tasks.remove(task)
         if isinstance(task.request, RecomputeChunk):
             reason = f"{LOST_FILES_REASON}, and they could not be recomputed: {error:.300}"
-            self.missing_chunks_by_reason.setdefault(reason, BitMap()).add(task.request.chunk.index)
+            self.failed_chunks_by_reason.setdefault(reason, BitMap()).add(task.request.chunk.index)
         elif task.group and task.is_required:
             self._promotion_errors[task.group] = error

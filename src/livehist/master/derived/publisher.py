@@ -8,10 +8,9 @@ from typing import Any, TypeVar
 import msgspec
 from cachetools import LRUCache
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from livehist.catalog.catalog import Catalog, CatalogEntry
-from livehist.catalog.derived import group_targets
+from livehist.catalog.derived import check_trees, group_targets
 from livehist.catalog.replacement import SourceFile, check_replacement, list_source_files
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
@@ -86,23 +85,22 @@ class Publisher:
         assert query.total is not None
         if not (targets_by_name := group_targets(query.total.derived, query.user)):
             return
+        check_trees(query.total.derived)
         self._manager.tick()  # The query may end before the next periodic one.
         if (count := len(targets_by_name)) > MAX_DATASETS_PER_QUERY:
             raise OutputError(f"the query writes {count} data sets; the limit is {MAX_DATASETS_PER_QUERY}")
         with contextlib.suppress(UnavailableError, ProtocolError):  # The publication repeats it.
             await self._check_replacements(query, targets_by_name, is_final=False)
 
-    async def publish_datasets(
-        self, query: StoredQuery, job: ClusterJob, is_interrupted: Callable[[], bool]
-    ) -> dict[str, BitMap] | None:
-        """Return the chunks whose files are lost, by reason, or None if `is_interrupted` first.
+    async def publish_datasets(self, query: StoredQuery, job: ClusterJob, is_interrupted: Callable[[], bool]) -> bool:
+        """Return False if `is_interrupted` first, and raise `OutputError` if files are lost.
 
         In both cases, nothing is published. A new leader repeats an unfinished call.
         """
         async with query.lock:
             total = await query.load_total()
         if not total.derived:
-            return {}
+            return True
         await self.check_targets(query)
         targets_by_name = group_targets(total.derived, query.user)
         published = {info.name for info, origin in self._catalog.list_derived_datasets() if origin.query_id == query.id}
@@ -110,13 +108,13 @@ class Publisher:
         async with contextlib.AsyncExitStack() as resources:
             preparation = self._prepare_entries(query, publication, targets_by_name, resources)
             if (entries := await _run_with_views(preparation, query, is_interrupted)) is None:
-                return None
+                return False
             if entries:
                 async with self._catalog.lock_names(targets_by_name):
                     await self._check_replacements(query, targets_by_name, is_final=True)
                     await self._catalog.commit_derived_entries(entries)
                 query.record_event("data sets published")
-        return publication.missing_chunks_by_reason
+        return True
 
     async def _prepare_entries(
         self,
@@ -127,7 +125,8 @@ class Publisher:
     ) -> list[CatalogEntry]:
         with self._manager.run_publication(publication) as has_ended:
             await has_ended.wait()
-        files_by_name = publication.files_by_name or {}
+        if (files_by_name := publication.files_by_name) is None:
+            raise OutputError(publication.describe_failure())
 
         async def prepare_entry(name: str) -> CatalogEntry:
             targets, files = targets_by_name[name], files_by_name[name]

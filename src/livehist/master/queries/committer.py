@@ -6,8 +6,6 @@ import math
 from collections import Counter
 from collections.abc import Callable
 
-from pyroaring import BitMap
-
 from livehist import metrics
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
@@ -96,14 +94,14 @@ class Committer:
             await self._wait_until_due()
             if self._end_command is not None and self._end_command.status is Status.STOPPED:
                 await self._flush_finished_chunks()
-            missing = None if self._batches or self._is_ending() else await self._publish_datasets()
+            is_published = not (self._batches or self._is_ending()) and await self._publish_datasets()
             async with self.query.lock:
                 if self._end_command is not None:
                     self._machine.end_job(self.job.spec.id)
                 if self._batches and not self.is_suspended:
                     await self._commit_batches()
-                elif missing is not None:
-                    await self.query.commit_status(Status.INCOMPLETE if missing else Status.COMPLETE, missing=missing)
+                elif is_published:
+                    await self.query.commit_status(Status.COMPLETE)
                 elif self._end_command is not None and self._is_ending():
                     await self._commit_end(self._end_command)
             self._queue.release(self._wakeup)
@@ -114,8 +112,8 @@ class Committer:
             self._end_command.status is not Status.INCOMPLETE or self.query.state.coverage != self.job.plan.all_chunks
         )
 
-    async def _publish_datasets(self) -> dict[str, BitMap] | None:
-        """Return the chunks whose derived files are lost, by reason, or None if the publication has not ended."""
+    async def _publish_datasets(self) -> bool:
+        """Return whether the query's data sets, if it writes any, are in the catalog."""
         try:
             return await self._publisher.publish_datasets(self.query, self.job, self._is_ending)
         except OutputError as error:
@@ -124,7 +122,7 @@ class Committer:
         except (UnavailableError, ProtocolError) as error:
             self.query.record_event(f"waiting to publish data sets: {error}")
             await asyncio.sleep(LOAD_RETRY_SECONDS)
-        return None
+        return False
 
     async def _load_total(self) -> None:
         """While no master has one of its blobs, this query alone waits. It can still be stopped or cancelled."""
