@@ -11,13 +11,11 @@ import awkward as ak
 import numpy as np
 
 from livehist.errors import InvalidRequestError
+from livehist.events.decoding.formulas import COMMON_OPERATORS
 
 MAX_EXPRESSION_LENGTH = 4000
 
-_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
-    ast.Add: np.add,
-    ast.Sub: np.subtract,
-    ast.Mult: np.multiply,
+_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = COMMON_OPERATORS | {
     ast.Div: np.true_divide,
     ast.FloorDiv: np.floor_divide,
     ast.Mod: np.mod,
@@ -26,17 +24,7 @@ _OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
     ast.BitOr: np.bitwise_or,
     ast.LShift: np.left_shift,
     ast.RShift: np.right_shift,
-    ast.UAdd: np.positive,
-    ast.USub: np.negative,
     ast.Not: np.logical_not,
-    ast.And: np.logical_and,
-    ast.Or: np.logical_or,
-    ast.Eq: np.equal,
-    ast.NotEq: np.not_equal,
-    ast.Lt: np.less,
-    ast.LtE: np.less_equal,
-    ast.Gt: np.greater,
-    ast.GtE: np.greater_equal,
 }
 _FUNCTIONS: dict[str, np.ufunc] = {
     name: getattr(np, name)

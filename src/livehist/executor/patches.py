@@ -1,4 +1,7 @@
-"""The registry of all patches to other libraries. A template installs each one and verifies it."""
+"""The registry of all patches to other libraries. A template installs each one and verifies it.
+
+`allocation_hook` and `import_hook` replace nothing: they use the extension points of numpy and `importlib`.
+"""
 
 import importlib
 from collections.abc import Container

@@ -13,15 +13,13 @@ import awkward as ak
 import numpy as np
 
 _PYTHON_SYNTAX = {"&&": " and ", "||": " or ", "!=": "!=", "!": "~", "^": "**", "::": "."}
-_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
+# These mean the same in the expressions of `livehist draw`.
+COMMON_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
     ast.Add: np.add,
     ast.Sub: np.subtract,
     ast.Mult: np.multiply,
-    ast.Div: lambda left, right: np.where(right == 0, 0, np.divide(left, right)),
-    ast.Pow: np.power,
     ast.UAdd: np.positive,
     ast.USub: np.negative,
-    ast.Invert: np.logical_not,
     ast.And: np.logical_and,
     ast.Or: np.logical_or,
     ast.Eq: np.equal,
@@ -30,6 +28,11 @@ _OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
     ast.LtE: np.less_equal,
     ast.Gt: np.greater,
     ast.GtE: np.greater_equal,
+}
+_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = COMMON_OPERATORS | {
+    ast.Div: lambda left, right: np.where(right == 0, 0, np.divide(left, right)),
+    ast.Pow: np.power,
+    ast.Invert: np.logical_not,
 }
 _TMATH_FUNCTIONS: dict[str, np.ufunc] = {
     "Abs": np.abs,
