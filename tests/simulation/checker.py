@@ -316,7 +316,7 @@ def _list_forced_splits(start, stop, max_length):
 
 
 def _check_outputs(query, coverage, outputs, subject):
-    ranges = query.plan.list_byte_ranges(coverage)
+    ranges = query.plan.list_ranges(coverage)
     expected = {
         "checksum": sum(compute_checksum(query.id, name, start, stop) for _, name, start, stop in ranges),
         "weight": math.fsum(compute_weight(query.plan.chunks[index]) for index in coverage),

@@ -53,7 +53,7 @@ class DerivedChecker:
             return
         files = [file for partial in partials for file in list_part_files(partial.derived)]
         self._check_files(
-            sorted(files, key=lambda file: file.name), query.plan.list_byte_ranges(state.coverage), subject
+            sorted(files, key=lambda file: file.name), query.plan.list_ranges(state.coverage), subject
         )
         if files != self._files_by_query_id.get(query.id):
             self._lost_names.update(file.name for file in files if not self._has_copy(file.name))
@@ -63,7 +63,7 @@ class DerivedChecker:
         is_known = query.id in self._dataset_files_by_query_id
         self._world.counts["data set relocated" if is_known else "data set published"] += 1
         files = decode(manifest_content, Manifest).files
-        self._check_files(files, query.plan.list_byte_ranges(query.plan.all_chunks), f"the data set of {query.id}")
+        self._check_files(files, query.plan.list_ranges(query.plan.all_chunks), f"the data set of {query.id}")
         if not is_known and (lost := self._lost_names.intersection(file.name for file in files)):
             raise Violation("P2", f"the data set of {query.id} has {min(lost)}, which has had no copy since its commit")
         self._dataset_files_by_query_id[query.id] = files

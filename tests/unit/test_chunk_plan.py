@@ -54,7 +54,7 @@ def test_order_and_sample_of_version_2_are_stable():
     chunks = ChunkPlan({"a": files, "b": files[:2]}, chunk_size=100).chunks
     assert [chunk.rank for chunk in chunks] == [0, 9, 3, 2, 7, 11, 6, 5, 1, 10, 4, 8]
     plan = ChunkPlan({"a": files}, sample=0.1)
-    assert plan.list_byte_ranges(plan.all_chunks)[:3] == [
+    assert plan.list_ranges(plan.all_chunks)[:3] == [
         ("a", "0.root", 20, 22),
         ("a", "0.root", 43, 46),
         ("a", "0.root", 70, 73),
@@ -90,13 +90,13 @@ def test_limits_keep_the_first_events_of_each_dataset(limits):
     files = [build_file("2.root", [10, 10]), build_file("1.root", [10, 10])]
     plan = ChunkPlan({"a": files, "b": files}, chunk_size=10, **limits)
     expected = [(dataset, name, 0, stop) for dataset in "ab" for name, stop in [("1.root", 20), ("2.root", 5)]]
-    assert (plan.list_byte_ranges(plan.all_chunks), plan.total_event_count) == (expected, 50)
+    assert (plan.list_ranges(plan.all_chunks), plan.total_event_count) == (expected, 50)
 
 
 def test_coverage_is_listed_with_adjacent_chunks_joined():
     plan = ChunkPlan({"a": [build_file("1.root", [10, 10, 10, 5], ("x", "y"))]}, chunk_size=10)
     coverage = BitMap(chunk.index for chunk in plan.chunks if chunk.rank != 2)
-    assert plan.list_byte_ranges(coverage) == [("a", "1.root", 0, 20), ("a", "1.root", 30, 35)]
+    assert plan.list_ranges(coverage) == [("a", "1.root", 0, 20), ("a", "1.root", 30, 35)]
     assert (plan.count_events(coverage), plan.count_events(BitMap())) == (25, 0)
     assert plan.chunks_by_replica == {"x": plan.all_chunks, "y": plan.all_chunks}
 

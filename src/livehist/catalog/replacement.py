@@ -4,7 +4,7 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from livehist.errors import OutputError
-from livehist.model.entries import encode_entries, list_byte_ranges
+from livehist.model.entries import encode_entries, list_ranges
 from livehist.model.files import DerivedKind, FileRecord
 from livehist.model.queries import QueryOptions
 
@@ -28,7 +28,7 @@ def list_source_files(files: list[FileRecord], options: QueryOptions) -> list[So
     for chunk in options.build_plan({"": files}).chunks:
         if (file := chunk.file).entry_count:
             _, entries = entries_by_file.setdefault((file.name, file.tree), (file, BitMap()))
-            for start, stop in list_byte_ranges(file.entries, chunk.start, chunk.stop):
+            for start, stop in list_ranges(file.entries, chunk.start, chunk.stop):
                 entries.add_range(start, stop)
     return [
         SourceFile(file.name, file.tree, file.list_content_keys(), encode_entries(entries), file.entry_count)

@@ -197,7 +197,7 @@ class Client:
         origin = _get_origin(info := self.get_dataset(name))
         sources = [replace(info, name=source, manifest_blob=blob) for source, blob in origin.sources.items()]
         plan = self._plans.load_plan(PlanKey.from_query(sources, msgspec.convert(origin.options, QueryOptions)))
-        return [EventRange(*fields) for fields in plan.list_byte_ranges(plan.all_chunks)]
+        return [EventRange(*fields) for fields in plan.list_ranges(plan.all_chunks)]
 
     def read_events(self, entries: Iterable[Any], columns: str | Iterable[str] | None = None) -> Any:
         """Return an awkward array with `columns`, by default all, of the events in `entries`, in sequential order.

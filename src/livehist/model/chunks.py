@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
-from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_byte_ranges, list_entries, slice_entries
+from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_ranges, list_entries, slice_entries
 from livehist.model.files import FileRecord
 from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, compute_positions, sample_chunks
 
@@ -241,14 +241,14 @@ class ChunkPlan:
         selection = np.asarray(coverage.to_array())
         return int(self._rows[selection, 3].sum())
 
-    def list_byte_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
+    def list_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
         """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
         ranges: list[tuple[str, str, int, int]] = []
         selection = np.asarray(coverage.to_array())
         rows = self._rows[selection[np.argsort(self._ranks[selection])], :3]
         for position, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
             dataset, file = self._datasets[position], self._files[position]
-            for start, stop in list_byte_ranges(file.entries, chunk_start, chunk_stop):
+            for start, stop in list_ranges(file.entries, chunk_start, chunk_stop):
                 is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, file.name)
                 ranges.append((dataset, file.name, ranges.pop()[2] if is_adjacent else start, stop))
         return ranges

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 
 from pyroaring import BitMap
 
-from livehist.model.entries import MAX_ENTRY_COUNT, FileSelection, encode_entries, list_byte_ranges
+from livehist.model.entries import MAX_ENTRY_COUNT, FileSelection, encode_entries, list_ranges
 from livehist.model.view import EventRange
 
 
@@ -32,7 +32,7 @@ class SelectedEntries:
 
     def __iter__(self) -> Iterator[EventRange]:
         for dataset, file, _, entries in self.selections:
-            for start, stop in list_byte_ranges(entries, 0, MAX_ENTRY_COUNT):
+            for start, stop in list_ranges(entries, 0, MAX_ENTRY_COUNT):
                 yield EventRange(dataset, file, start, stop)
 
     def __eq__(self, other: object) -> bool:

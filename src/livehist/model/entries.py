@@ -42,6 +42,6 @@ def join_entries(entries: NDArray[np.int64], units: NDArray[np.int64]) -> list[t
     return list(zip(starts.tolist(), stops.tolist(), strict=True))
 
 
-def list_byte_ranges(encoded: bytes, start: int, stop: int) -> list[tuple[int, int]]:
+def list_ranges(encoded: bytes, start: int, stop: int) -> list[tuple[int, int]]:
     """Like `list_entries`, as ranges."""
     return join_entries(entries := list_entries(encoded, start, stop), entries) if encoded else [(start, stop)]

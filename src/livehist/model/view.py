@@ -46,7 +46,7 @@ def list_missing_ranges(plan: ChunkPlan, chunks_by_reason: Mapping[str, BitMap])
     return sorted(
         MissingRange(*fields, reason)
         for reason, chunks in chunks_by_reason.items()
-        for fields in plan.list_byte_ranges(chunks)
+        for fields in plan.list_ranges(chunks)
     )
 
 
@@ -112,7 +112,7 @@ class View:
 
     @cached_property
     def coverage(self) -> list[EventRange]:
-        return [EventRange(*fields) for fields in self._plan.list_byte_ranges(self._covered_chunks)]
+        return [EventRange(*fields) for fields in self._plan.list_ranges(self._covered_chunks)]
 
     @cached_property
     def missing(self) -> list[MissingRange]:

@@ -35,9 +35,7 @@ def test_limits_select_the_same_fraction_of_empty_files(limits, expected_count):
     files = [FileRecord(f"{index:02}", "Events", 1, size, b"", (0, size)) for index, size in enumerate([0, 50] * 20)]
     plan, default_plan = ChunkPlan({"a": files}, empty_files=True, **limits), ChunkPlan({"a": files}, **limits)
     assert len({chunk.file.name for chunk in plan.chunks if chunk.start == chunk.stop}) == expected_count
-    assert plan.list_byte_ranges(plan.all_chunks)[:-expected_count] == default_plan.list_byte_ranges(
-        default_plan.all_chunks
-    )
+    assert plan.list_ranges(plan.all_chunks)[:-expected_count] == default_plan.list_ranges(default_plan.all_chunks)
 
 
 def test_run_with_an_empty_list_and_no_weight_adds_nothing(tmp_path):
