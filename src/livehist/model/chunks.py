@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
-from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_ranges, list_entries, slice_entries
+from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_entries, list_ranges, slice_entries
 from livehist.model.files import FileRecord
 from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, compute_positions, sample_chunks
 
