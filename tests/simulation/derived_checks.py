@@ -52,9 +52,7 @@ class DerivedChecker:
             self.forget_query(query.id)
             return
         files = [file for partial in partials for file in list_part_files(partial.derived)]
-        self._check_files(
-            sorted(files, key=lambda file: file.name), query.plan.list_ranges(state.coverage), subject
-        )
+        self._check_files(sorted(files, key=lambda file: file.name), query.plan.list_ranges(state.coverage), subject)
         if files != self._files_by_query_id.get(query.id):
             self._lost_names.update(file.name for file in files if not self._has_copy(file.name))
         self._files_by_query_id[query.id] = files
