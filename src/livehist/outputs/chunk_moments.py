@@ -44,7 +44,7 @@ class _MomentBuilder:
 
     def _build_histogram(self, histogram: Any) -> Any:
         bin_count = math.prod(axis.extent for axis in histogram.axes)
-        if histogram.kind != bh.Kind.COUNT or bin_count > MAX_HISTOGRAM_BIN_COUNT:
+        if bin_count > MAX_HISTOGRAM_BIN_COUNT or histogram.kind != bh.Kind.COUNT:  # `kind` makes sparse bins dense.
             return None
         self._remaining_bin_count -= max(bin_count, MIN_COUNTED_BIN_COUNT)
         moments = bh.Histogram(*histogram.axes, storage=bh.storage.Weight())
