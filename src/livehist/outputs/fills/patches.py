@@ -73,13 +73,22 @@ def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = N
     return _fill_stock(self, *broadcast_scalars(storage, coordinates), weight=weight, sample=sample, threads=threads)
 
 
+def _get_storage_type(self: Any) -> Any:
+    """`cast` searches all storage classes, which takes as long as a fill of 10,000 entries."""
+    core_type = CORE_SLOT.__get__(self)._storage_type
+    for storage_type in (bh.storage.Double, bh.storage.Weight):
+        if core_type in storage_type.__bases__ and not storage_type.__subclasses__():
+            return storage_type
+    return cast(self, core_type, bh.storage.Storage)
+
+
 _REPLACEMENT_BY_NAME = {
     "__init__": _initialize_histogram,
     "fill": _fill_histogram,
     "_hist": property(materialize_storage, CORE_SLOT.__set__),
     # Constructors and fills use these three, which need no bins.
     "ndim": property(lambda self: CORE_SLOT.__get__(self).rank()),
-    "storage_type": property(lambda self: cast(self, CORE_SLOT.__get__(self)._storage_type, bh.storage.Storage)),
+    "storage_type": property(_get_storage_type),
     "_axis": lambda self, i=0: cast(self, CORE_SLOT.__get__(self).axis(i), bh.axis.Axis),
 }
 

@@ -91,7 +91,8 @@ class SparseStorage:
         indexes = [index for index in range(len(self.axes)) if index not in self.key_axes]
         extents = [self.axes[index].extent for index in indexes]
         offsets = np.arange(math.prod(extents)) if offsets is None else offsets
-        result, continued_stride = np.zeros_like(offsets), 0
+        continued_stride = strides[indexes[0]]
+        result = offsets * continued_stride
         for index, extent, row_stride in zip(indexes, extents, list_strides(extents), strict=True):
             if gap := strides[index] - continued_stride:
                 result += offsets // row_stride * gap
