@@ -17,6 +17,7 @@ from livehist.fast_awkward.indexes import BACKEND
 
 # An index is deduplicated if at most half of a sample of this length is distinct.
 DUPLICATE_SAMPLE_LENGTH = 256
+_FLOAT_DTYPE_SETS = ({np.dtype(np.float32)}, {np.dtype(np.float64)})
 
 
 def _get_numeric_layout(array: Any) -> Any:
@@ -25,6 +26,12 @@ def _get_numeric_layout(array: Any) -> Any:
         leaf = leaf._content
     check_supported(type(leaf) is NumpyArray and layouts.is_plain(leaf))
     return layout
+
+
+def _needs_no_cast(values: list[Any]) -> bool:
+    """Return whether `values` are arrays of one float type and Python numbers, which awkward treats as numpy does."""
+    dtypes = {value.dtype if type(value) is np.ndarray else None for value in values if type(value) not in (int, float)}
+    return dtypes in _FLOAT_DTYPE_SETS
 
 
 def apply_ufunc(ufunc: Any, method: str, inputs: Sequence[Any], kwargs: dict[str, Any]) -> Any:
@@ -48,8 +55,11 @@ def apply_ufunc(ufunc: Any, method: str, inputs: Sequence[Any], kwargs: dict[str
             elif isinstance(item, Content):
                 return None
             values.append(item)
+        common_parameters = functools.reduce(parameters_intersect, parameters)
+        if _needs_no_cast(values):
+            return (layouts.create_layout(NumpyArray, common_parameters, _data=ufunc(*values)),)
         result = BACKEND.nplike.apply_ufunc(ufunc, method, values)
-        return (NumpyArray(result, parameters=functools.reduce(parameters_intersect, parameters), backend=BACKEND),)
+        return (NumpyArray(result, parameters=common_parameters, backend=BACKEND),)
 
     options = broadcasting.DEFAULT_OPTIONS | {"allow_records": False, "function_name": ufunc.__name__}
     return arrays.wrap_result(broadcasting.broadcast_layouts(operands, compute_numbers, options)[0], sources)
