@@ -52,8 +52,8 @@ def process_large(events):
     return histogram
 
 
-def process_skim(dataset, events):
-    return livehist.Snapshot(events[["event", "Muon_pt"]][::SKIM_STEP], dataset)
+def process_skim(dataset, events, offset=0, replace=False):
+    return livehist.Snapshot(events[["event", "Muon_pt"]][offset::SKIM_STEP], dataset, replace=replace)
 
 
 def process_friend(name, events):

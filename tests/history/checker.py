@@ -33,9 +33,11 @@ def check_history(records, *, spectra_path=None, clock_tolerance=0.0, has_all_lo
     violations = [
         *content_checks.check_ranges(history),
         *content_checks.check_contents(history, Reference(history.layout, spectra_path)),
+        *content_checks.check_samples(history),
         *content_checks.check_placement(history),
         *content_checks.check_missing(history, outages),
         *derived_checks.check_skims(history),
+        *derived_checks.check_publications(history),
         *order_checks.check_immutability(history),
         *order_checks.check_commit_times(history),
         *order_checks.check_regression(history),
@@ -45,6 +47,7 @@ def check_history(records, *, spectra_path=None, clock_tolerance=0.0, has_all_lo
         *execution_checks.check_executed_files(history),
         *execution_checks.check_ended_queries(history),
         *execution_checks.check_partitioned_sites(history),
+        *execution_checks.check_drained_workers(history),
         *durability_checks.check_audit(history),
         *durability_checks.check_errors(history, outages),
     ]

@@ -1,6 +1,7 @@
 """P1 and P4: what each view lists, contains and reports as missing."""
 
 import json
+import math
 
 from tests.history.evidence import compute_digest
 from tests.history.history import Violation
@@ -9,8 +10,13 @@ from tests.history.records import decode_ranges, parse_file_name
 
 def _list_distinct_views(query):
     fields = ("status", "event_count", "total_event_count", "coverage", "missing", "digests", "splits", "keys")
-    fields += ("event_counts_by_dataset", "event_count_by_site")
+    fields += ("event_counts_by_dataset", "event_count_by_site", "scaled_event_count")
     return list({json.dumps([view.get(name) for name in fields]): view for view in query.list_views()}.values())
+
+
+def _count_events_per_file(layout, query):
+    """With `sample`, this is the mean. The workloads' samples consist of whole chunks."""
+    return round(layout.events_per_file * (query.submission.get("sample") or 1))
 
 
 def _iter_foreign_ranges(layout, query, view):
@@ -25,7 +31,7 @@ def _iter_foreign_ranges(layout, query, view):
 
 def _iter_subtotal_errors(layout, query, view):
     datasets = query.submission["datasets"]
-    expected = {name: [0, (stop - first) * layout.events_per_file] for name, _, first, stop in datasets}
+    expected = {name: [0, (stop - first) * _count_events_per_file(layout, query)] for name, _, first, stop in datasets}
     for dataset, _, start, stop, file_indexes in decode_ranges(view["coverage"]):
         expected.setdefault(dataset, [0, 0])[0] += (stop - start) * len(file_indexes)
     if view["event_counts_by_dataset"] != expected:
@@ -39,7 +45,8 @@ def _iter_range_errors(layout, query, view):
     if "event_counts_by_dataset" in view:  # Optional in format version 1.
         yield from _iter_subtotal_errors(layout, query, view)
     covered, missing = layout.count_chunks(view["coverage"]), layout.count_chunks(view["missing"])
-    total_count = sum(stop - first for *_, first, stop in query.submission["datasets"]) * layout.events_per_file
+    file_count = sum(stop - first for *_, first, stop in query.submission["datasets"])
+    total_count = file_count * _count_events_per_file(layout, query)
     covered_count, missing_count = (int(counts.sum()) * layout.chunk_size for counts in (covered, missing))
     for file_index, entry in view.get("splits", []):
         if not query.submission.get("exceeds_memory"):
@@ -78,6 +85,23 @@ def check_contents(history, reference):
                 history.statistics[f"distinct outputs: {key}"] += 1
                 if digest != compute_digest(reference.compute_output(key, chunks, view.get("splits"))):
                     yield query.build_violation("contents", view, f"output {key!r} is not that of the listed ranges")
+
+
+def check_samples(history):
+    """Equal submissions select the same events, and an estimate of the event count is the size of the data set."""
+    selections = {}
+    for query in history.queries:
+        for view in _list_distinct_views(query):
+            size = (
+                sum(stop - first for *_, first, stop in query.submission["datasets"]) * history.layout.events_per_file
+            )
+            if not math.isclose(estimate := view.get("scaled_event_count", size), size):
+                yield query.build_violation("sample", view, f"the scaled event count is {estimate}, expected {size}")
+            if sample := query.submission.get("sample"):
+                key = json.dumps([query.submission["datasets"], sample])
+                selections[key] = selections.get(key, False) | (history.layout.count_chunks(view["coverage"]) > 0)
+                if selections[key].sum() * history.layout.chunk_size > view["total_event_count"]:
+                    yield query.build_violation("sample", view, "covers other events than equal submissions")
 
 
 def check_placement(history):

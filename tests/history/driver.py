@@ -17,6 +17,7 @@ FAULT_SEQUENCES = (
     [*(("submaster", kind) for kind in (*NODE_KINDS, "full_disk")), ("site", "slow_link")],
     [("worker", kind) for kind in NODE_KINDS],
 )
+FAULT_SEQUENCES_WITH_DRAIN = (*FAULT_SEQUENCES[:2], [*FAULT_SEQUENCES[2], ("worker", "drain")])
 ROUND_SECONDS = 70.0
 DURATION_RANGE_SECONDS = (1.0, 7.0)  # On both sides of the leases and failure detectors.
 SNAPSHOT_AGE_SECONDS = 3.0
@@ -62,9 +63,9 @@ class FaultDriver:
         self._replaced_master = None
         self._replaced_at = -math.inf
 
-    def run_schedule(self, seed, round_count):
+    def run_schedule(self, seed, round_count, sequences=FAULT_SEQUENCES):
         """Return once every fault has been injected and has ended."""
-        schedules = [draw_schedule(seed, sequence, round_count) for sequence in FAULT_SEQUENCES]
+        schedules = [draw_schedule(seed, sequence, round_count) for sequence in sequences]
         with ThreadPoolExecutor(len(schedules)) as pool:
             list(pool.map(self._run_sequence, schedules))
 
@@ -106,6 +107,12 @@ class FaultDriver:
     def _inject_node_fault(self, fault, node):
         fields = {"role": node.role, "target": node.site if node.role == "submaster" else node.name}
         snapshot_directory = None
+        if fault.kind == "drain":
+            with self._writer.record_interval("drain", **fields) as record:
+                self._client.drain_worker(node.name)
+                record["drained_at"] = time.time()
+                time.sleep(fault.duration)
+            fault = fault._replace(kind="empty_disk", duration=0.0)
         if fault.kind == "old_disk":
             snapshot_directory = self._cluster.state_directory / f"{node.name}.snapshot"
             with self._writer.record_interval("fault", kind="snapshot", **fields):

@@ -50,7 +50,10 @@ def summarize_info(info):
 
 def summarize_view(view):
     outputs = {key: getattr(value, "row_count", value) for key, value in view.outputs.items()}
-    return summarize_info(view.info) | {
+    summary = summarize_info(view.info)
+    if list(outputs) == ["signature"] and len(view.dataset_sizes) == 1:
+        summary["scaled_event_count"] = view.scaled_outputs["signature"]["event_count"]
+    return summary | {
         "coverage": encode_ranges(view.coverage),
         "missing": encode_ranges(view.missing),
         "event_counts_by_dataset": view.event_counts_by_dataset,

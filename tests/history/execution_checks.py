@@ -57,3 +57,16 @@ def check_partitioned_sites(history):
             if delay > LEADER_LEASE_SECONDS + LEASE_SECONDS + tolerance:
                 text = f"{_describe_execution(history.layout, execution)}, {delay:.2f} s after its site was cut off"
                 yield query.build_violation("execution", None, text)
+
+
+def check_drained_workers(history):
+    """A worker starts no chunk between the return of `drain_worker` and its restart."""
+    tolerance = history.clock_tolerance
+    for drain in history.list_confirmed("drain"):
+        history.statistics["drains"] += 1
+        history.record_maximum("longest drain (s)", drain["drained_at"] - drain["start"])
+        for query in history.queries:
+            for execution in (execution for execution in query.executions if execution.node == drain["target"]):
+                if drain["drained_at"] + tolerance < execution.time < drain["end"] - tolerance:
+                    text = f"{_describe_execution(history.layout, execution)}, after its drain"
+                    yield query.build_violation("execution", None, text)

@@ -6,7 +6,7 @@ from contextlib import closing
 import livehist
 from tests.history import faults, workloads
 from tests.history.checker import check_history
-from tests.history.driver import LINK, ROUND_SECONDS, FaultDriver
+from tests.history.driver import FAULT_SEQUENCES, FAULT_SEQUENCES_WITH_DRAIN, LINK, ROUND_SECONDS, FaultDriver
 from tests.history.recorder import METADATA_BYTES, Recorder, record_audit
 from tests.history.recorder_processes import RecorderProcesses
 from tests.history.records import HistoryWriter, iter_records
@@ -32,7 +32,7 @@ def _record_history(cluster, root_by_worker, history_directory, seed, round_coun
         recorder.start_load()
         try:
             driver = FaultDriver(cluster, writer, root_by_worker)
-            driver.run_schedule(seed, round_count)
+            driver.run_schedule(seed, round_count, FAULT_SEQUENCES_WITH_DRAIN if is_long else FAULT_SEQUENCES)
             driver.run_reboots()
         finally:
             recorder.finish_load()

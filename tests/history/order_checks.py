@@ -70,6 +70,9 @@ def check_lag(history, outages):
             lag = measure_time_outside(stall_intervals, start, view["end"])
             history.statistics["lag samples with all sites reachable"] += lag > 0
             history.record_maximum("maximum lag with all sites reachable (s)", lag)
+            if view["event_count"] and "large" in view["digests"]:
+                wait = measure_time_outside(stall_intervals, view["start"], view["end"])
+                history.record_maximum("longest wait for a 20 MB view with all sites reachable (s)", wait)
             history.record_maximum("maximum lag (s)", view["end"] - start)
             if lag > MAX_LAG_SECONDS + history.clock_tolerance:
                 text = f"lags sequence {commits[index]['sequence']} by {lag:.1f} s with all sites reachable"

@@ -13,6 +13,7 @@ import livehist
 from livehist.errors import ReadError
 from tests.history.analyses import process_friend_signature
 from tests.history.evidence import summarize_info, summarize_skim, summarize_view
+from tests.history.publisher import run_publisher
 from tests.history.records import FORMAT_VERSION, HistoryWriter, encode_ranges, iter_records
 from tests.history.workloads import CONTROL_CYCLE, REPLICA_COUNT_BY_DIRECTORY, Dataset, User
 
@@ -89,13 +90,16 @@ class Recorder:
                 self._register_dataset(admin, dataset)
                 self._record_placement(admin, dataset)
 
-    def start_load(self, registers_datasets=True):
+    def start_load(self, changes_catalog=True):
         with self._connect() as admin:
             tokens = [admin.create_token(f"{self._name}-{user.name}") for user in self._workload.users]
         for user, token in zip(self._workload.users, tokens, strict=True):
             run_user = self._run_user if user.arrival_seconds is None else self._run_arrivals
             self._threads.append(_start_thread(self._writer, run_user, user, token))
-        if registers_datasets:
+        if changes_catalog and (dataset := self._workload.published_dataset):
+            arguments = (self._connect, self._writer, self._name, dataset, self._workload.chunk_size)
+            self._threads.append(_start_thread(self._writer, run_publisher, *arguments, self._stop_requested))
+        if changes_catalog:
             self._threads.append(_start_thread(self._writer, self._run_registrations, tokens[0]))
         self._threads.append(_start_thread(self._writer, self._reread_finished_queries))
 
@@ -176,7 +180,7 @@ class Recorder:
     def _submit_query(self, client, user, name, friends=()):
         analysis = user.build_analysis(derived_name=name, submitted_at=time.time())
         options = {"chunk_size": self._workload.chunk_size, "unavailable_timeout": user.unavailable_timeout}
-        options["friends"] = friends
+        options |= {"friends": friends, "sample": user.sample}
         fields = {"name": name, "datasets": user.datasets, "keys": list(analysis.functions_by_key), **options}
         fields["exceeds_memory"] = analysis.bytes_per_event > 0
         padding = random.Random(name).randbytes(self._metadata_bytes // (2 * len(user.datasets))).hex()

@@ -12,11 +12,11 @@ from tests.history.records import HistoryWriter
 EXIT_TIMEOUT_SECONDS = 3.0
 
 
-def _record_user(connect, workload, history_directory, name, seed, registers_datasets, connection):
+def _record_user(connect, workload, history_directory, name, seed, changes_catalog, connection):
     (user,) = workload.users
     with closing(HistoryWriter(history_directory / f"{name}-{user.name}.jsonl")) as writer:
         recorder = Recorder(connect, workload, writer, name, seed)
-        recorder.start_load(registers_datasets)
+        recorder.start_load(changes_catalog)
         connection.send("started")
         recorder.finish_load(connection.recv())
     os._exit(0)  # Threads may still wait for responses.

@@ -12,9 +12,10 @@ import livehist
 from tests.history import workloads
 from tests.history.analyses import SKIM_STEP, compute_signature
 from tests.history.checker import check_history
+from tests.history.content_checks import check_samples
 from tests.history.driver import FAULT_SEQUENCES, draw_schedule
 from tests.history.evidence import compute_digest, summarize_view
-from tests.history.history import Layout
+from tests.history.history import History, Layout
 from tests.history.records import FORMAT_VERSION, decode_ranges, encode_ranges, format_file_name, iter_records
 from tests.history.reference import Reference
 
@@ -197,6 +198,11 @@ VIOLATING_CHANGES = {
         },
     ),
     "failed registration that took effect": ("registration", {"register": {"error": "RegistrationError", "end": 102}}),
+    "start on a drained worker": (
+        "execution",
+        {"drain": {"type": "drain", "target": "worker0", "start": 110, "drained_at": 111, "end": 113}},
+    ),
+    "wrong estimate": ("sample", {"view1": {"scaled_event_count": 3999}}),
     "lost token": ("error", {"view1": {"error": "AuthenticationError"}}),
 }
 
@@ -268,6 +274,45 @@ def test_skim_must_have_the_rows_of_its_coverage(find_violated_rules):
     for rows, expected in [(events, set()), (events[1:], {"derived"}), (np.roll(events, 100), {"derived"})]:
         assert find_violated_rules({"download": record | {"digest": compute_digest(rows)}}) == expected
     assert find_violated_rules({"download": record | {"error": "ReadError", "message": "lost"}}) == {"derived"}
+
+
+def test_equal_samples_must_select_the_same_events(correct_records):
+    def find_rules(second_chunks):
+        records = [correct_records["setup"]]
+        for query_id, chunks in enumerate([[0, 4], second_chunks]):
+            fields = {"query_id": query_id, "sample": 0.25, "total_event_count": 1000}
+            records += [correct_records["submit"] | fields, correct_records["view1"] | fields | build_coverage(chunks)]
+        return {violation.rule for violation in check_samples(History(records))}
+
+    assert find_rules([4]) == set()
+    assert find_rules([5]) == {"sample"}
+
+
+@pytest.mark.parametrize(
+    ("step", "changes", "expected"),
+    [
+        ("whole", {}, set()),
+        ("whole", {"reader_digest": "rows"}, {"privacy"}),
+        ("whole", {"can_read_query": True}, {"privacy"}),
+        ("share", {"reader_digest": None}, {"privacy"}),
+        ("trial", {"owner_digest": "other rows"}, {"replacement"}),
+        ("trial", {"status": "complete", "owner_digest": "half", "reader_digest": "half"}, {"replacement"}),
+        ("trial", {"step": "forced"}, {"replacement"}),
+        ("trial", {"step": "forced", "status": "complete", "owner_digest": "half", "reader_digest": "half"}, set()),
+    ],
+)
+def test_skim_is_private_and_replaced_only_by_rule(find_violated_rules, step, changes, expected):
+    entries = np.arange(0, LAYOUT.events_per_file, SKIM_STEP)
+    digest = compute_digest(np.concatenate([entries, entries + (1 << 32)]))
+    common = {"type": "publication", "owner": "a", "dataset": DATASET, "owner_digest": digest, "reader_digest": digest}
+    common |= {"query_id": "other", "offset": 0, "failure": None, "can_read_query": False}
+    records = {
+        "whole": common | {"step": "whole", "start": 1, "status": "complete", "file_count": 2, "reader_digest": None},
+        "share": common | {"step": "share", "start": 2},
+        "trial": common | {"step": "trial", "start": 3, "status": "failed", "file_count": 1},
+    }
+    records[step] |= {name: compute_digest(entries) if value == "half" else value for name, value in changes.items()}
+    assert find_violated_rules(records) == expected
 
 
 def test_ranges_of_20000_files_are_compact():

@@ -50,6 +50,7 @@ class User:
     writes_skim: bool = False
     writes_friend: bool = False
     arrival_seconds: float | None = None
+    sample: float | None = None
     slow_seconds: float = math.inf
     costs: dict = field(default_factory=dict)
 
@@ -70,6 +71,7 @@ class Workload:
     chunk_size: int
     users: list[User]
     has_deadline: bool = False
+    published_dataset: Dataset | None = None
 
 
 def build_dataset(directory, first_file, stop_file):
@@ -110,13 +112,14 @@ def build_long_workload(worker_count, seconds, hungry_chunk_bytes=HUNGRY_CHUNK_B
         User("long", select_files("replicated", 1), large, **long_options),
         User("large", select_files("replicated", 10), large, arrival_seconds=40.0),
         User("wide", select_files("replicated", 4), spectrum, arrival_seconds=20.0),
+        User("sample", select_files("replicated", 4), spectrum, arrival_seconds=20.0, sample=0.25),
         User("short", select_files("replicated", 150), spectrum, arrival_seconds=2.0),
         User("single", select_files("single", 30), spectrum, arrival_seconds=15.0, unavailable_timeout=10.0),
         User("skim", select_files("replicated", 100), {}, 0.2, arrival_seconds=25.0, writes_skim=True),
         User("friend", select_files("replicated", 100), {}, 0.2, arrival_seconds=25.0, writes_friend=True),
         User("hungry", select_files("replicated", 600), {}, arrival_seconds=60.0, costs=hungry_costs),
     ]
-    return Workload(file_count, SMALL_EVENTS_PER_FILE, SMALL_CHUNK_SIZE, users, has_deadline=True)
+    return Workload(file_count, SMALL_EVENTS_PER_FILE, SMALL_CHUNK_SIZE, users, True, *select_files("replicated", 600))
 
 
 def select_workers(file_index, worker_count, site_count):

@@ -12,6 +12,7 @@ import time
 from collections import Counter
 
 from livehist.outputs.partial import warm_up
+from tests.simulation import faults
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import Scenario
@@ -26,6 +27,7 @@ def parse_arguments():
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--replay", type=int, metavar="SEED", help="run one seed and print its trace")
     parser.add_argument("--plant", choices=PLANTED_BUGS, help="run with this bug")
+    parser.add_argument("--step-action", choices=sorted(set(faults.STEP_ACTIONS)), help="the only fault at a step")
     return parser.parse_args()
 
 
@@ -76,6 +78,8 @@ def run_seeds(seeds, process_count):
 
 def main():
     arguments = parse_arguments()
+    if arguments.step_action:
+        faults.STEP_ACTIONS = (arguments.step_action,)
     with PLANTED_BUGS[arguments.plant].plant() if arguments.plant else contextlib.nullcontext():
         if arguments.replay is not None:
             return replay_seed(arguments.replay)

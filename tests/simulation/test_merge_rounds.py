@@ -9,23 +9,25 @@ from tests.simulation.scenario import ROUND_SEEDS, ROUND_STEPS, Scenario
 MAX_SEED_COUNT = 1500
 
 
-def run_until_reached(cause, labels, scenarios, counts):
+def run_until_reached(cause, labels, scenarios, counts, replay_options=""):
     """To save time, only seeds with a high rate of `cause` run."""
     while missing_labels := set(labels).difference(counts):
         scenario = next(scenarios, None)
         assert scenario, f"no seed reached {missing_labels}"
         if cause is None or (scenario.step_rates | scenario.fault_rates).get(cause, 0) > 0.1:
             outcome = run_seed(scenario.seed)
-            assert outcome.error is None, f"python -m tests.simulation --replay {scenario.seed}\n{outcome.error}"
+            command = f"python -m tests.simulation --replay {scenario.seed} {replay_options}"
+            assert outcome.error is None, f"{command}\n{outcome.error}"
             counts += outcome.counts
 
 
 def test_rounds_survive_an_isolation_after_an_abort(monkeypatch):
-    """Aborts are too rare for a random choice of the action. A replay needs the same `STEP_ACTIONS`."""
+    """Aborts are too rare for a random choice of the action."""
     monkeypatch.setattr("tests.simulation.faults.STEP_ACTIONS", ("isolation",))
     scenarios = map(Scenario, ROUND_SEEDS[:MAX_SEED_COUNT])
+    labels = ["fault: isolation after round aborted"]
     for _ in range(3):
-        run_until_reached("round aborted", ["fault: isolation after round aborted"], scenarios, Counter())
+        run_until_reached("round aborted", labels, scenarios, Counter(), "--step-action isolation")
 
 
 def test_rounds_survive_a_crash_a_duplicate_and_a_lost_peer_at_every_step():
