@@ -1,6 +1,6 @@
-"""Archives stopped and complete queries of every kind. Run it with the release that is to store them.
+"""Archives derived data, and stopped and complete queries of every kind. Run it with the release that is to store them.
 
-Usage: python -m tests.compatibility.create_query_archive tests/compatibility/queries-2d79583.tar.xz
+Usage: python -m tests.compatibility.create_query_archive tests/compatibility/queries-0b0f531.tar.xz
 """
 
 import functools
@@ -11,6 +11,7 @@ import tarfile
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import vector
@@ -19,13 +20,13 @@ from coffea.nanoevents import BaseSchema
 import livehist
 from livehist.client.draw import Drawing
 from livehist.environment.profile import get_profile
-from livehist.master.queries.table import VOLUME_BYTES
 from tests.compatibility import pickled_analyses
 from tests.compatibility.create_archive import CHUNK_SIZE, describe_query, remove_owner, write_event_files
-from tests.compatibility.stored_analysis import DELAY_VARIABLE
 from tests.compatibility.stored_values import convert_to_json
+from tests.package_index import write_wheel
 
-ARCHIVED_PATHS = ["config/addresses.toml", "expected.json", "indexes", "masters", "submasters"]
+ARCHIVED_PATTERNS = ["config/addresses.toml", "expected.json", "indexes", "masters", "submasters", "workers/*/derived"]
+PADDING_BYTES = 700_000  # Three queries with this much metadata fill an archive volume.
 
 
 def submit_queries(client):
@@ -42,6 +43,8 @@ def submit_queries(client):
     for name, analysis in analyses.items():
         analysis = functools.partial(pickled_analyses.add_stored_event_count, analysis)
         yield name, client.submit(analysis, "dy", name=name, chunk_size=CHUNK_SIZE, view_interval=0.1)
+    analysis = functools.partial(pickled_analyses.add_stored_event_count, pickled_analyses.count_by_package_version)
+    yield "environment", client.submit(analysis, "dy", requirements="tagger", chunk_size=CHUNK_SIZE, view_interval=0.1)
     runner = livehist.coffea.Runner(client, BaseSchema, CHUNK_SIZE, view_interval=0.1)
     fileset = {"signal": {"files": {"dy/*.root": "Events"}, "metadata": {"factor": 3}}}
     yield "coffea", runner.submit(fileset, pickled_analyses.MaximumProcessor())
@@ -65,9 +68,20 @@ def store_stopped_queries(client):
     return descriptions
 
 
+def store_derived_data(client):
+    """Return the ID of a stopped skim."""
+    client.submit(functools.partial(pickled_analyses.write_skim, "skim", "x"), "dy").result()
+    client.submit(pickled_analyses.write_friend, "dy").result()
+    analysis = functools.partial(pickled_analyses.write_skim, "stopped", "x")
+    query = client.submit(analysis, "dy", chunk_size=CHUNK_SIZE, view_interval=0.1)
+    next(view for view in query.iter_views() if view.event_count)
+    query.stop()
+    return query.id
+
+
 def write_archive_volume(cluster, client):
     for _ in range(7):
-        client.submit(pickled_analyses.count_selected_events, {"dy": {"padding": "x" * (VOLUME_BYTES // 3)}}).result()
+        client.submit(pickled_analyses.count_selected_events, {"dy": {"padding": "x" * PADDING_BYTES}}).result()
     for node in cluster.nodes:
         if node.role == "master":
             cluster.restart_node(node.name)  # A new leader archives at once.
@@ -76,11 +90,16 @@ def write_archive_volume(cluster, client):
 
 
 def store_state(directory, master_count):
-    with livehist.LocalCluster({"cern": "data"}, 1, 1, directory, master_count=master_count) as cluster:
+    settings = {role: {"package_index": str(Path("wheels").absolute())} for role in ("master", "worker")}
+    options = {"master_count": master_count, "node_settings": settings}
+    with mock.patch.dict(os.environ, pickled_analyses.CREATION_VARIABLES):  # The client must not have them.
+        cluster = livehist.LocalCluster({"cern": "data"}, 1, 1, directory, **options)
+    with cluster:
         expected = {"token": cluster.connect().create_token("user_a"), "profile": get_profile()}
         with livehist.connect(cluster.url, token=expected["token"]) as client:
             client.register_dataset("dy", "dy/*.root")
             expected["complete"] = store_complete_queries(client)
+            expected["stopped_skim_id"] = store_derived_data(client)
             write_archive_volume(cluster, client)
             expected["stopped"] = store_stopped_queries(client)
             expected["query_ids"] = [info.id for info in client.list_queries()]
@@ -91,15 +110,18 @@ def store_state(directory, master_count):
 
 
 def create_archive(archive_path):
-    os.environ[DELAY_VARIABLE] = "0.15"
     with tempfile.TemporaryDirectory() as directory, tarfile.open(archive_path, "x:xz") as archive:
         os.chdir(directory)
         write_event_files()
-        archive.add("data", filter=remove_owner)
+        Path("wheels").mkdir()
+        write_wheel(Path("wheels"), "tagger", "1.0")
+        for path in ("data", "wheels"):
+            archive.add(path, filter=remove_owner)
         for store, master_count in (("sqlite", 1), ("etcd", 3)):
             store_state(Path(store), master_count)
-            for path in ARCHIVED_PATHS:
-                archive.add(f"{store}/{path}", filter=remove_owner)
+            for pattern in ARCHIVED_PATTERNS:
+                for path in Path(store).glob(pattern):
+                    archive.add(path, filter=remove_owner)
 
 
 if __name__ == "__main__":

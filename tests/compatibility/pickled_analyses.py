@@ -1,6 +1,7 @@
 """One analysis for each livehist class or function that a stored pickle can name."""
 
 import functools
+import importlib
 import os
 import time
 
@@ -10,16 +11,19 @@ import numpy as np
 from coffea import processor
 
 import livehist
-from tests.compatibility.stored_analysis import DELAY_VARIABLE
 
+# Few variables of a worker reach its executors, and this one has no effect in a virtual environment.
+CREATION_VARIABLES = {"PYTHONUSERBASE": "archive-creation"}
 THRESHOLD = 0.1
 SCALES = np.ones(2)
 
 
 def count_stored_events(events):
     """Return the number of `events` while the archive is created, and otherwise 0."""
-    time.sleep(delay_seconds := float(os.environ.get(DELAY_VARIABLE, 0)))
-    return len(events) if delay_seconds else 0
+    if any(os.environ.get(name) != value for name, value in CREATION_VARIABLES.items()):
+        return 0
+    time.sleep(0.15)
+    return len(events)
 
 
 def add_stored_event_count(analysis, events):
@@ -39,6 +43,23 @@ def fill_selected_events(events, histogram):
 def fill_new_histogram(fill_histogram, events):
     fill_histogram(events, histogram := hist.Hist.new.Reg(4, 0, 1).Weight())
     return {"histogram": histogram}
+
+
+def list_values(name, events):
+    return events[name].tolist()
+
+
+def write_skim(dataset, name, events):
+    count_stored_events(events)
+    return livehist.Snapshot({name: events.x}, dataset)
+
+
+def write_friend(events):
+    return livehist.Friend({"doubled": 2 * events.x}, "friend")
+
+
+def count_by_package_version(events):
+    return {importlib.import_module("tagger").VERSION: len(events)}
 
 
 def build_closure():
