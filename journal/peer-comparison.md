@@ -212,3 +212,35 @@ links are emulated at 40 ms and 1 Gbit/s. Seconds on an idle 32-core AMD EPYC VM
 | Light | Typical | Heavy | Sum |
 | --- | --- | --- | --- |
 | 0.33 (0.32 to 0.35) | 1.69 (1.62 to 1.75) | 1.27 (1.15 to 1.42) | 3.29 (3.09 to 3.52) |
+
+## Every ADL query behind the means in docs/benchmarks.md
+
+Milliseconds from submission to result of a warm run, in round 1 / round 2. Means are geometric. Wide files:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean | Mean of first runs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 136 / 141 | 153 / 182 | 147 / 193 | 167 / 205 | 226 / 341 | 456 / 625 | 296 / 385 | 382 / 472 | 222 / 281 | 239 / 306 |
+| The same with the column cache | 106 / 126 | 144 / 155 | 161 / 175 | 151 / 153 | 230 / 275 | 451 / 524 | 335 / 367 | 382 / 398 | 217 / 240 | 240 / 268 |
+| livehist, compiled | 126 / 174 | 149 / 217 | 171 / 234 | 158 / 204 | 180 / 259 | 276 / 387 | 251 / 291 | 227 / 300 | 186 / 251 | 439 / 628 |
+| uproot, open trees | 52 / 58 | 72 / 71 | 80 / 77 | 79 / 56 | 217 / 230 | 595 / 861 | 386 / 425 | 398 / 450 | 162 / 169 | 181 / 183 |
+| RDataFrame | 270 / 367 | 309 / 503 | 368 / 558 | 311 / 480 | 445 / 700 | 432 / 775 | 498 / 1,017 | 409 / 794 | 373 / 619 | 450 / 692 |
+| coffea | 5,016 | 4,401 | 4,544 | 4,449 | 4,225 | 5,173 | 4,609 | 4,431 | 4,596 | 5,031 |
+
+Narrow files:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean | Mean of first runs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 139 / 232 | 274 / 414 | 317 / 484 | 254 / 373 | 558 / 639 | 2,320 / 2,697 | 936 / 1,244 | 1,069 / 1,358 | 501 / 688 | 558 / 746 |
+| The same with the column cache | 140 / 158 | 282 / 320 | 362 / 422 | 269 / 268 | 491 / 614 | 2,235 / 2,382 | 939 / 1,158 | 989 / 1,201 | 500 / 573 | 549 / 602 |
+| livehist, compiled | 144 / 174 | 218 / 291 | 325 / 416 | 254 / 336 | 377 / 452 | 768 / 1,124 | 535 / 767 | 466 / 645 | 342 / 453 | 635 / 822 |
+| uproot, open trees | 59 / 51 | 156 / 187 | 247 / 312 | 195 / 203 | 701 / 939 | 4,869 / 4,970 | 1,661 / 1,694 | 1,597 / 1,396 | 502 / 535 | 593 / 614 |
+| uproot pool | 83 | 176 | 255 | 205 | 661 | 4,248 | 1,507 | 1,145 | 497 | 556 |
+| RDataFrame | 184 / 345 | 561 / 768 | 710 / 1,145 | 368 / 641 | 902 / 1,511 | 1,684 / 2,784 | 2,404 / 3,331 | 1,499 / 2,130 | 787 / 1,246 | 851 / 1,415 |
+| coffea | 189 | 424 | 601 | 508 | 1,383 | 5,685 | 3,223 | 1,875 | 1,019 | 2,243 |
+
+A compiled analysis's first run includes its compilation, and Q1 is also the cluster's first query:
+
+| Wide files, first run | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 247 / 296 | 152 / 178 | 143 / 253 | 132 / 183 | 252 / 299 | 513 / 573 | 276 / 392 | 428 / 467 |
+| livehist, compiled | 326 / 442 | 245 / 316 | 239 / 362 | 257 / 320 | 512 / 792 | 786 / 1,090 | 680 / 1,025 | 1,033 / 1,688 |
