@@ -136,7 +136,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         pools.append(pool)
         return pool
 
-    await file_service.start()
+    file_service.start()
     server: WorkerServer = WorkerServer(
         name=config.name,
         site=config.site,

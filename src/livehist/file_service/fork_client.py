@@ -1,11 +1,10 @@
 """The daemon's handle on a `ForkServer` process."""
 
-import asyncio
 import contextlib
 import os
 import socket
+import subprocess
 import sys
-from asyncio.subprocess import DEVNULL, Process
 from collections.abc import Callable, Mapping
 
 
@@ -15,33 +14,32 @@ class ForkClient:
     def __init__(self, module: str, build_environment: Callable[[], Mapping[str, str]] = os.environ.copy) -> None:
         self._module = module
         self._build_environment = build_environment
-        self._start_lock = asyncio.Lock()
-        self._server: tuple[Process, socket.socket] | None = None
+        self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
-    async def start_server(self) -> tuple[Process, socket.socket]:
+    def start_server(self) -> tuple[subprocess.Popen[bytes], socket.socket]:
         """Return the server and its control socket, without waiting for its imports."""
-        async with self._start_lock:
-            if self._server is None or self._server[0].returncode is not None:
-                self.stop_server()
-                control, peer = socket.socketpair()
-                # A process that forks must have no other thread.
-                variables = {"OPENBLAS_NUM_THREADS": "1", "JE_ARROW_MALLOC_CONF": "background_thread:false"}
-                with peer:
-                    process = await asyncio.create_subprocess_exec(
-                        *(sys.executable, "-P", "-m", self._module),
-                        stdin=peer.fileno(),
-                        stdout=DEVNULL,
-                        env={**self._build_environment(), **variables},
-                        start_new_session=True,  # Keeps a terminal's Ctrl-C from it; it ends when `control` closes.
-                    )
-                self._server = process, control
-            return self._server
+        if self._server is None or self._server[0].poll() is not None:
+            self.stop_server()
+            control, peer = socket.socketpair()
+            control.setblocking(False)
+            # A process that forks must have no other thread.
+            variables = {"OPENBLAS_NUM_THREADS": "1", "JE_ARROW_MALLOC_CONF": "background_thread:false"}
+            with peer:
+                process = subprocess.Popen(
+                    [sys.executable, "-P", "-m", self._module],
+                    stdin=peer.fileno(),
+                    stdout=subprocess.DEVNULL,
+                    env={**self._build_environment(), **variables},
+                    process_group=0,  # Keeps a terminal's Ctrl-C from it; it ends when `control` closes.
+                )
+            self._server = process, control
+        return self._server
 
-    async def fork_child(self) -> tuple[socket.socket, Process]:
+    def fork_child(self) -> tuple[socket.socket, subprocess.Popen[bytes]]:
         """Return the socket of a new child, and the server. Closing that socket kills the child."""
-        process, control = await self.start_server()
+        process, control = self.start_server()
         connection, peer = socket.socketpair()
-        with peer, contextlib.suppress(ConnectionError):  # The caller then finds `connection` closed.
+        with peer, contextlib.suppress(ConnectionError, BlockingIOError):  # The caller then finds `connection` closed.
             socket.send_fds(control, [b"\0"], [peer.fileno()])
         return connection, process
 
@@ -49,5 +47,5 @@ class ForkClient:
         if self._server is not None:
             (process, control), self._server = self._server, None
             control.close()
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
+            process.kill()
+            process.wait()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import select
-from asyncio.subprocess import Process
+import subprocess
 from typing import NamedTuple
 
 import msgspec
@@ -75,7 +75,7 @@ class _Scanner(NamedTuple):
 
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
-    fork_server: Process
+    fork_server: subprocess.Popen[bytes]
 
 
 class ScannerPool:
@@ -87,9 +87,9 @@ class ScannerPool:
         self._idle_timers: dict[_Scanner, asyncio.TimerHandle] = {}
         self._fork_client = ForkClient("livehist.file_service.scanner")
 
-    async def start(self) -> None:
+    def start(self) -> None:
         """Let the fork server import its libraries in the background. Otherwise the first task waits for that."""
-        await self._fork_client.start_server()
+        self._fork_client.start_server()
 
     async def run_task(self, task: ListTask | DescribeTask) -> TaskResult:
         timeout = LIST_TIMEOUT if isinstance(task, ListTask) else DESCRIBE_TIMEOUT
@@ -113,7 +113,8 @@ class ScannerPool:
             except (asyncio.IncompleteReadError, ConnectionError):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_EXIT_CODE_TIMEOUT):
-                        await scanner.fork_server.wait()
+                        while scanner.fork_server.poll() is None:
+                            await asyncio.sleep(_EXIT_CODE_TIMEOUT / 100)
                 return build_exit_result(scanner.fork_server.returncode)
             finally:
                 if scanner not in self._idle_timers:
@@ -131,7 +132,7 @@ class ScannerPool:
             if _is_connected(scanner.writer):
                 return scanner
             self._stop_scanner(scanner)
-        connection, process = await self._fork_client.fork_child()
+        connection, process = self._fork_client.fork_child()
         scanner = _Scanner(*await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES), process)
         self._scanners.add(scanner)
         return scanner

@@ -74,9 +74,9 @@ class FileService:
         self._url_scanner = UrlScanner(process_count, hidden_paths, root_paths, url_policy)
         self._read_queues = {name: ReadQueue() for name in self._roots}
 
-    async def start(self) -> None:
+    def start(self) -> None:
         if not all(map(is_derived_root, self._roots)):
-            await self._scanners.start()
+            self._scanners.start()
 
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:

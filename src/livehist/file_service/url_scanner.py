@@ -55,8 +55,8 @@ def _choose_thread_count(tasks: Sequence[ListTask | DescribeTask]) -> int:
     return min(len(tasks), MAX_CONCURRENT_URL_SCANS) if is_metadata_scan else 1
 
 
-async def _fork_child(client: ForkClient, sockets: Sequence[socket.socket]) -> socket.socket:
-    connection, _ = await client.fork_child()
+def _fork_child(client: ForkClient, sockets: Sequence[socket.socket]) -> socket.socket:
+    connection, _ = client.fork_child()
     with contextlib.suppress(ConnectionError):  # The scan then ends as after a crash.
         socket.send_fds(connection, [b"\0"], [item.fileno() for item in sockets])
     return connection
@@ -116,8 +116,8 @@ class UrlScanner:
         with contextlib.ExitStack() as sockets:
             pairs = [[sockets.enter_context(end) for end in socket.socketpair()] for _ in range(thread_count)]
             scanner_sockets, reader_sockets = zip(*pairs, strict=True)
-            processes.enter_context(await _fork_child(self._readers, reader_sockets))
-            connection = await _fork_child(self._scanners, scanner_sockets)
+            processes.enter_context(_fork_child(self._readers, reader_sockets))
+            connection = _fork_child(self._scanners, scanner_sockets)
         lines, writer = await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES)
         processes.callback(writer.transport.abort)
         requires_isolation = self._policy is not UrlPolicy.ALLOW

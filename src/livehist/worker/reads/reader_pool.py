@@ -3,7 +3,6 @@
 import asyncio
 import os
 import socket
-import subprocess
 import sys
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing, suppress
@@ -12,18 +11,14 @@ from dataclasses import dataclass
 from livehist.errors import ReadError
 from livehist.events.index.block_ranges import split_content
 from livehist.executor.protocol import ReadReply
+from livehist.file_service.fork_client import ForkClient
 from livehist.model.codec import Buffer
 from livehist.system.channel import AsyncChannel
 
 FetchIndex = Callable[[], Awaitable[bytes]]
 
-_READER_ENVIRONMENT = {
-    "OPENBLAS_NUM_THREADS": "1",  # A process that forks must have no other thread.
-    # Otherwise the LZMA dictionary of each basket and the buffers of each call are mapped and faulted in anew.
-    "MALLOC_ARENA_MAX": "1",
-    "MALLOC_MMAP_MAX_": "0",
-    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
-}
+# Otherwise the LZMA dictionary of each basket and the buffers of each call are mapped and faulted in anew.
+_READER_ENVIRONMENT = {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(128 << 20)}
 
 
 @dataclass
@@ -42,33 +37,12 @@ class ReaderPool:
 
     def __init__(self, process_count: int) -> None:
         self._readers = [_Reader() for _ in range(process_count)]
-        self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
-
-    def start_fork_server(self) -> socket.socket:
-        """Start the server unless it is running, and return its control socket."""
-        if self._server is None or self._server[0].poll() is not None:
-            self.close()
-            control, peer = socket.socketpair()
-            control.setblocking(False)
-            with peer:
-                process = subprocess.Popen(
-                    [sys.executable, "-P", "-m", "livehist.executor.file_reader"],
-                    env=os.environ | _READER_ENVIRONMENT,
-                    stdin=peer.fileno(),
-                    stdout=subprocess.DEVNULL,
-                    process_group=0,
-                )
-            self._server = process, control
-        return self._server[1]
+        self.fork_client = ForkClient("livehist.executor.file_reader", lambda: os.environ | _READER_ENVIRONMENT)
 
     def close(self) -> None:
         for reader in self._readers:
             reader.close()
-        if self._server is not None:
-            (process, control), self._server = self._server, None
-            control.close()
-            process.kill()
-            process.wait()
+        self.fork_client.stop_server()
 
     async def call_reader(
         self,
@@ -118,9 +92,6 @@ class ReaderPool:
                 socket.send_fds(reader.connection, [b"\0"], [call_socket.fileno()])
                 return
         reader.close()
-        control = self.start_fork_server()
-        reader.connection, peer = socket.socketpair()
+        reader.connection, _ = self.fork_client.fork_child()
         reader.connection.setblocking(False)
-        with peer:
-            socket.send_fds(control, [b"\0"], [peer.fileno()])
         socket.send_fds(reader.connection, [b"\0"], [call_socket.fileno()])

@@ -100,7 +100,7 @@ class ReadService:
 
     def start(self) -> None:
         if self._cache.is_persistent or any(is_url(root.location) for root in self._roots.values()):
-            self._readers.start_fork_server()
+            self._readers.fork_client.start_server()
 
     async def close(self) -> None:
         await asyncio.gather(*(task for task in self._prefetches.values() if task.cancel()), return_exceptions=True)
