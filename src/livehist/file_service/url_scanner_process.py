@@ -4,7 +4,9 @@ import functools
 import os
 import signal
 import socket
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import msgspec
 
@@ -29,8 +31,9 @@ def _serve_scan(mechanisms: list[str], connection: socket.socket) -> None:
     set_parent_death_signal(signal.SIGKILL, parent_pid)  # A change of credentials clears it.
     set_url_backend(ReaderBackend(descriptors))
     is_refused = scan.requires_isolation and not mechanisms
-    pool = ThreadPoolExecutor(len(descriptors))
-    for result in pool.map(lambda task: _REFUSAL if is_refused else run_task(task), scan.tasks):
+    # A pool of one thread would start a task before the previous result is sent, and a crash would then fail that one.
+    map_tasks: Callable[..., Any] = ThreadPoolExecutor(len(descriptors)).map if len(descriptors) > 1 else map
+    for result in map_tasks(lambda task: _REFUSAL if is_refused else run_task(task), scan.tasks):
         connection.sendall(encode_line(result))
 
 
