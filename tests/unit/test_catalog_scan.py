@@ -287,3 +287,16 @@ async def test_entry_of_format_1_loses_the_credentials_in_its_names():
     assert (await cluster.catalog.get_manifest(info.manifest_blob)).files == [expected]
     reply = await cluster.catalog.handle_request(Request(GetManifest(info.manifest_blob), b"", "other"))
     assert b"SECRET" not in b"".join(reply.payload)
+
+
+@run_with_virtual_clock
+async def test_blobs_of_a_dataset_count_towards_its_owner_until_it_is_deleted():
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "disk", file_count=5)
+    await cluster.start_leader()
+    assert cluster.catalog.count_blob_bytes("admin") == 0
+    await cluster.register_dataset()
+    stored_bytes = sum([len(await cluster.blobs.get(name)) for name in await cluster.blob_store.list_names()])
+    assert [cluster.catalog.count_blob_bytes(user) for user in ("admin", "other")] == [stored_bytes, 0]
+    await cluster.send_request(DeleteDataset("dy", request_id="deletion"))
+    assert cluster.catalog.count_blob_bytes("admin") == 0

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
@@ -66,10 +67,11 @@ from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import ShareDataset
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Manifest, Origin
 from livehist.model.urls import strip_credentials
+from livehist.storage.blobs.names import FILE_LIST_OWNER, sum_blob_bytes
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit, RequestLog
-from livehist.tasks import run_all, run_gil_bound
+from livehist.tasks import get_time, run_all, run_gil_bound
 from livehist.transport.interface import Network, Reply, Request
 
 __all__ = ["ADMIN_USER", "REQUEST_TYPES", "Catalog", "CatalogEntry", "SiteLocation"]
@@ -93,6 +95,7 @@ MAX_METADATA_BYTES = 64 << 10
 MAX_VERIFICATION_PROBLEMS = 1000
 MAX_UNREGISTERED_COUNT = 10_000
 ROOTS_PER_COMMIT = 50
+USAGE_CACHE_SECONDS = 5.0  # Every commit of a query needs its user's usage.
 # Counts encoded bytes; a decoded manifest takes about five times as many.
 MANIFEST_CACHE_BYTES = 96 << 20
 # A submission that has looked up a manifest gets this long to pin it before a replacement lets it be collected.
@@ -143,6 +146,7 @@ class Catalog:
         self.url_indexes = UrlIndexes(blobs)
         self._entries = EntryTable()
         self._unregistered_by_blob = TTLCache[str, DatasetInfo](MAX_UNREGISTERED_COUNT, RETENTION_SECONDS)
+        self._blob_bytes_by_user = TTLCache[str, int](math.inf, USAGE_CACHE_SECONDS, get_time)
         self._requests = requests
         self._known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
@@ -276,7 +280,9 @@ class Catalog:
                     )
 
     @contextlib.asynccontextmanager
-    async def _store_manifest(self, name: str, owner: str, files: Sequence[FileRecord]) -> AsyncIterator[DatasetInfo]:
+    async def _store_manifest(
+        self, name: str, owner: str, files: Sequence[FileRecord], blob_owner: str = "catalog"
+    ) -> AsyncIterator[DatasetInfo]:
         """The manifest's blob is not collected inside the context."""
         manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
         content = await run_gil_bound(encode, manifest)
@@ -285,7 +291,7 @@ class Catalog:
         unhashed_count = await run_gil_bound(
             lambda: sum(awaits_hashing(file.revisions) for file in list_with_friends(files))
         )
-        blob = await self._blobs.put("catalog", [content])
+        blob = await self._blobs.put(blob_owner, [content])
         try:
             self._cache_manifest(blob, loaded)
             yield DatasetInfo(name, owner, blob, *counts, time.time(), unhashed_file_count=unhashed_count)
@@ -297,6 +303,7 @@ class Catalog:
         await (commit(writes, Datasets([entry.info])) if commit else self._store.commit(writes))
         self._remove_entry(entry.key)
         self._entries[entry.key] = entry
+        self._blob_bytes_by_user.pop(entry.info.owner, None)
 
     def list_derived_datasets(self) -> list[tuple[DatasetInfo, Origin]]:
         return [(entry.info, entry.info.origin) for entry in self._entries.values() if entry.info.origin]
@@ -337,6 +344,16 @@ class Catalog:
             self.url_indexes.list_blobs(), self._unregistered_by_blob, *entry_blobs, *source_blobs
         )
 
+    def count_blob_bytes(self, user: str) -> int:
+        """Count the blobs of the data sets and recent file lists of `user`."""
+        if (byte_count := self._blob_bytes_by_user.get(user)) is None:
+            names = [blob for blob, info in self._unregistered_by_blob.items() if info.owner == user]
+            for entry in (entry for entry in self._entries.values() if entry.info.owner == user):
+                names += entry.info.manifest_blob, entry.patterns_blob
+                names += self.url_indexes.list_table_blobs(entry.index_table_blob)
+            byte_count = self._blob_bytes_by_user[user] = sum_blob_bytes(names)
+        return byte_count
+
     async def _migrate_entry(self, entry: CatalogEntry) -> None:
         """Replace an entry of format 1 if its files' names have credentials. Existing queries keep their manifest."""
         if b"://" not in (content := bytes(await self._blobs.get(entry.patterns_blob))):
@@ -351,6 +368,7 @@ class Catalog:
 
     def _remove_entry(self, key: str) -> None:
         if previous := self._entries.pop(key, None):
+            self._blob_bytes_by_user.pop(previous.info.owner, None)
             self.url_indexes.expire_table(previous.index_table_blob)
             blob = previous.info.manifest_blob
             self._superseded_blobs.add(blob)
@@ -494,8 +512,9 @@ class Catalog:
                     patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache, needs_all_replicas=False
                 )
                 self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
-        async with self._store_manifest(name, user, files) as info:
+        async with self._store_manifest(name, user, files, FILE_LIST_OWNER) as info:
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
+        self._blob_bytes_by_user.pop(user, None)
         return Datasets([info])
 
     async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:

@@ -81,3 +81,6 @@ class UrlIndexes:
     def list_blobs(self) -> set[str]:
         tables = [*self._stored_tables.values(), *self._open_tables.values()]
         return set(self._stored_tables).union(*(table.values() for table in tables))
+
+    def list_table_blobs(self, table_blob: str) -> list[str]:
+        return [table_blob, *self._stored_tables.get(table_blob, {}).values()]

@@ -35,7 +35,7 @@ from livehist.model.plans import PlanKey
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
-from livehist.storage.blobs.names import SMALL_BLOB_BYTES, parse_blob_name
+from livehist.storage.blobs.names import FILE_LIST_OWNER, SMALL_BLOB_BYTES, sum_blob_bytes
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit
@@ -115,9 +115,8 @@ class StoredQuery:
 
     @functools.cached_property
     def blob_byte_count(self) -> int:
-        """The size of its outputs, and of the code that no earlier query had stored."""
-        blobs = (parse_blob_name(name) for name in self.list_blobs() if name.startswith(self.id))
-        return sum(blob.byte_count for blob in blobs if blob is not None)
+        """The size of its outputs, its unregistered file lists, and the code that no earlier query had stored."""
+        return sum_blob_bytes(name for name in self.list_blobs() if name.startswith((self.id, FILE_LIST_OWNER)))
 
     @functools.cached_property
     def stored_byte_count(self) -> int:

@@ -136,12 +136,13 @@ class QueryTable:
         """Raise `DiskFullError` unless `user` may store `added_bytes` more on the masters."""
         used_bytes = sum(query.blob_byte_count for query in self._queries_by_user[user].values())
         used_bytes += sum(usage.byte_count for usage in self.archive.list_usages(user))
+        used_bytes += self._catalog.count_blob_bytes(user)
         available_bytes = self._blobs.available_bytes
         if not is_within_share(used_bytes + added_bytes, available_bytes - added_bytes):
             raise DiskFullError(
                 f"the masters' disks have no space for {added_bytes:,} more bytes of user {user!r}, who stores "
                 f"{used_bytes:,} while {available_bytes:,.0f} are available; delete results with query.delete() or "
-                "`livehist query delete`"
+                "`livehist query delete`, and data sets with `livehist dataset delete`"
             )
 
     def _count_dataset_bytes(self, user: str) -> int:

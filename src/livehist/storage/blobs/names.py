@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from livehist.model.codec import Buffer, count_bytes
@@ -11,6 +11,7 @@ from livehist.system.checksum import compute_checksum
 # A blob up to this size is hashed inline and transferred to or from every master at once: 2 ms of a 1 Gbit/s link.
 SMALL_BLOB_BYTES = 256 << 10
 ARCHIVE_OWNER = "archive"  # Its blobs may use a disk's reserve, since deleting queries rewrites them.
+FILE_LIST_OWNER = "files"  # Of the manifests of unregistered data sets, which count towards their queries.
 _NAME_PATTERN = re.compile(r"[\w-]+\.(\d+)\.\d+\.(\d+)\.([0-9a-f]{16})", re.ASCII)
 
 
@@ -37,3 +38,7 @@ def parse_blob_name(name: str) -> BlobProperties | None:
     """Return None unless `name` is a result of `format_blob_name`."""
     match = _NAME_PATTERN.fullmatch(name)
     return BlobProperties(int(match[1]), int(match[2]), int(match[3], 16)) if match else None
+
+
+def sum_blob_bytes(names: Iterable[str]) -> int:
+    return sum(blob.byte_count for blob in map(parse_blob_name, names) if blob)
