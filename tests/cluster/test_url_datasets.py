@@ -140,3 +140,17 @@ def test_refresh_does_not_trust_a_weak_validator(server, cluster, monkeypatch, n
         assert compute_sum(client, "weak") == expected != VALUES.sum()
         with pytest.raises(LivehistError, match="compute the friend again"):
             client.submit(len, "weak", friends="copy")
+
+
+def test_storage_outage_ends_the_query_as_incomplete_and_it_resumes(cluster, directory, server, monkeypatch):
+    write_file(server.directory / "outage.root")
+    client = cluster.connect()
+    client.register_dataset("outage", f"{server.url}/outage.root")
+    with monkeypatch.context() as patch:
+        patch.setattr(server, "edit_response", lambda *_: (500, {}, b""))
+        query = client.submit(lambda events: int(np.sum(events.x)), "outage", chunk_size=10_000, unavailable_timeout=2)
+        with pytest.raises(IncompleteResultError, match="500"):
+            query.result(timeout=120)
+    assert sum(item.stop - item.start for item in query.get_view().missing) == len(VALUES)
+    query.resume()
+    assert query.result(timeout=120).outputs == VALUES.sum()

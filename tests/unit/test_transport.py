@@ -252,6 +252,27 @@ async def test_token_is_checked_on_every_request(tmp_path, use_tls):
 
 
 @run_on_event_loop
+async def test_connections_are_limited_per_user(monkeypatch):
+    monkeypatch.setattr(listener, "MAX_CONNECTIONS_PER_USER", 2)
+    async with EchoServer() as server:
+        server.user_by_token["other-token"] = "bob"
+        with contextlib.ExitStack() as stack:
+            tokens = ["other-token", *["valid-token"] * 3]
+            other, first, second, third = (
+                stack.enter_context(contextlib.closing(BlockingCaller(token, None))) for token in tokens
+            )
+            for client in (first, second):
+                await server.call_as_user(client, "echo")
+            with pytest.raises(UnavailableError, match="'alice' already has 2 connections"):
+                await server.call_as_user(third, "echo")
+            assert (await server.call_as_user(other, "echo")).message == Command("bob")
+            await server.call_as_node("echo")
+            await asyncio.to_thread(first.close)
+            await wait_until(lambda: len(server.network._listeners[0]._streams_by_user["alice"]) == 1)
+            assert (await server.call_as_user(third, "echo")).message == Command("alice")
+
+
+@run_on_event_loop
 async def test_long_polls_do_not_block_other_calls(tmp_path):
     async with EchoServer(tmp_path, use_tls=True) as server:
         client = BlockingCaller("valid-token", server.ca_file)
