@@ -276,7 +276,7 @@ def test_drained_workers_hand_over_published_saved_and_pinned_files(data_directo
         next(writer.iter_views())
         saved_event_count = writer.stop().event_count
         for name in WORKERS:
-            client.drain_worker(name)
+            client.drain_node(name)
         for name in WORKERS:
             cluster.kill_node(name)
         assert len(read_rows(writer.download_files("saved", tmp_path))) == saved_event_count

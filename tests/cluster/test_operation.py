@@ -1,9 +1,11 @@
 """Draining, rolling restarts, usage, and one user's share of the masters."""
 
 import os
+import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -46,24 +48,41 @@ def test_rolling_restart_keeps_the_result_of_a_running_query(data_directory, req
         client = cluster.connect()
         query = client.submit(build_analysis(0.3), "events.root", chunk_size=10)
         for node in cluster.nodes:
-            if node.role == "worker":
-                assert "is drained" in run_command(cluster, "cluster", "drain", node.name)
-                assert client.get_cluster_status().sites[0].slots_by_worker[node.name] == 0
+            assert "is drained" in run_command(cluster, "cluster", "drain", node.name)
+            status = client.get_cluster_status()
+            assert status.leader != node.name and not status.sites[0].slots_by_worker.get(node.name)
             cluster.restart_node(node.name)
             wait_for_site(client, lambda site: sum(site.slots_by_worker.values()) == 2)
         assert query.result(TIMEOUT).outputs == sum(range(EVENT_COUNT))
+
+
+def test_master_is_drained_only_while_both_others_can_vote(require_program):
+    require_program("etcd")
+    with livehist.LocalCluster({"cern": None}, 0, master_count=3) as cluster, ThreadPoolExecutor() as threads:
+        client = cluster.connect()
+        leader = client.get_cluster_status().leader
+        follower = next(node for node in cluster.nodes if node.role == "master" and node.name != leader)
+        cluster.kill_node(follower.name)
+        shutil.rmtree(follower.state_directory / "etcd")
+        drain = threads.submit(client.drain_node, leader)
+        assert not wait([drain], timeout=2).done
+        cluster.restart_node(follower.name)
+        drain.result(TIMEOUT)
+        cluster.kill_node(leader)
+        assert client.create_token("user_a")
 
 
 def test_drained_worker_stops_without_repeated_chunks_and_is_not_lost(data_directory):
     with livehist.LocalCluster({"cern": data_directory}) as cluster:
         client = cluster.connect()
         with pytest.raises(livehist.AuthenticationError, match="only the administrator"):
-            cluster.connect("user_a").drain_worker("worker-cern-0")
-        with pytest.raises(livehist.NotFoundError, match="no worker is named 'master-0'"):
-            client.drain_worker("master-0")
+            cluster.connect("user_a").drain_node("worker-cern-0")
+        with pytest.raises(livehist.NotFoundError, match="is named 'master-1'"):
+            client.drain_node("master-1")
+        client.drain_node("master-0")
         query = client.submit(build_analysis(0.1), "events.root", chunk_size=20, speculation=False)
         wait_for_site(client, lambda _: query.get_info().event_count)
-        client.drain_worker("worker-cern-0")
+        client.drain_node("worker-cern-0")
         cluster.kill_node("worker-cern-0")
         view = query.result(TIMEOUT)
         assert (view.outputs, view.info.usage.chunk_count) == (sum(range(EVENT_COUNT)), EVENT_COUNT // 20)
@@ -72,7 +91,7 @@ def test_drained_worker_stops_without_repeated_chunks_and_is_not_lost(data_direc
         wait_for_site(client, lambda site: not site.slots_by_worker)
         cluster.restart_node("master-0")
         assert "Lost workers at cern: worker-cern-1\n" in run_command(cluster, "cluster", "status")
-        client.drain_worker("worker-cern-1")
+        client.drain_node("worker-cern-1")
         assert client.get_cluster_status().sites[0].lost_workers == []
 
 
@@ -87,6 +106,21 @@ def test_skim_outlives_all_workers_that_were_drained(data_directory):
         for name in ("worker-cern-0", "worker-cern-1"):
             run_command(cluster, "cluster", "drain", name)
             cluster.kill_node(name)
+        assert client.submit(build_analysis(0), "skim").result(TIMEOUT).outputs == sum(range(EVENT_COUNT))
+
+
+def test_skim_outlives_the_disk_of_a_drained_submaster(data_directory):
+    with livehist.LocalCluster({"cern": data_directory}, 1) as cluster:
+        client = cluster.connect()
+        client.submit(lambda events: livehist.Snapshot({"x": events.x}, "skim"), "events.root").result(TIMEOUT)
+        with pytest.raises(livehist.LivehistError, match="fewer than 2 other nodes"):
+            client.drain_node("submaster-cern")
+        cluster.add_worker("cern")
+        client.drain_node("submaster-cern")
+        for name in ("worker-cern-0", "submaster-cern"):
+            cluster.kill_node(name)
+            shutil.rmtree(cluster.get_node(name).state_directory / "derived")
+        cluster.restart_node("submaster-cern")
         assert client.submit(build_analysis(0), "skim").result(TIMEOUT).outputs == sum(range(EVENT_COUNT))
 
 

@@ -36,10 +36,10 @@ def forget_storage_root(client: "Client", name: str) -> None:
 
 
 @pass_client
-def drain_worker(client: "Client", node: str) -> None:
-    """Let the worker NODE finish its chunks, flush its outputs and move its derived files."""
-    client.drain_worker(node)
-    print_line(f"{node} is drained and can be stopped. It takes chunks again after a restart.")
+def drain_node(client: "Client", node: str) -> None:
+    """Wait until NODE can be stopped: its chunks, outputs, derived files or leadership have gone to other nodes."""
+    client.drain_node(node)
+    print_line(f"{node} is drained and can be stopped. A restart returns it to service.")
 
 
 @pass_client

@@ -311,9 +311,9 @@ class Client:
         """Return your slot time, unfinished queries and stored bytes; for the administrator, those of every user."""
         return self._connection.call(messages.GetClusterUsage()).get_message(messages.ClusterUsage).users
 
-    def drain_worker(self, name: str) -> None:
-        """Administrator only: return once the worker `name` holds no chunks, outputs or derived files."""
-        while not self._connection.call(messages.DrainWorker(name)).get_message(messages.DrainProgress).is_drained:
+    def drain_node(self, name: str) -> None:
+        """Administrator only: return once the worker, sub-master or master `name` can be stopped."""
+        while not self._connection.call(messages.DrainNode(name)).get_message(messages.DrainProgress).is_drained:
             time.sleep(PROBE_INTERVAL)
 
     def create_token(self, user: str) -> str:

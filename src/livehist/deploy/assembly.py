@@ -54,7 +54,7 @@ async def assemble_node(config: NodeConfig, network: Network, resources: AsyncEx
 
 async def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     directory = Path(config.state_directory)
-    metadata, services, run_renewals = await open_metadata_store(config, resources)
+    metadata, services, run_renewals, can_vote = await open_metadata_store(config, resources)
     blobs = DirectoryBlobStore(directory / "blobs")
     server = MasterServer(
         name=config.name,
@@ -71,6 +71,7 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
         user_quota_bytes=config.user_quota_bytes,
         package_index=config.package_index,
         run_renewals=run_renewals,
+        can_vote=can_vote,
     )
     if len(config.master_addresses) > 1:
         services.append(blobs.scrub_blobs)

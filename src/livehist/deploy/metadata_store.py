@@ -4,7 +4,7 @@ The etcd modules are imported on use, so that other nodes start without aiohttp.
 """
 
 import functools
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -33,6 +33,7 @@ class OpenedStore(NamedTuple):
     store: MetadataStore
     services: list[Callable[[], Coroutine[Any, Any, None]]]
     run_renewals: RenewalRunner | None = None
+    can_vote: Callable[[], Awaitable[bool]] | None = None
 
 
 async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -> OpenedStore:
@@ -42,7 +43,8 @@ async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -
     if config.etcd:
         member = _create_etcd_member(config.name, config.etcd, path)
         resources.push_async_callback((member_store := member.create_store()).close)
-        return OpenedStore(member_store, [member.run], functools.partial(run_renewals_in_thread, member.create_store))
+        run_renewals = functools.partial(run_renewals_in_thread, member.create_store)
+        return OpenedStore(member_store, [member.run], run_renewals, member.can_vote)
     if config.external_etcd:
         create_store = functools.partial(_create_external_store, config.external_etcd, path)
         resources.push_async_callback((external_store := create_store()).close)

@@ -11,6 +11,7 @@ from livehist.catalog import catalog
 from livehist.environment.resolver import Resolver
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.master.derived.downloads import DownloadService
+from livehist.master.drains import Drains
 from livehist.master.machine import MasterMachine
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import StoredQuery
@@ -39,6 +40,7 @@ class ClientService:
         settings: LeaderSettings,
         term: int,
         workers: WorkerTable,
+        drains: Drains,
         requests: RequestLog,
         tokens: TokenTable,
         datasets: catalog.Catalog,
@@ -50,6 +52,7 @@ class ClientService:
         self._settings = settings
         self._term = term
         self._workers = workers
+        self._drains = drains
         self._requests = requests
         self._tokens = tokens
         self._catalog = datasets
@@ -66,6 +69,8 @@ class ClientService:
     async def handle_request(self, request: Request, user: str) -> Reply:
         if isinstance(request.message, ShareDataset) and request.message.may_read:
             self._check_user_exists(request.message.user)
+        if isinstance(request.message, messages.RegisterDataset | messages.RefreshDataset | messages.ResolveFiles):
+            self._table.check_disk_share(user, len(request.payload))
         if isinstance(request.message, catalog.REQUEST_TYPES):
             return await self._catalog.handle_request(request)
         match message := request.message:
@@ -111,10 +116,10 @@ class ClientService:
                     self._table.list_users() | set(self._tokens.list_users()) if user == catalog.ADMIN_USER else {user}
                 )
                 return Reply(messages.ClusterUsage(list(map(self._table.measure_usage, sorted(users)))))
-            case messages.DrainWorker(name):
+            case messages.DrainNode(name):
                 if user != catalog.ADMIN_USER:
-                    raise AuthenticationError("only the administrator may drain a worker")
-                return Reply(messages.DrainProgress(await self._workers.drain_worker(name)))
+                    raise AuthenticationError("only the administrator may drain a node")
+                return Reply(messages.DrainProgress(await self._drains.drain_node(name)))
             case messages.Mutation():
                 handler = functools.partial(self._apply_mutation, message, user)
                 response = await self._requests.execute_once(user, message, handler)

@@ -16,6 +16,7 @@ from livehist.master.derived.downloads import DownloadService
 from livehist.master.derived.publisher import Publisher
 from livehist.master.derived.references import ReferenceIndex
 from livehist.master.derived.stores import SiteStores
+from livehist.master.drains import Drains
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.runner import QueryRunner
@@ -85,6 +86,7 @@ class Leader:
             settings,
             store.term,
             self._workers,
+            Drains(settings.name, network, blobs, self._workers, self.tasks),
             self._requests,
             self.tokens,
             self.catalog,

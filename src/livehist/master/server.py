@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable, Callable
 
 from livehist import metrics
 from livehist.errors import NotLeaderError, UnavailableError
@@ -12,7 +13,7 @@ from livehist.master.settings import LeaderSettings
 from livehist.model import client_messages
 from livehist.model.control_messages import Report, ReportOverheard
 from livehist.model.message import Message
-from livehist.model.node_messages import PreloadPlans
+from livehist.model.node_messages import GetMasterState, MasterState, PreloadPlans
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
@@ -46,6 +47,7 @@ class MasterServer:
         user_quota_bytes: int,
         package_index: str | None = None,
         run_renewals: RenewalRunner | None = None,
+        can_vote: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
         self._settings = LeaderSettings(
             name,
@@ -61,6 +63,7 @@ class MasterServer:
         self._master_addresses = master_addresses
         self._network = network
         self._blobs = blobs
+        self._can_vote = can_vote
         self._election = Election(metadata, name, address, len(master_addresses) == 1, run_renewals)
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
@@ -104,6 +107,8 @@ class MasterServer:
             return Reply(client_messages.Leader(self._election.leader_address, self._master_addresses))
         if isinstance(request.message, replication.REQUEST_TYPES):
             return await replication.handle_blob_request(self._blobs, request)
+        if isinstance(request.message, GetMasterState) and request.user is None:
+            return Reply(MasterState(self._settings.name, self._can_vote is None or await self._can_vote()))
         leader = self.leader
         if leader is None or request.user == UNVERIFIED_USER:
             raise NotLeaderError(f"{self._settings.name} does not lead")

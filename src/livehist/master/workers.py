@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from livehist.control.parent import Child
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
-from livehist.errors import NotFoundError
 from livehist.master.derived.manager import DerivedManager
-from livehist.model.client_messages import DrainProgress, DrainWorker
+from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import check_format_version, decode, encode
+from livehist.model.derived import DERIVED_ROOT_PREFIX
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import get_time
 from livehist.transport.interface import Network
@@ -42,6 +42,7 @@ class WorkerTable:
         self._derived = derived
         self._records: dict[str, _WorkerRecord] = {}  # By name.
         self._reattach_deadlines: dict[str, float] = {}  # Of the absent workers whose drain was requested.
+        self._draining_submasters: dict[str, str] = {}  # The incarnation of each, by name.
 
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(WORKER_PREFIX)).items():
@@ -49,8 +50,8 @@ class WorkerTable:
             check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
 
     async def run(self) -> None:
-        self._publish_draining_workers()
         while True:
+            self._publish_draining_nodes()
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             if records := dict(itertools.islice(self._iter_changed_records(), MAX_RECORDS_PER_UPDATE)):
                 await self._commit_records(records)
@@ -59,11 +60,11 @@ class WorkerTable:
         names = (name for name, record in self._records.items() if record.site == site_name and not record.is_draining)
         return sorted(name for name in names if self._find_site(name) is None)
 
-    async def drain_worker(self, name: str) -> bool:
-        """Start or continue the drain of a worker, which may be lost. Return whether it can now be stopped."""
+    async def drain_node(self, name: str) -> bool | None:
+        """Drain a sub-master or a worker, which may be lost. Return whether it can be stopped, or None if unknown."""
         if site := self._find_site(name):
             self._reattach_deadlines.pop(name, None)
-            response = await self._network.call(site.report.address, DrainWorker(name), timeout=CALL_TIMEOUT_SECONDS)
+            response = await self._network.call(site.report.address, DrainNode(name), timeout=CALL_TIMEOUT_SECONDS)
             if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name):
                 return False
             record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, is_draining=True)
@@ -71,14 +72,26 @@ class WorkerTable:
             if get_time() < self._reattach_deadlines.setdefault(name, get_time() + REATTACH_TIMEOUT_SECONDS):
                 return False
             record = replace(self._records[name], is_draining=True)
+        elif incarnation := self._find_incarnation(name):
+            self._draining_submasters[name] = incarnation
+            self._publish_draining_nodes()
+            return self._derived.is_drained(name)
         else:
-            raise NotFoundError(f"no worker is named {name[:200]!r}; masters and sub-masters restart without a drain")
+            return None
         if record != self._records.get(name):
             await self._commit_records({name: record})
         return self._derived.is_drained(name)
 
     def _find_site(self, name: str) -> Child | None:
         return next((site for site in self._sites.values() if name in site.capacity.slots_by_worker), None)
+
+    def _find_incarnation(self, submaster_name: str) -> str | None:
+        sites = (
+            site
+            for site in self._sites.values()
+            if DERIVED_ROOT_PREFIX + submaster_name in site.capacity.servers_by_root
+        )
+        return next((site.report.incarnation for site in sites), None)
 
     def _iter_changed_records(self) -> Iterator[tuple[str, _WorkerRecord]]:
         """A drained worker that offers slots has restarted."""
@@ -91,7 +104,11 @@ class WorkerTable:
     async def _commit_records(self, records: dict[str, _WorkerRecord]) -> None:
         await self._store.commit({WORKER_PREFIX + name: encode(record) for name, record in records.items()})
         self._records |= records
-        self._publish_draining_workers()
+        self._publish_draining_nodes()
 
-    def _publish_draining_workers(self) -> None:
-        self._derived.set_draining_nodes(name for name, record in self._records.items() if record.is_draining)
+    def _publish_draining_nodes(self) -> None:
+        workers = (name for name, record in self._records.items() if record.is_draining)
+        submasters = (
+            name for name, item in self._draining_submasters.items() if self._find_incarnation(name) in (item, None)
+        )
+        self._derived.set_draining_nodes([*workers, *submasters])

@@ -263,10 +263,10 @@ class ClusterUsage(Message):
     users: list[UserUsage]
 
 
-class DrainWorker(Message):
-    """Administrator only: the worker `name` takes no more chunks until it restarts. Answered with `DrainProgress`.
+class DrainNode(Message):
+    """Administrator only: prepare the node `name` for being stopped. Repeated until `DrainProgress.is_drained`.
 
-    The leader passes it on to the worker's sub-master, and that to the worker.
+    For a worker, the leader passes it on to the sub-master, and that to the worker.
     """
 
     name: str

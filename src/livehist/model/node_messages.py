@@ -34,6 +34,15 @@ class Receipt(Message):
     is_accepted: bool
 
 
+class GetMasterState(Message):
+    """From the leader to a master. Answered with `MasterState`."""
+
+
+class MasterState(Message):
+    name: str
+    can_vote: bool  # Its etcd member, if it has one, has been admitted and has caught up.
+
+
 class PreloadPlans(Message):
     """From the leader to the other masters: the plans of all running queries."""
 

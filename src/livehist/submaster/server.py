@@ -12,7 +12,7 @@ from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
 from livehist.file_service.derived_service import FileServer
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
-from livehist.model.client_messages import DrainProgress, DrainWorker
+from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
 from livehist.model.derived_messages import LocateRoots, RelayCall
@@ -96,7 +96,7 @@ class SubmasterServer:
             case LocateRoots() | RelayCall():
                 servers, leader_address = self._machine.list_servers_by_root(), self._machine.uplink.parent_address
                 return await handle_root_request(request.message, self._network, servers, leader_address)
-            case DrainWorker(name):
+            case DrainNode(name):
                 if (child := self._machine.packetizer.children.get(name)) is None:
                     return Reply(DrainProgress(is_drained=False))
                 response = await self._network.call(child.report.address, request.message, timeout=CALL_TIMEOUT_SECONDS)

@@ -15,7 +15,7 @@ from livehist.control.relay import ArtifactCache, accept_profile
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
-from livehist.model.client_messages import DrainProgress, DrainWorker
+from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Assignment, Capacity, Directive, JobEvents, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.queries import LogRecord
@@ -107,7 +107,7 @@ class WorkerServer:
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, OutputRequest):
             return await self._outputs.handle_request(request.message)
-        if isinstance(request.message, DrainWorker):
+        if isinstance(request.message, DrainNode):
             return Reply(DrainProgress(self._machine.drain_chunks()))
         return await self._file_service.handle_request(request)
 

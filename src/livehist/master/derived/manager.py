@@ -6,7 +6,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from livehist.errors import LivehistError
+from livehist.errors import InvalidRequestError, LivehistError
 from livehist.master.derived.audit import Copy, Inventory
 from livehist.master.derived.machine import (
     DerivedMachine,
@@ -17,6 +17,7 @@ from livehist.master.derived.machine import (
     TakeInventory,
     UpdateManifests,
 )
+from livehist.master.derived.placement import COPY_COUNT
 from livehist.master.derived.publication import Publication
 from livehist.master.derived.references import ReferenceIndex, assign_replicas
 from livehist.master.derived.stores import SiteStores
@@ -61,7 +62,12 @@ class DerivedManager:
     def is_drained(self, name: str) -> bool:
         """Return whether no data set and no resumable query needs a file of the node `name`."""
         self._update_machine()
-        return not self._machine.is_needed(DERIVED_ROOT_PREFIX + name)
+        root, placement = DERIVED_ROOT_PREFIX + name, self._machine.placement
+        if self._machine.is_needed(root) and len(placement.nodes.keys() - placement.draining_roots) < COPY_COUNT:
+            raise InvalidRequestError(
+                f"fewer than {COPY_COUNT} other nodes can take the derived files of {name}; restart it with its disk"
+            )
+        return not self._machine.is_needed(root)
 
     def locate_files(self, query_id: str, files: Iterable[FileRecord]) -> list[FileRecord]:
         """Return saved `files` of the query with their current replicas."""

@@ -16,7 +16,7 @@ from livehist.storage.etcd.leadership import colocate_leaders
 from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, read_log_position
 from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd.state_file import MemberStateFile
-from livehist.storage.etcd.store import EtcdGateway, EtcdStore
+from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
 from livehist.system.durable_files import sync_path, write_file
 from livehist.tasks import run_with_background
 
@@ -85,6 +85,12 @@ class EtcdMember:
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
         return EtcdStore([member.endpoint for member in (self._member, *self._peers)], self._client_context)
+
+    async def can_vote(self) -> bool:
+        with contextlib.suppress(UnavailableError):
+            await confirm_quorum(self._local_gateway)
+            return self._state_file.state.phase is Phase.VOTER
+        return False
 
     async def run(self) -> None:
         """Keep the member running until cancelled."""

@@ -1,0 +1,50 @@
+"""Decides when a node of any role can be stopped without losing work or pausing commits."""
+
+import contextlib
+
+from livehist.control.relay import CALL_TIMEOUT_SECONDS
+from livehist.errors import NotFoundError, NotLeaderError, UnavailableError
+from livehist.master.workers import WorkerTable
+from livehist.model.node_messages import GetMasterState, MasterState
+from livehist.storage.blobs.replication import ReplicatedBlobStore
+from livehist.tasks import TaskSet, run_all
+from livehist.transport.interface import Network
+
+
+class Drains:
+    """`tasks` are those of the term of the leader `leader_name`."""
+
+    def __init__(
+        self, leader_name: str, network: Network, blobs: ReplicatedBlobStore, workers: WorkerTable, tasks: TaskSet
+    ) -> None:
+        self._leader_name = leader_name
+        self._network = network
+        self._replicas = blobs.replicas
+        self._workers = workers
+        self._tasks = tasks
+
+    async def drain_node(self, name: str) -> bool:
+        """Start or continue the drain, and return whether it has ended."""
+        if (is_drained := await self._workers.drain_node(name)) is not None:
+            return is_drained
+        states = await run_all(self._get_master_state(replica.address) for replica in self._replicas)
+        others = dict(zip(self._replicas, states, strict=True))
+        if (
+            target := next((replica for replica, state in others.items() if state and state.name == name), None)
+        ) is None:
+            raise NotFoundError(f"no worker, and no reachable sub-master or master, is named {name[:200]!r}")
+        del others[target]
+        if not others:  # A sole master has no successor.
+            return True
+        has_quorum = all(state and state.can_vote and replica.is_listed for replica, state in others.items())
+        if not has_quorum or target.stored_names & set.intersection(*(replica.missing_names for replica in others)):
+            return False
+        if name == self._leader_name:
+            self._tasks.fail(NotLeaderError("it is being drained"))
+        return name != self._leader_name
+
+    async def _get_master_state(self, address: str) -> MasterState | None:
+        with contextlib.suppress(UnavailableError):
+            response = await self._network.call(address, GetMasterState(), timeout=CALL_TIMEOUT_SECONDS)
+            return response.get_message(MasterState)
+        return None
