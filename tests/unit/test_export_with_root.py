@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import uproot
 
-from livehist import Column, export_view
+from livehist import Column, Max, Min, export_view
 from tests.unit.test_export import create_view
 
 HADD_PATH = shutil.which("hadd")
@@ -65,3 +65,13 @@ def test_hadd_merges_histograms_and_columns(tmp_path):
         assert file["livehist/coverage"].num_entries == 2 * len(view.coverage)
         assert [file[name].values().item() for name in ("sumw", "nested/count", "yield")] == [-5, 6, 4]
         assert file["nested/records"].arrays()["run"].tolist() == [1, 2, 1, 2]
+
+
+def test_hadd_merges_the_copies_of_summed_arrays_and_extrema(tmp_path):
+    for name, numbers in {"a.root": [1, 5], "b.root": [2.5, 3], "c.root": []}.items():
+        outputs = {"sums": np.full((2, 2), sum(numbers), float), "range": {"low": Min(numbers), "high": Max(numbers)}}
+        export_view(create_view(outputs.copy), tmp_path / name)
+    subprocess.run([HADD_PATH, "sum.root", "a.root", "b.root", "c.root"], cwd=tmp_path, check=True, timeout=100)
+    with uproot.open({tmp_path / "sum.root": "livehist/mergeable"}) as copies:
+        assert copies["sums"].values().tolist() == [11.5] * 4
+        assert [copies[f"range/{name}"].arrays()["values"].tolist() for name in ("low", "high")] == [[1, 2.5], [5, 3]]

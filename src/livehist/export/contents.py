@@ -24,6 +24,7 @@ from livehist.outputs.extrema import Extremum, TopK
 from livehist.outputs.user_instances import UnmergedInstances, get_state
 
 METADATA_DIRECTORY = "livehist"
+_MAX_SUM_BIN_COUNT = 10_000_000
 _WRAPPER_CLASS_NAMES = ("column_accumulator", "value_accumulator")
 _ACCUMULATOR_FIELDS = ("value", "variance", "count", "sum_of_weights", "sum_of_weights_squared")
 _STORAGE_BY_ACCUMULATOR = {
@@ -156,11 +157,25 @@ def _build_sum_histogram(value: Any) -> Any:
     return histogram
 
 
+def _build_mergeable_copy(value: Any) -> Any:
+    """hadd would concatenate the table of a summed array, and keep one input's JSON of an extremum."""
+    if isinstance(value, Extremum):
+        return np.array([] if value.value is None else [value.value], float)
+    if type(value) is not np.ndarray or value.dtype.kind not in "iuf" or not 0 < value.size <= _MAX_SUM_BIN_COUNT:
+        return None
+    histogram: Any = hist.Hist.new.Reg(value.size, 0, value.size, label=" ").Weight()
+    histogram.view().value, histogram.view().variance = value.ravel(), np.nan
+    return histogram
+
+
 def iter_named_outputs(value: Any, name: str = "", *, bins_sums: bool = False) -> Iterator[tuple[str, Any]]:
     """Yield each leaf under its slash-separated path. A nested dict of numbers, a cut flow, becomes one histogram.
 
-    With `bins_sums`, so does every other number or accumulator that is a sum over the events.
+    With `bins_sums`, so does every other number or accumulator that is a sum over the events, and each summed array,
+    `Min` and `Max` gets a copy that hadd can merge.
     """
+    if bins_sums and (mergeable_copy := _build_mergeable_copy(value)) is not None:
+        yield f"{METADATA_DIRECTORY}/mergeable/{name or 'output'}", mergeable_copy
     is_sum = bins_sums and not isinstance(value, Extremum | TopK)
     value = index_histogram_list(_unwrap_value(value))
     if isinstance(value, ChunkedHist):
