@@ -191,6 +191,28 @@ def test_skim_of_nanoevents_is_read_like_its_source(source, write_skims, monkeyp
     assert view.outputs == expected
 
 
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_skim_of_some_fields_of_nanoevents_has_their_branches(source, write_skims, monkeypatch, file_format):
+    monkeypatch.setattr(NanoAODSchema, "warn_missing_crossrefs", False)
+
+    def write_skim(events):
+        muons, columns = events.Muon, {name: events[name] for name in ("run", "luminosityBlock", "event")}
+        columns["Muon"] = ak.zip({field: muons[field] for field in ("pt", "eta", "phi", "mass", "charge")})
+        columns |= {
+            "Jet": events.Jet[events.Jet.pt > 50][["pt", "eta", "phi", "mass"]],
+            "MET": events.MET[["pt", "phi"]],
+        }
+        return livehist.Snapshot(columns, "fields", file_format)
+
+    def describe_events(events):
+        return {"px": [events.Muon.px.tolist(), events.Jet[events.Jet.pt > 50].px.tolist(), events.MET.x.tolist()]}
+
+    (path,) = write_skims(ProcessorAnalysis(write_skim), combines_parts=True)["fields"]
+    expected = describe_events(open_with_coffea(source, NanoAODSchema))
+    assert describe_events(open_with_coffea(path, NanoAODSchema)) == expected
+    assert livehist.run_local(ProcessorAnalysis(describe_events), path).outputs == expected
+
+
 @pytest.mark.parametrize(
     ("analysis", "message"),
     [
