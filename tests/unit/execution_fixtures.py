@@ -49,6 +49,6 @@ def create_project(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.syspath_prepend(tmp_path)
     yield Project(tmp_path)
-    local_names = {path.stem for path in tmp_path.iterdir()}
+    local_names = {path.name.removesuffix(".py") for path in tmp_path.iterdir()}
     for name in [name for name in sys.modules if name.partition(".")[0] in local_names]:
         del sys.modules[name]

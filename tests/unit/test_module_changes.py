@@ -1,6 +1,8 @@
 """An analysis sees its modules as the client has them, or the submission fails and names the variable."""
 
 import importlib
+import os
+import subprocess
 import sys
 import threading
 import time
@@ -319,3 +321,31 @@ def test_digest_of_a_closed_file_ignores_a_directory_that_resembles_an_address(t
             pass
         digests.add(compute_digest(file, [str(directory)]))
     assert len(digests) == 1
+
+
+def test_assignments_of_a_script_to_an_installed_package_are_shipped(project):
+    project.write_file(
+        "site-packages/library.py",
+        """
+        SCALE, CUTS, YEARS = 1, {"pt": 20}, [2016]
+        class Schema: is_strict = True
+        def correct(value): return value
+        def describe(): return repr((SCALE, CUTS, YEARS, Schema.is_strict, correct(1)))
+        """,
+    )
+    project.write_file(
+        "script.py",
+        """
+        import livehist, library as alias
+        from library import Schema
+        alias.SCALE *= 2
+        alias.CUTS["pt"] = 30
+        alias.YEARS.append(2017)
+        Schema.is_strict = False
+        alias.correct = lambda value: value + 1
+        print(livehist.run_local(lambda events: {alias.describe()}, "events.root").outputs.pop())
+        """,
+    )
+    environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
+    output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
+    assert output == "(2, {'pt': 30}, [2016, 2017], False, 2)\n"

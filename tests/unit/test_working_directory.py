@@ -1,8 +1,13 @@
 """Files that an analysis reads or writes outside its bundle."""
 
+import contextlib
+import tempfile
+from pathlib import Path
+
 import pytest
 
 from livehist.errors import QueryFailedError
+from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 
@@ -109,3 +114,44 @@ def test_optional_module_that_only_the_client_has_is_refused(project):
     analysis = project.load_cell(f"{LOOKUP_PRELUDE}def process(_): return [bool(importlib.util.find_spec('plugin'))]")
     with pytest.raises(QueryFailedError, match=r"modules=\['plugin'\]"):
         project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.path.exists('../scale.json')",
+        "glob.glob('../tables/*.json')",
+        "(pathlib.Path(__file__).parent.parent / 'scale.json').exists()",
+        "(pathlib.Path.cwd().parent / 'scale.json').exists()",
+        "os.system('test -f scale.json')",
+        "__import__('subprocess').call(['test', '-f', './scale.json'])",
+    ],
+)
+def test_lookup_above_the_working_directory_or_in_a_command_is_refused(project, expression):
+    project.write_file("scale.json")
+    analysis = project.load_module(f"{LOOKUP_PRELUDE}def process(events): return [bool({expression})]")
+    with pytest.raises(QueryFailedError, match="was not shipped"):
+        project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize("is_working_directory", [False, True])
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+def test_absolute_path_is_refused_if_only_the_client_has_it(project, monkeypatch, load, is_working_directory):
+    """The directory is deleted between the submission and the lookup, so the executor is like another machine."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
+        body = f"return [os.path.exists('{directory}/' + 'scale.json'), os.path.exists('/var/absent/scale.json')]"
+        analysis = getattr(project, load)(f"{LOOKUP_PRELUDE}def process(events): {body}")
+        assert project.compute_outputs(analysis) == [False, False] * 3
+        Path(directory, "scale.json").touch()
+        with contextlib.chdir(directory if is_working_directory else "."):
+            bundle = build_bundle(analysis)
+    monkeypatch.setattr("livehist.local.run.build_bundle", lambda *_: bundle)
+    with pytest.raises(QueryFailedError, match=r"/scale\.json, but .* was not shipped"):
+        project.compute_outputs(analysis)
+
+
+def test_recursive_listing_includes_shipped_packages(project):
+    project.write_file("package/__init__.py")
+    project.write_file("package/tables/scale.json", "2")
+    body = "import package; return [path.read_text() for path in pathlib.Path().rglob('*.json')]"
+    assert project.compute_outputs(project.load_cell(f"import pathlib\ndef process(events): {body}")) == ["2"] * 3

@@ -107,6 +107,7 @@ def _list_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], lis
 
 
 def _scan_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) -> Any:
+    guard.directory.expand_package_links()
     iterator, entries = _open_path(guard, path, call), {}
     for text in guard.list_withheld_names(path):
         name = text.rstrip("/")
@@ -115,13 +116,13 @@ def _scan_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], Any
 
 
 def _run_command(guard: WithheldInputGuard, command: Any, call: Callable[[], Any]) -> Any:
-    guard.check_environment_copy(str(command))
+    guard.check_command(str(command))
     return call()
 
 
 def _start_subprocess(process: Any, command: Any, *arguments: Any) -> None:
     if guard := WithheldInputGuard.current:
-        guard.check_environment_copy(str(command))
+        guard.check_command(str(command))
     _execute_child(process, command, *arguments)
 
 

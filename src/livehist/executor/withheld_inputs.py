@@ -7,6 +7,7 @@ than the same code on the client.
 import functools
 import os
 import pickletools
+import posix
 import re
 import sys
 import traceback
@@ -22,7 +23,10 @@ from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.local_modules import get_module_name, is_local_path
 from livehist.shipping.query_environment import QueryEnvironment
 
-_GUARD_MODULES = (__name__, "livehist.executor.import_hook", "livehist.executor.input_patches")
+_GUARD_MODULES = (
+    __name__,
+    *(f"{__package__}.{name}" for name in ("import_hook", "input_patches", "working_directory")),
+)
 # Modules that access the environment on behalf of their caller.
 _ACCESSOR_MODULES = frozenset({"collections", "os", "posixpath", "string"})
 
@@ -85,16 +89,24 @@ class WithheldInputGuard:
                 if name not in os.environ:
                     self._refuse_variable(name, frame)
 
+    def check_command(self, command: str) -> None:
+        """A subprocess may look for each file that its command names."""
+        self.check_environment_copy(command)
+        for word in re.findall(r"[\w+@-]*[./][\w./+@-]*", command):
+            if not posix.access(word, os.F_OK):
+                self.check_missing_path(word)
+
     def check_missing_path(self, path: Any) -> None:
         relative_path = self.directory.find_withheld_path(path, lambda: _is_user_frame(_find_caller()))
         if relative_path is None or self._is_repeating_client_import() or _is_copy_destination(path):
             return
         if (frame := _find_running_import()) is None or _is_user_frame(frame):  # Libraries look for their settings.
-            is_module = relative_path.endswith(".py")
+            is_module = relative_path.endswith(".py") and not relative_path.startswith(("/", "../"))
             option = f"modules={[get_module_name(relative_path)]}" if is_module else f"files={[relative_path]}"
             self._refuse_analysis(
-                f"it looks for {os.fsdecode(path)}, and the client has {relative_path}, but the executor does not. "
-                f"Submit with {option}, and use a path that is relative to the working directory or to a module."
+                f"it looks for {os.fsdecode(path)}, but {relative_path} was not shipped. Submit with {option}, and "
+                "use a path that is relative to the working directory or to a module, or the base name of a file "
+                "that is outside both."
             )
 
     def list_withheld_names(self, directory: Any) -> list[str]:

@@ -8,10 +8,10 @@ from pathlib import Path
 from typing import Any
 
 from livehist.executor.failures import AnalysisRefusedError
-from livehist.shipping.query_environment import QueryEnvironment
+from livehist.shipping.query_environment import MAX_TEXT_BYTES, QueryEnvironment
 
 _MAX_LISTED_FILE_COUNT = 5
-_MAX_TEXT_BYTES = 256 << 10
+_PRIVATE_DEPTH = 4  # The ancestors of a working directory that belong to livehist. They include the shipped files.
 
 
 def _iter_files(directory: str | Path) -> Iterator[tuple[str, int, int]]:
@@ -24,22 +24,24 @@ def _iter_files(directory: str | Path) -> Iterator[tuple[str, int, int]]:
                 yield entry.path, entry.stat().st_size, entry.stat().st_mtime_ns
 
 
-def _link_entries(source: str, destination: str) -> None:
-    """Link each file outside packages, since `os.walk` and `Path.rglob` would skip a linked directory."""
+def _link_entries(source: str, destination: str, links_packages: bool) -> Iterator[str]:
+    """Link each file, since `os.walk` and `Path.rglob` would skip a linked directory. Yield the linked packages."""
     os.mkdir(destination)
     with posix.scandir(source) as entries:
         for entry in entries:
-            if entry.is_dir() and not posix.access(f"{entry.path}/__init__.py", os.F_OK):
-                _link_entries(entry.path, f"{destination}/{entry.name}")
+            path = f"{destination}/{entry.name}"
+            if entry.is_dir() and not (links_packages and posix.access(f"{entry.path}/__init__.py", os.F_OK)):
+                yield from _link_entries(entry.path, path, links_packages)
             else:
-                os.symlink(entry.path, f"{destination}/{entry.name}")
+                os.symlink(entry.path, path)
+                yield from [path] if entry.is_dir() else ()
 
 
 class WorkingDirectory:
     """Creates `path`, with a symbolic link to each entry of `files_directory`."""
 
     def __init__(self, path: Path, files_directory: Path, environment: QueryEnvironment) -> None:
-        _link_entries(str(files_directory), str(path))
+        self._package_links = list(_link_entries(str(files_directory), str(path), links_packages=True))
         self.path = path
         self._files_directory = files_directory
         self._environment = environment
@@ -77,8 +79,15 @@ class WorkingDirectory:
     def iter_shipped_texts(self) -> Iterator[str]:
         """Yield the content of each shipped file that may be code or configuration."""
         for path, size, _ in _iter_files(self._files_directory):
-            if size <= _MAX_TEXT_BYTES and b"\0" not in (content := Path(path).read_bytes()):
+            if size <= MAX_TEXT_BYTES and b"\0" not in (content := Path(path).read_bytes()):
                 yield content.decode(errors="replace")
+
+    def expand_package_links(self) -> None:
+        """A package may have thousands of files, so those are linked only once the analysis lists a directory."""
+        while self._package_links:
+            target = os.readlink(link := self._package_links.pop())
+            os.unlink(link)
+            list(_link_entries(target, link, links_packages=False))
 
     def list_withheld_names(self, directory: Any) -> list[str]:
         """Return the names in the client's counterpart of `directory` that were not shipped. Directories end in "/"."""
@@ -97,10 +106,12 @@ class WorkingDirectory:
         return True
 
     def find_withheld_path(self, missing_path: Any, is_named_by_user: Callable[[], bool]) -> str | None:
-        """Return the relative path of the client's file or directory that `missing_path` refers to or may be in."""
+        """Return the path of the client's file or directory that `missing_path` refers to or may be in."""
         if (prefix := self._find_prefix(missing_path, self._roots)) is None:
             client_root = os.path.join(os.fsdecode(self._environment.client_directory), "")
             prefix = self._find_prefix(missing_path, [client_root] if client_root else [])
+            if prefix is None:
+                return path if (path := self._find_external_path(missing_path)) and is_named_by_user() else None
             if not prefix or posix.access(client_root + prefix.partition("/")[0], os.F_OK) or not is_named_by_user():
                 return None
             if posix.access(self._files_directory / prefix, os.F_OK):
@@ -114,6 +125,17 @@ class WorkingDirectory:
             ):
                 return path
         return None
+
+    def _find_external_path(self, missing_path: Any) -> str | None:
+        """Return `missing_path`, which is outside the working directory, if the client may have it."""
+        if missing_path is None or isinstance(missing_path, int):
+            return None
+        path = Path(os.path.abspath(text := os.fsdecode(missing_path)))
+        absent = next((item for item in (*reversed(path.parents), path) if not posix.access(item, os.F_OK)), path)
+        leaves_working_directory = (
+            text.startswith("../") or absent.parent.resolve() in self.path.resolve().parents[:_PRIVATE_DEPTH]
+        )
+        return text if leaves_working_directory or bytes(absent) in self._environment.client_paths else None
 
     @functools.cached_property
     def _withheld_names_by_prefix(self) -> dict[str, list[str]]:

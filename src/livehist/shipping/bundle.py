@@ -16,10 +16,18 @@ from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
+from livehist.shipping.library_settings import add_library_settings
 from livehist.shipping.local_modules import get_module_name, list_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
 from livehist.shipping.pickling import AnalysisPickler
-from livehist.shipping.query_environment import QueryEnvironment, Variables, encode_variables, list_withheld_paths
+from livehist.shipping.query_environment import (
+    MAX_TEXT_BYTES,
+    QueryEnvironment,
+    Variables,
+    encode_variables,
+    list_client_paths,
+    list_withheld_paths,
+)
 
 PathArgument = str | os.PathLike[str]
 
@@ -51,6 +59,7 @@ def build_bundle(
         sizes = {relative_path: len(content) for relative_path, content in contents.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
         previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names)
+        add_library_settings(changes, collector.list_libraries())
         if changes.values.keys() <= previous.values.keys() and changes.detached.keys() <= previous.detached.keys():
             break
         pickler, pickled_analysis = _pickle_analysis(AnalysisWithChanges(analysis, changes))
@@ -62,12 +71,14 @@ def build_bundle(
         changes.constants,
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
+    texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]
     query_environment = QueryEnvironment(
         variables,
         sorted(map(os.fsencode, withheld_names)),
         sorted(sources.keys() & sys.modules.keys()),
         list_withheld_paths(paths, [pickled_analysis, *sources.values()]),
         os.getcwdb(),
+        list_client_paths([*map(os.fsencode, pickler.absolute_paths), *texts]),
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts

@@ -94,7 +94,7 @@ def list_changed_variables(analysis: Any) -> list[Variable]:
 
 
 def assign_constants(module_name: str, literals: Mapping[str, str]) -> None:
-    """Import a module and assign `literals`. Stored queries also have containers, which change in place."""
+    """Import a module and assign `literals`. A container changes in place."""
     importlib.import_module(module_name)
     for path, text in literals.items():
         variable, value = Variable(module_name, path), ast.literal_eval(text)
@@ -156,7 +156,7 @@ def find_module_changes(pickler: AnalysisPickler, files: BundleFiles, withheld_n
     for variable in comparison.other_variables:
         if variable.global_name in used_names:
             raise _build_refusal(variable, "this process lacks it")
-    changes = ModuleChanges({}, {}, comparison.module_names, [], {})
+    changes = ModuleChanges({}, {}, comparison.module_names.copy(), [], {})
     secrets = [os.fsencode(text) for name in withheld_names if len(text := os.getenv(name, "")) >= _MIN_SECRET_LENGTH]
     for variable in comparison.differences:
         is_named = variable.global_name in used_names

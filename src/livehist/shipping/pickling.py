@@ -9,6 +9,7 @@ import re
 import sys
 from collections.abc import Callable, Mapping
 from importlib.machinery import SourceFileLoader
+from pathlib import PosixPath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -75,7 +76,8 @@ def _is_dispatcher(value: object) -> bool:
 class AnalysisPickler(cloudpickle.Pickler):
     """Also records the `module_names` and `global_names` that it refers to, and the `functions` pickled by value.
 
-    `objects` has everything that it has pickled except scalars, by ID. `reductions` overrides those of some objects.
+    `objects` has everything that it has pickled except scalars, by ID, and `absolute_paths` the strings and paths that
+    start with "/". `reductions` overrides those of some objects.
     """
 
     def __init__(self, reductions: Mapping[int, tuple[Any, ...]] | None = None) -> None:
@@ -83,6 +85,7 @@ class AnalysisPickler(cloudpickle.Pickler):
         super().__init__(self._file, protocol=5)
         self.module_names: set[str] = set()
         self.global_names: set[str] = set()
+        self.absolute_paths: set[str] = set()
         self.functions: list[FunctionType] = []
         self.objects: dict[int, Any] = {}
         self._reductions = reductions or {}
@@ -103,6 +106,8 @@ class AnalysisPickler(cloudpickle.Pickler):
 
     def persistent_id(self, value: Any) -> object:
         """Sort sets of strings, whose order depends on the hash seed. `reducer_override` is not called for sets."""
+        if type(value) in (str, PosixPath) and str(value).startswith("/"):
+            self.absolute_paths.add(str(value))
         if type(value) in SCALAR_TYPES:
             return None
         self.objects[id(value)] = value

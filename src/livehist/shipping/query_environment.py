@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -18,6 +18,8 @@ Variables = Mapping[str, str | None]
 MAX_ENVIRONMENT_BYTES = 1 << 20
 MAX_LISTED_DIRECTORY_COUNT = 16
 MAX_LISTED_ENTRY_COUNT = 200
+MAX_TEXT_BYTES = 256 << 10  # Of a shipped file that may be code or configuration.
+_PRIVATE_DIRECTORIES = frozenset({b"dev", b"proc", b"run", b"sys", b"tmp"})  # Each executor has its own.
 
 
 class QueryEnvironment(Struct, frozen=True):
@@ -25,6 +27,7 @@ class QueryEnvironment(Struct, frozen=True):
 
     `withheld_names` are the client's undeclared variables, and `withheld_paths` is from `list_withheld_paths`. The top
     level of `imported_modules` may use both: the client has run it too, and ships the globals that differ.
+    `client_paths` is from `list_client_paths`.
     """
 
     variables: dict[bytes, bytes] = {}
@@ -32,6 +35,7 @@ class QueryEnvironment(Struct, frozen=True):
     imported_modules: list[str] = []
     withheld_paths: dict[bytes, list[bytes]] = {}
     client_directory: bytes = b""
+    client_paths: list[bytes] = []
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:
@@ -84,3 +88,11 @@ def list_withheld_paths(shipped_paths: Mapping[str, Path], code: Collection[byte
                 members = _list_entries(subdirectory := os.path.join(directory, name), MAX_LISTED_ENTRY_COUNT + 1)
                 listings += [(prefix + name, subdirectory, members)] if len(members) <= MAX_LISTED_ENTRY_COUNT else []
     return {prefix: sorted(names) for prefix, names in sorted(withheld.items())}
+
+
+def list_client_paths(texts: Iterable[bytes]) -> list[bytes]:
+    """Return the absolute paths in `texts`, and their ancestors, that exist on this machine."""
+    names = b"|".join(map(re.escape, sorted(set(os.listdir(b"/")) - _PRIVATE_DIRECTORIES)))
+    matches = {match for text in texts for match in re.findall(rb"/(?:%s)\b[\w./+@=-]*" % names, text)}
+    paths = [Path(os.fsdecode(match)) for match in sorted(sorted(matches), key=len)[:MAX_LISTED_ENTRY_COUNT]]
+    return sorted(filter(os.path.exists, {bytes(item) for path in paths for item in (path, *path.parents)}))
