@@ -5,7 +5,8 @@ from pyroaring import BitMap
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
 from livehist.model.control_messages import Backlog, Capacity, FlushOrder, JobEvents, JobReport
-from livehist.model.queries import Usage
+from livehist.model.queries import ChunkFailure, FailureKind, Usage
+from livehist.scheduling.constants import DEFAULT_SECONDS_PER_WEIGHT
 from livehist.scheduling.grants import concentrate_grant
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
 
@@ -84,6 +85,17 @@ def test_grants_of_many_users_fill_few_storage_roots_each_and_all_together(user_
         assert (len(grant), len(grant_roots)) == (len(chunks), expected_root_count)
         used_roots |= grant_roots
     assert used_roots == set(roots)
+
+
+@pytest.mark.parametrize(
+    ("cpu_seconds", "expected_seconds"), [(3.0, 2.0), (1.0, CHUNK_WEIGHT * DEFAULT_SECONDS_PER_WEIGHT)]
+)
+def test_edit_of_a_failed_query_is_expected_to_take_at_least_as_long(cpu_seconds, expected_seconds):
+    _, job, (site, _) = start_job(["a"])
+    usage = Usage(1, cpu_seconds=cpu_seconds, startup_seconds=1.0)
+    site.uplink.add_events(JobEvents("job", usage=usage, failures=[ChunkFailure(0, FailureKind.USER, "error")]))
+    site.send_report(JobReport(), now=0.1)
+    assert job.costs.select_estimate().seconds_per_weight * CHUNK_WEIGHT == pytest.approx(expected_seconds)
 
 
 def test_edit_starts_with_the_costs_of_the_previous_query():

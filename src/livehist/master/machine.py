@@ -172,6 +172,8 @@ class MasterMachine(Parent[ClusterJob]):
             self._record_stage(job, f"first packet finished at {site.name}")
             job.estimator.add_sample(site.name, site.slot_count, events)
             job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
+        elif events.failures and not job.estimator.estimate.is_measured:
+            job.costs.record_failure(job.spec.id, events.usage, job.table.mean_weight)
         for failure in events.failures:
             if failure.kind is FailureKind.USER:
                 self._end_query(EndQuery(job, Status.FAILED, failure.message))

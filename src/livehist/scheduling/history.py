@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Estimate
+from livehist.model.queries import Usage
 from livehist.scheduling.estimator import DEFAULT_ESTIMATE, Estimator
 
 MAX_ANALYSIS_COUNT = 1000
@@ -34,12 +35,23 @@ class AnalysisCosts:
         return {name: self.cost_factors[name] for name in names if name in self.cost_factors}
 
     def update_costs(self, job_id: str, estimator: Estimator, cost_factors: Mapping[str, float]) -> None:
-        self.estimates[job_id] = replace(estimator.estimate, is_measured=False, partial_bytes=estimator.partial_bytes)
-        if len(self.estimates) > MAX_ESTIMATES_PER_ANALYSIS:
-            del self.estimates[next(iter(self.estimates))]
+        self._add_estimate(
+            job_id, replace(estimator.estimate, is_measured=False, partial_bytes=estimator.partial_bytes)
+        )
         self.cost_factors.update(cost_factors)
         if len(self.cost_factors) > MAX_FILES_PER_ANALYSIS:
             self.cost_factors = dict(heapq.nlargest(MAX_FILES_PER_ANALYSIS, self.cost_factors.items(), itemgetter(1)))
+
+    def record_failure(self, job_id: str, usage: Usage, chunk_weight: float) -> None:
+        """Failed chunks give a lower bound. Without it, each edit of a slow, failing analysis would preempt others."""
+        estimate, seconds = self.select_estimate(), usage.cpu_seconds - usage.startup_seconds
+        if seconds > estimate.seconds_per_weight * (weight := max(1, usage.chunk_count) * chunk_weight) > 0:
+            self._add_estimate(job_id, replace(estimate, seconds_per_weight=seconds / weight))
+
+    def _add_estimate(self, job_id: str, estimate: Estimate) -> None:
+        self.estimates[job_id] = estimate
+        if len(self.estimates) > MAX_ESTIMATES_PER_ANALYSIS:
+            del self.estimates[next(iter(self.estimates))]
 
 
 class CostHistory:
