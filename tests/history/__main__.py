@@ -11,7 +11,7 @@ import typer
 import livehist
 from tests.history import workloads
 from tests.history.checker import check_history
-from tests.history.local_run import run_fault_test
+from tests.history.local_run import WORKERS_PER_SITE, run_fault_test
 from tests.history.recorder import AUDIT_TIMEOUT_SECONDS, DRAIN_TIMEOUT_SECONDS, Recorder, record_audit
 from tests.history.recorder_processes import RecorderProcesses
 from tests.history.records import HistoryWriter, iter_records
@@ -26,10 +26,21 @@ def _exit_with_report(report):
 
 
 @app.command("run")
-def run_locally(output_directory: Path, seed: int = 1, round_count: int = 12, site_count: int = 6, long: bool = False):
-    """Start a cluster on this machine, inject 17 faults per round of 70 s under load, and check the history."""
+def run_locally(
+    output_directory: Path,
+    seed: int = 1,
+    round_count: int = 12,
+    site_count: int = 6,
+    long: bool = False,
+    first_site_size: int = WORKERS_PER_SITE,
+):
+    """Start a cluster on this machine, inject 17 faults per round of 70 s under load, and check the history.
+
+    --long selects the long workload, and adds drains. A site of over 12 workers reduces large results in two stages.
+    """
     output_directory.mkdir(parents=True)
-    _exit_with_report(run_fault_test(output_directory.resolve(), seed, round_count, site_count, is_long=long))
+    options = {"is_long": long, "first_site_size": first_site_size}
+    _exit_with_report(run_fault_test(output_directory.resolve(), seed, round_count, site_count, **options))
 
 
 @app.command("generate")

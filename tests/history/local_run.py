@@ -41,12 +41,14 @@ def _record_history(cluster, root_by_worker, history_directory, seed, round_coun
     record_audit(cluster.connect, history_directory)
 
 
-def run_fault_test(output_directory, seed, round_count, site_count, tls=True, is_long=False):
+def run_fault_test(
+    output_directory, seed, round_count, site_count, tls=True, is_long=False, first_site_size=WORKERS_PER_SITE
+):
     """Return the checker's report. The history, the files and the nodes' logs stay in `output_directory`."""
     data_directory, history_directory = output_directory / "data", output_directory / "history"
+    sizes = {f"site{index}": WORKERS_PER_SITE if index else first_site_size for index in range(site_count)}
     roots_by_site = {
-        site: [data_directory / f"worker-{site}-{index}" for index in range(WORKERS_PER_SITE)]
-        for site in (f"site{index}" for index in range(site_count))
+        site: [data_directory / f"worker-{site}-{index}" for index in range(size)] for site, size in sizes.items()
     }
     root_by_worker = {root.name: root for roots in roots_by_site.values() for root in roots}
     files_per_worker = workloads.LONG_FILES_PER_WORKER if is_long else workloads.SMALL_FILES_PER_WORKER
@@ -54,7 +56,7 @@ def run_fault_test(output_directory, seed, round_count, site_count, tls=True, is
         workloads.write_small_shard(root, worker_index, len(root_by_worker), site_count, files_per_worker)
     with livehist.LocalCluster(
         dict.fromkeys(roots_by_site),
-        WORKERS_PER_SITE,
+        sizes,
         state_directory=output_directory / "state",
         wan_rtt_ms=LINK["rtt_ms"],
         wan_mbit_s=LINK["mbit_s"],
