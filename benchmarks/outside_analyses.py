@@ -4,8 +4,10 @@ import argparse
 import subprocess
 import sys
 import tempfile
+import time
 import uuid
 import warnings
+from collections.abc import Mapping, Set
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
@@ -27,6 +29,7 @@ from livehist.deploy.ports import PortReservations
 from livehist.transport.addresses import split_address
 
 REQUIRED_FIELDS = ("pt", "eta", "phi", "mass", "charge", "x", "y", "z")
+IDLE_SECONDS = 20  # The engines finish starting before the first run.
 TOPOLOGY = """
 state_directory = "state"
 masters = ["{host}"]
@@ -103,6 +106,15 @@ def build_branch_filter(columns):
     return branches.__contains__
 
 
+def normalize_outputs(value):
+    """Sort columns and sets, since coffea's order of merging varies."""
+    if isinstance(value, Mapping):
+        return {key: normalize_outputs(item) for key, item in value.items()}
+    if isinstance(value, processor.column_accumulator):
+        return np.sort(value.value, axis=0)
+    return sorted(value) if isinstance(value, Set) else value
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("analysis", choices=LOADERS)
@@ -131,6 +143,7 @@ def main():
         }
         client = start_tls_cluster(stack, core_count, directory)
         run_livehist = livehist.coffea.Runner(client, savemetrics=True, files=analysis.files, **options)
+        time.sleep(IDLE_SECONDS)
         for _ in range(1 + arguments.run_count):
             seconds, (outputs, metrics) = time_call(run_livehist, fileset, edit_analysis(analysis.processor))
             times["livehist"].append(seconds)
@@ -140,7 +153,7 @@ def main():
                     run_peer, fileset, edit_analysis(analysis.processor), iteritems_options=filters
                 )
                 times[name].append(seconds)
-                differences.update(iter_differences(outputs, expected))
+                differences.update(iter_differences(normalize_outputs(outputs), normalize_outputs(expected)))
             print(*(f"{name} {values[-1]:.2f} s" for name, values in times.items()), sep=", ", flush=True)
     for name, (first, *others) in times.items():
         print(f"{name:9} first {first:.2f} s, then {format_times(others)}")

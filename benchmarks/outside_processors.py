@@ -113,6 +113,13 @@ def load_pocket(checkout):
     return OutsideAnalysis(configuration.processor_instance, entry["metadata"], dataset=dataset)
 
 
+def load_ewk(checkout):
+    """cmstas/ewkcoffea, installed from the checkout, as is TopEFT/topcoffea: the dilepton analysis of 2022."""
+    enter_directory(checkout / "analysis/dilepton")
+    sample = {"isData": False, "histAxisName": "ttbar", "year": "2022", "xsec": 98.0, "nSumOfWeights": 1e6}
+    return OutsideAnalysis(importlib.import_module("dilepton").AnalysisProcessor({"sample": sample}), {})
+
+
 def write_physlite(path, *, seed, file_index, event_count, compression):
     """Draw events with replacement from PHYSLITE_example.root in the benchmark's directory."""
     with uproot.open({path.parents[1] / "PHYSLITE_example.root": "CollectionTree"}) as tree:
@@ -149,6 +156,7 @@ LOADERS = {
     "agc": functools.partial(load_agc, use_inference=False),
     "agc-ml": functools.partial(load_agc, use_inference=True),
     "btv": load_btv,
+    "ewk": load_ewk,
     "physlite": load_physlite,
     "pocket": load_pocket,
     "wr": load_wr,

@@ -69,7 +69,8 @@ def _compare_arrays(actual, expected, key):
     else:
         is_equal = actual == expected
         if expected.dtype.kind == "f":
-            tolerance = RELATIVE_TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0)
+            precision = max(RELATIVE_TOLERANCE, 4 * np.finfo(expected.dtype).eps)  # coffea adds float32 as such.
+            tolerance = precision * np.abs(expected[np.isfinite(expected)]).max(initial=0)
             is_equal = np.isclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True)
         if len(indexes := np.flatnonzero(~is_equal)):
             example = f"[{indexes[0]}] is {actual.flat[indexes[0]]}, expected {expected.flat[indexes[0]]}"

@@ -330,6 +330,7 @@ def test_reused_buffer_in_the_outputs_keeps_the_values_of_its_chunk(project):
     [
         ("threading.local()", "X.count = getattr(X, 'count', 0) + 1; return X.count", False),
         ("__import__('pandas').DataFrame({'scale': [1]}, ['dy'])", "return X.loc['dy', 'scale']", False),
+        ("__import__('pandas').Index(['a', 'b']); X.get_loc('a')", "return X.get_loc('b')", False),
         ("open(__file__); X.close()", "return int(X.closed)", False),
         ("itertools.count(1)", "return next(X)", True),
         ("(count for count in range(1, 9))", "return next(X)", True),

@@ -65,6 +65,8 @@ _READ_ONLY_TYPE_PREFIXES = (
     "numba.core.types.",
     "numba.np.ufunc.",
     "onnxruntime.",
+    "pandas._libs.index.",  # Lookup tables of immutable indexes.
+    "pandas._libs.internals.BlockValuesRefs",  # Weak references, for copy-on-write.
     "typing.",
 )
 # Their references to other objects never change.
@@ -123,7 +125,7 @@ class LibraryObjects:
 def is_stateless(value_type: type) -> bool:
     return (
         issubclass(value_type, _STATELESS_TYPES)
-        or f"{value_type.__module__}.".startswith(_READ_ONLY_TYPE_PREFIXES)
+        or f"{value_type.__module__}.{value_type.__name__}".startswith(_READ_ONLY_TYPE_PREFIXES)
         or getattr(value_type, "__livehist_shared__", False)
     )
 

@@ -56,7 +56,12 @@ _SCALARS = {
     "Flag_EcalDeadCellTriggerPrimitiveFilter Flag_BadPFMuonFilter Flag_BadPFMuonDzFilter Flag_eeBadScFilter "
     "Flag_ecalBadCalibFilter Flag_hfNoisyHitsFilter",
     "trigger": "HLT_IsoMu24 HLT_IsoMu27 HLT_Mu50 HLT_OldMu100 HLT_TkMu100 HLT_Ele32_WPTight_Gsf HLT_Photon200 "
-    "HLT_Ele115_CaloIdVT_GsfTrkIdT HLT_Mu23_TrkIsoVVL_Ele12_CaloIdL_TrackIdL_IsoVL_DZ",
+    "HLT_Ele115_CaloIdVT_GsfTrkIdT HLT_Mu23_TrkIsoVVL_Ele12_CaloIdL_TrackIdL_IsoVL_DZ "
+    "HLT_Mu23_TrkIsoVVL_Ele12_CaloIdL_TrackIdL_IsoVL HLT_Mu12_TrkIsoVVL_Ele23_CaloIdL_TrackIdL_IsoVL_DZ "
+    "HLT_Mu8_TrkIsoVVL_Ele23_CaloIdL_TrackIdL_IsoVL_DZ HLT_Ele30_WPTight_Gsf HLT_Ele35_WPTight_Gsf "
+    "HLT_Ele32_WPTight_Gsf_L1DoubleEG HLT_DoubleEle25_CaloIdL_MW "
+    "HLT_Ele23_Ele12_CaloIdL_TrackIdL_IsoVL HLT_Ele23_Ele12_CaloIdL_TrackIdL_IsoVL_DZ "
+    "HLT_Mu17_TrkIsoVVL_Mu8_TrkIsoVVL_DZ_Mass3p8 HLT_Mu17_TrkIsoVVL_Mu8_TrkIsoVVL_DZ_Mass8",
 }
 _FIELDS_BY_COLLECTION = {
     "Muon": {
@@ -73,9 +78,9 @@ _FIELDS_BY_COLLECTION = {
         "isolation": "pfRelIso03_all miniPFRelIso_all hoe sieie",
         "significance": "sip3d",
         "fraction": "r9",
-        "passed": "convVeto cutBased_HEEP mvaFall17V2Iso_WP80 mvaFall17V2Iso_WP90",
+        "passed": "convVeto cutBased_HEEP mvaFall17V2Iso_WP80 mvaFall17V2Iso_WP90 mvaIso_WP80 mvaIso_WP90",
         "working point": "cutBased",
-        "byte": "lostHits genPartFlav",
+        "byte": "lostHits genPartFlav tightCharge",
         "gain": "seedGain",
         "cut bits": "vidNestedWPBitmap",
     },
