@@ -6,7 +6,7 @@ import numpy as np
 
 from tests.history.history import Violation
 
-# docs/internals/fault-testing.md derives the rule for repeated chunks from this lease.
+# docs/internals/fault-testing.md explains the rule for repeated chunks by this lease.
 LEASE_SECONDS = 2.5
 ERRORS_DURING_FAULTS = {
     ("connect", "UnavailableError"),

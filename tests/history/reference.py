@@ -61,6 +61,7 @@ class Reference:
     def __init__(self, layout, spectra_path=None):
         self._layout = layout
         self._spectra_path = spectra_path
+        self._summed_chunks = self._spectrum = None
 
     def compute_output(self, key, chunks, splits=()):
         """Return the exact value of output `key` over `chunks`, a non-empty boolean mask or array of indexes.
@@ -71,8 +72,9 @@ class Reference:
             return {name: _sum_exactly(rows) for name, rows in self._select_signatures(chunks, splits).items()}
         if key in ("skim", "friend"):
             return self._signatures["event_count"][chunks].sum() // (SKIM_STEP if key == "skim" else 1)
-        spectrum = _sum_exactly(self._spectra[chunks])
-        return spectrum if key == "spectrum" else spectrum.take(list_source_bins(), axis=0)
+        if not np.array_equal(chunks, self._summed_chunks):  # Two outputs of one view need this sum.
+            self._summed_chunks, self._spectrum = chunks, _sum_exactly(self._spectra[chunks])
+        return self._spectrum if key == "spectrum" else self._spectrum.take(list_source_bins(), axis=0)
 
     def _select_signatures(self, chunks, splits):
         if not splits:
