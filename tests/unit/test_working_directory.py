@@ -1,6 +1,7 @@
 """Files that an analysis reads or writes outside its bundle."""
 
 import contextlib
+import runpy
 import tempfile
 from pathlib import Path
 
@@ -155,3 +156,16 @@ def test_recursive_listing_includes_shipped_packages(project):
     project.write_file("package/tables/scale.json", "2")
     body = "import package; return [path.read_text() for path in pathlib.Path().rglob('*.json')]"
     assert project.compute_outputs(project.load_cell(f"import pathlib\ndef process(events): {body}")) == ["2"] * 3
+
+
+def test_script_in_the_working_directory_may_compile_and_inspect_its_functions(project):
+    project.write_file(
+        "script.py",
+        """
+        import inspect, livehist
+        @livehist.jit
+        def count_events(events): return len(events)
+        def process(events): return [count_events(events), inspect.stack()[0].function]
+        """,
+    )
+    assert project.compute_outputs(runpy.run_path("script.py", run_name="__main__")["process"]) == [10, "process"] * 3

@@ -66,6 +66,7 @@ class WithheldInputGuard:
         self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()
         self._imported_modules = environment.imported_modules
         self._pickled_analysis = artifact.pickled_analysis
+        self._source_names = artifact.source_lines.keys()  # `inspect` and numba look for them before `linecache`.
         self._error: AnalysisRefusedError | None = None
         WithheldInputGuard.current = self
 
@@ -98,7 +99,9 @@ class WithheldInputGuard:
 
     def check_missing_path(self, path: Any) -> None:
         relative_path = self.directory.find_withheld_path(path, lambda: _is_user_frame(_find_caller()))
-        if relative_path is None or self._is_repeating_client_import() or _is_copy_destination(path):
+        if relative_path is None or relative_path in self._source_names:
+            return
+        if self._is_repeating_client_import() or _is_copy_destination(path):
             return
         if (frame := _find_running_import()) is None or _is_user_frame(frame):  # Libraries look for their settings.
             is_module = relative_path.endswith(".py") and not relative_path.startswith(("/", "../"))
