@@ -329,8 +329,10 @@ def test_assignments_of_a_script_to_an_installed_package_are_shipped(project):
         """
         SCALE, CUTS, YEARS = 1, {"pt": 20}, [2016]
         class Schema: is_strict = True
+        class Options: level = property(lambda _: LEVELS[-1], lambda _, value: LEVELS.append(value))
+        LEVELS, options = [0], Options()
         def correct(value): return value
-        def describe(): return repr((SCALE, CUTS, YEARS, Schema.is_strict, correct(1)))
+        def describe(): return repr((SCALE, CUTS, YEARS, Schema.is_strict, options.level, correct(1)))
         """,
     )
     project.write_file(
@@ -342,10 +344,18 @@ def test_assignments_of_a_script_to_an_installed_package_are_shipped(project):
         alias.CUTS["pt"] = 30
         alias.YEARS.append(2017)
         Schema.is_strict = False
+        alias.options.level = 3
         alias.correct = lambda value: value + 1
         print(livehist.run_local(lambda events: {alias.describe()}, "events.root").outputs.pop())
         """,
     )
     environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
     output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
-    assert output == "(2, {'pt': 30}, [2016, 2017], False, 2)\n"
+    assert output == "(2, {'pt': 30}, [2016, 2017], False, 3, 2)\n"
+
+
+def test_installed_package_in_modules_is_shipped_with_its_changes(project, monkeypatch):
+    project.write_file("site-packages/tuned.py", "SCALE = 1\ndef configure(scale): globals()['SCALE'] = scale")
+    monkeypatch.syspath_prepend(project.directory / "site-packages")
+    analysis = project.load_cell("import tuned\ntuned.configure(5)\ndef process(events): return tuned.SCALE")
+    assert project.compute_outputs(analysis, modules=["tuned"]) == 15

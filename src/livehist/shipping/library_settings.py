@@ -10,6 +10,8 @@ from inspect import getattr_static
 from types import ModuleType
 from typing import Any
 
+import numpy as np
+
 from livehist.shipping.module_changes import ModuleChanges
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import is_importable
@@ -30,9 +32,16 @@ def _iter_assignments() -> Iterator[tuple[Variable, Any, bool]]:
                     path = [value.__name__]
                 elif isinstance(value, type) and is_importable(value):
                     path = [value.__module__, value.__qualname__]
-                value, path = getattr_static(value, name), path and [*path, name]
+                get_attribute: Any = getattr if path and not isinstance(value, type) else getattr_static
+                value, path = get_attribute(value, name), path and [*path, name]
             if path:
                 yield Variable(path[0], ".".join(path[1:])), value, bool(subscript or method)
+
+
+def _is_literal(value: Any) -> bool:
+    with suppress(SyntaxError, ValueError):
+        return type(literal := ast.literal_eval(repr(value))) is type(value) and bool(literal == value)
+    return False
 
 
 def add_library_settings(changes: ModuleChanges, libraries: Container[str]) -> None:
@@ -40,10 +49,8 @@ def add_library_settings(changes: ModuleChanges, libraries: Container[str]) -> N
     for variable, value, is_container in _iter_assignments():
         package = variable.module_name.partition(".")[0]
         if package in libraries and package not in ("livehist", *sys.stdlib_module_names):
-            try:
-                ast.literal_eval(text := repr(value))
-                changes.constants.setdefault(variable.module_name, {})[variable.path] = text
-            except (SyntaxError, ValueError):
-                if not is_container:  # A registry such as `ak.behavior` must keep its identity.
-                    changes.module_names.append(variable.module_name)
-                    changes.values[variable] = value
+            if _is_literal(value):
+                changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(value)
+            elif not is_container or isinstance(value, np.ndarray):  # A registry must keep its identity.
+                changes.module_names.append(variable.module_name)
+                changes.values[variable] = value
