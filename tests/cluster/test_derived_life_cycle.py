@@ -105,6 +105,11 @@ def test_ambiguous_name_is_refused_with_the_qualified_names(cluster):
     with pytest.raises(InvalidRequestError, match="'user_b/twice' or 'user_a/twice'"):
         read_ids(owner, "twice")
     assert [read_ids(owner, f"{user}/twice") for user in ("user_a", "user_b")] == [IDS, IDS[:100]]
+    for name in ("user_a/twice", "user_a::twice"):
+        other.register_dataset(name, "0.root")
+    with pytest.raises(InvalidRequestError, match="'user_b/twice' or 'user_a::twice'"):
+        read_ids(owner, "twice")
+    assert read_ids(owner, "user_a::twice") == IDS
 
 
 def test_only_a_covering_query_or_replace_replaces_a_skim_and_its_download(cluster, tmp_path):

@@ -1,7 +1,7 @@
 """Catalog entries, and the names under which each user sees them.
 
 A registered data set is public under its name. A derived one is private: its owner calls it NAME, and the users that
-it is shared with USER/NAME.
+it is shared with USER/NAME. Another data set may have that as its name, but never hides USER::NAME.
 """
 
 import difflib
@@ -57,7 +57,7 @@ class EntryTable(dict[str, CatalogEntry]):
 
     def resolve_name(self, name: str, user: str) -> CatalogEntry:
         if len(entries := self._match_name(name, user)) > 1:
-            choices = " or ".join(repr(f"{entry.info.owner}/{entry.info.name}") for entry in entries)
+            choices = " or ".join(repr(self.describe_entry(entry, user).name) for entry in entries)
             raise InvalidRequestError(f"the data set name {name!r} is ambiguous; use {choices}")
         if not entries:
             names = {info.name.lower(): info.name for info in self.list_datasets(user)}
@@ -69,7 +69,8 @@ class EntryTable(dict[str, CatalogEntry]):
     def describe_entry(self, entry: CatalogEntry, user: str) -> DatasetInfo:
         """Return its info, with the name that identifies it for `user`."""
         info = entry.info
-        return info if self._match_name(info.name, user) == [entry] else replace(info, name=f"{info.owner}/{info.name}")
+        names = (name for name in (info.name, f"{info.owner}/{info.name}") if self._match_name(name, user) == [entry])
+        return replace(info, name=next(names, f"{info.owner}::{info.name}"))
 
     def list_datasets(self, user: str) -> list[DatasetInfo]:
         infos = (self.describe_entry(entry, user) for entry in self.values() if entry.is_readable_by(user))
@@ -77,6 +78,9 @@ class EntryTable(dict[str, CatalogEntry]):
 
     def _match_name(self, name: str, user: str) -> list[CatalogEntry]:
         """Both a user and a name may contain slashes."""
+        owner, _, own_name = name.partition("::")
+        if own_name and (entry := self.find_own_entry(own_name, owner)) and entry.is_readable_by(user):
+            return [entry]
         separators = [index for index, character in enumerate(name[:MAX_NAME_LENGTH]) if character == "/"]
         entries = [self.find_public_entry(name), self.find_own_entry(name, user)]
         entries += [self.find_own_entry(name[index + 1 :], name[:index]) for index in separators]
