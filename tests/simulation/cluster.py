@@ -3,6 +3,7 @@
 import functools
 
 from livehist.master.server import MasterServer
+from livehist.master.settings import LeaderSettings
 from livehist.submaster.server import SubmasterServer
 from livehist.worker.server import WorkerServer
 from tests.simulation.derived_data import DerivedNode
@@ -46,20 +47,19 @@ class Cluster:
         return sites[site_index:] + sites[:site_index]
 
     def _build_master(self, host, network):
-        return MasterServer(
+        settings = LeaderSettings(
             name=host.name,
             address=host.name,
             master_addresses=self._master_addresses,
             site_names=self._world.scenario.sites,
             admin_token=ADMIN_TOKEN,
             profile=PROFILE,
-            network=network,
-            metadata=MetadataClient(self._world, host, self._metadata_entries, self._checker),
-            blobs=host.disk,
             memory_limit_bytes=self._world.scenario.memory_limit_bytes,
             retention_seconds=RETENTION_SECONDS,
             user_quota_bytes=10**12,
         )
+        metadata = MetadataClient(self._world, host, self._metadata_entries, self._checker)
+        return MasterServer(settings, network, metadata, host.disk)
 
     def _build_file_service(self, host, network):
         if host.store is None:

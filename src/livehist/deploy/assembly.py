@@ -20,6 +20,7 @@ from livehist.file_service.derived_store import DirectoryStore
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
+from livehist.master.settings import LeaderSettings
 from livehist.model.files import StorageRoot
 from livehist.storage.blobs.directory import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer
@@ -56,23 +57,19 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
     directory = Path(config.state_directory)
     metadata, services, run_renewals, can_vote = await open_metadata_store(config, resources)
     blobs = DirectoryBlobStore(directory / "blobs")
-    server = MasterServer(
+    settings = LeaderSettings(
         name=config.name,
         address=config.address,
         master_addresses=config.master_addresses,
         site_names=config.site_names,
         admin_token=config.admin_token,
         profile=get_profile(),
-        network=network,
-        metadata=metadata,
-        blobs=blobs,
         memory_limit_bytes=config.memory_limit_bytes or psutil.virtual_memory().total // 2,
         retention_seconds=config.retention_seconds,
         user_quota_bytes=config.user_quota_bytes,
         package_index=config.package_index,
-        run_renewals=run_renewals,
-        can_vote=can_vote,
     )
+    server = MasterServer(settings, network, metadata, blobs, run_renewals, can_vote)
     if len(config.master_addresses) > 1:
         services.append(blobs.scrub_blobs)
     return Assembly(server, [*services, server.run, lambda: maintain_ballast(directory / "ballast")])

@@ -80,8 +80,7 @@ class ClientService:
             case messages.GetView(query_id):
                 query = await self._table.get_query(query_id, user)
                 reply = await self._views.get_view(query, message)
-                if query.status.is_final:
-                    self._runner.retain_result(query)
+                self._runner.retain_result(query)
                 return reply
             case messages.ListQueries(None, limit, search):
                 return Reply(await self._table.list_queries(user, limit, search))
@@ -104,8 +103,7 @@ class ClientService:
             case ListQueryFiles(query_id, name):
                 query = await self._table.get_query(query_id, user, is_change=True)
                 reply = await self._downloads.list_query_files(query, name)
-                if query.status.is_final:
-                    self._runner.retain_result(query)
+                self._runner.retain_result(query)
                 return reply
             case DownloadBlock():
                 return await self._downloads.download_block(message, user)

@@ -32,39 +32,19 @@ logger = logging.getLogger(__name__)
 class MasterServer:
     def __init__(
         self,
-        *,
-        name: str,
-        address: str,
-        master_addresses: list[str],
-        site_names: list[str],
-        admin_token: str,
-        profile: dict[str, str],
+        settings: LeaderSettings,
         network: Network,
         metadata: MetadataStore,
         blobs: BlobStore,
-        memory_limit_bytes: int,
-        retention_seconds: float | None,
-        user_quota_bytes: int,
-        package_index: str | None = None,
         run_renewals: RenewalRunner | None = None,
         can_vote: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
-        self._settings = LeaderSettings(
-            name,
-            address,
-            site_names,
-            admin_token,
-            profile,
-            memory_limit_bytes,
-            retention_seconds,
-            user_quota_bytes,
-            package_index,
-        )
-        self._master_addresses = master_addresses
+        self._settings = settings
         self._network = network
         self._blobs = blobs
         self._can_vote = can_vote
-        self._election = Election(metadata, name, address, len(master_addresses) == 1, run_renewals)
+        is_sole_master = len(settings.master_addresses) == 1
+        self._election = Election(metadata, settings.name, settings.address, is_sole_master, run_renewals)
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None
@@ -104,7 +84,7 @@ class MasterServer:
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, client_messages.GetLeader):
-            return Reply(client_messages.Leader(self._election.leader_address, self._master_addresses))
+            return Reply(client_messages.Leader(self._election.leader_address, self._settings.master_addresses))
         if isinstance(request.message, replication.REQUEST_TYPES):
             return await replication.handle_blob_request(self._blobs, request)
         if isinstance(request.message, GetMasterState) and request.user is None:
@@ -134,8 +114,8 @@ class MasterServer:
             self._leader = None
 
     def _open_blobs(self, term: int) -> replication.ReplicatedBlobStore:
-        address = self._settings.address
-        return replication.ReplicatedBlobStore(self._blobs, self._network, address, self._master_addresses, term)
+        address, master_addresses = self._settings.address, self._settings.master_addresses
+        return replication.ReplicatedBlobStore(self._blobs, self._network, address, master_addresses, term)
 
     async def _start_leader(self, leader: Leader) -> None:
         await leader.start()

@@ -1,4 +1,4 @@
-"""The part of a master's configuration that a leader needs."""
+"""The part of a master's configuration that its server and its leader need."""
 
 from dataclasses import dataclass
 
@@ -7,10 +7,11 @@ from dataclasses import dataclass
 class LeaderSettings:
     name: str
     address: str
+    master_addresses: list[str]
     site_names: list[str]
     admin_token: str
     profile: dict[str, str]
     memory_limit_bytes: int
     retention_seconds: float | None
     user_quota_bytes: int
-    package_index: str | None
+    package_index: str | None = None

@@ -139,7 +139,8 @@ class QueryRunner:
 
     def retain_result(self, query: StoredQuery) -> None:
         """Keep the total of a finished query in memory, and unload the least recently used ones."""
-        self._finished[query.id] = query
+        if query.status.is_final:
+            self._finished[query.id] = query
 
     def unload_idle_results(self) -> None:
         self._finished.expire()
