@@ -27,7 +27,7 @@ from livehist.system.spool import release_pages, store_buffers, track_memory
 SEGMENT_TILE_COUNT = 1024
 SEGMENT_LENGTH = SEGMENT_TILE_COUNT * TILE_LENGTH
 _TILE_OFFSETS = np.arange(0, SEGMENT_LENGTH, TILE_LENGTH)
-_MAX_BATCH_LENGTH = 4  # Addends that are decoded together, with one hand-over of the GIL per step.
+MAX_BATCH_LENGTH = 8  # Addends that are decoded together, with one hand-over of the GIL per step.
 _MAX_GATHERED_FRACTION = 0.75  # With more filled tiles, omitting the others saves less than the copy costs.
 
 TileMask = NDArray[np.bool_]  # Of `SEGMENT_TILE_COUNT` items.
@@ -118,8 +118,8 @@ def sum_segments(segments: Sequence[ArraySegment], mask: TileMask | None = None)
         mask = functools.reduce(np.logical_or, {segment.mask.tobytes(): segment.mask for segment in segments}.values())
     total = ExactArray(TILE_LENGTH * mask.tobytes().count(True))
     segments = sorted(segments, key=lambda segment: segment.content.record.decoded_size, reverse=True)
-    for start in range(0, len(segments), _MAX_BATCH_LENGTH):
-        batch = segments[start : start + _MAX_BATCH_LENGTH]
+    for start in range(0, len(segments), MAX_BATCH_LENGTH):
+        batch = segments[start : start + MAX_BATCH_LENGTH]
         arrays = map(_pad_last_tile, decode_arrays([segment.content for segment in batch]))
         for segment, values in zip(batch, arrays, strict=True):
             if values.length < total.length:

@@ -13,6 +13,7 @@ import numpy as np
 from livehist.model.codec import count_bytes
 from livehist.outputs.arrays.exact import ZERO_OFFSET, ExactArray
 from livehist.outputs.arrays.segment import (
+    MAX_BATCH_LENGTH,
     SEGMENT_LENGTH,
     ArraySegment,
     Tiles,
@@ -38,8 +39,8 @@ Addends = tuple[ArraySegment, ...]
 class SegmentedArray(ExactArray):
     """The elements from `index * SEGMENT_LENGTH` on are the sum of `addends_by_index[index]`, or zero without it.
 
-    Addends are summed at once while memory allows. Otherwise that is deferred, since spilled segments are best summed
-    in one pass. It has no `buffers` or `carries`; `to_dense` returns an array that has.
+    Packed or spilled addends are summed late, in one parallel pass, which costs a third of summing them in pairs.
+    It has no `buffers` or `carries`; `to_dense` returns an array that has.
     """
 
     __slots__ = ("addends_by_index",)
@@ -98,7 +99,7 @@ class SegmentedArray(ExactArray):
             self._append_moved_rows(targets, other, rows)
         addends = self.addends_by_index.values()
         if has_memory(self.estimate_encoded_size()):
-            self.replace_addends(lambda segments: len(segments) > 1, merge_segments)
+            self.replace_addends(_is_sum_due, merge_segments)
         elif (
             sum(map(_estimate_size, addends)) > _MAX_DEFERRED_SIZE_RATIO * 9 * self.length
             or max(map(len, addends)) > _MAX_DEFERRED_COUNT
@@ -179,13 +180,13 @@ class SegmentedArray(ExactArray):
             self.addends_by_index[index] = (convert(self.addends_by_index[index]),)
 
         indexes = [index for index, segments in self.addends_by_index.items() if predicate(segments)]
-        if sum(len(self.addends_by_index[index]) >= _MIN_PARALLEL_ADDENDS for index in indexes) < 2 * _THREAD_COUNT:
+        parallel_count = sum(len(self.addends_by_index[index]) >= _MIN_PARALLEL_ADDENDS for index in indexes)
+        if _THREAD_COUNT == 1 or parallel_count < 2 * _THREAD_COUNT:
             for index in indexes:
                 replace_segment(index)
             return
-        with ThreadPoolExecutor(
-            _THREAD_COUNT, "segments"
-        ) as pool:  # In a shared pool, small sums would wait for large ones.
+        # In a shared pool, small sums would wait for large ones.
+        with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:
             list(pool.map(replace_segment, indexes))
 
 
@@ -250,6 +251,10 @@ def _iter_tiles(array: ExactArray) -> Iterator[tuple[int, Tiles]]:
     for index, start in enumerate(range(0, array.length, SEGMENT_LENGTH)):
         if tiles := Tiles.gather_filled(array.get_slice(start, min(start + SEGMENT_LENGTH, array.length))):
             yield index, tiles
+
+
+def _is_sum_due(segments: Addends) -> bool:
+    return len(segments) >= MAX_BATCH_LENGTH or sum(not segment.is_packed for segment in segments) > 1
 
 
 def _estimate_size(segments: Addends) -> int:
