@@ -32,6 +32,7 @@ class ClusterJob(PlannedJob):
         self.times = JobTimes()
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.
+        self.finish_seconds = math.inf  # Until its last chunk ends, according to the latest plan.
         self.is_ending = False
 
     @property

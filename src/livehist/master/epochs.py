@@ -14,6 +14,7 @@ from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_time
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.flush_statistics import FlushStatistics
 from livehist.model.control_messages import FlushOrder, JobReport
+from livehist.scheduling.constants import SITE_MOVE_SECONDS
 
 BATCH_BUDGET_BYTES = 2_000_000_000  # Per job: batches that are ordered, or received and not committed.
 EPOCH_INTERVAL_SECONDS = 8.0
@@ -39,12 +40,16 @@ class _Site:
 
 
 class FlushSchedule:
-    """The flush orders of one job. `backlog_bytes` are those of its batches that wait for their commit."""
+    """The flush orders of one job. `backlog_bytes` are those of its batches that wait for their commit.
 
-    def __init__(self, job: ClusterJob, term: int) -> None:
+    All jobs share `sampled_times`, by site, so that their samples use different links.
+    """
+
+    def __init__(self, job: ClusterJob, term: int, sampled_times: defaultdict[str, float]) -> None:
         self.backlog_bytes = 0
         self.statistics = FlushStatistics()
         self._job = job
+        self._sampled_times = sampled_times
         self._sites: defaultdict[str, _Site] = defaultdict(lambda: _Site(FlushOrder(term)))
         self._sites_to_notify: dict[str, None] = {}
         self._epoch = 0
@@ -96,6 +101,8 @@ class FlushSchedule:
         """Tell the sites the current epoch and whether the job is draining, as far as the budget allows."""
         is_draining = self._is_draining()
         self._draining_since = min(self._draining_since, now) if is_draining else math.inf
+        # No chunk moves to an idle site this close to the end. Its early batch leaves the leader's link to the last.
+        is_draining |= self._job.finish_seconds < SITE_MOVE_SECONDS + self._job.estimator.flush_seconds
         for name in self._job.ledger.holders:
             order = self._sites[name].order
             if (order.epoch, order.is_draining) != (self._epoch, is_draining):
@@ -147,9 +154,10 @@ class FlushSchedule:
         ]
         if not names:
             return
-        site = self._sites[name := min(names, key=lambda name: self._sites[name].sampled_at)]
+        site = self._sites[name := min(names, key=self._sampled_times.__getitem__)]
         if self._send_order(name, replace(site.order, sample=site.order.sample + 1), now):
-            site.sampled_at, byte_count = now, reports[name].ready_bytes
+            site.sampled_at = self._sampled_times[name] = now
+            byte_count = reports[name].ready_bytes
             interval = min(byte_count / SAMPLE_BYTES_PER_SECOND, MAX_SAMPLE_INTERVAL_SECONDS)
             self._next_sample_at = now + max(interval, byte_count / MAX_SAMPLE_BYTES_PER_SECOND)
 

@@ -1,7 +1,7 @@
 """The leader's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -57,6 +57,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._adoption_deadline = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._queues = JobQueues()
+        self._sampled_times: defaultdict[str, float] = defaultdict(float)
         self._history = CostHistory()
         self._priorities = Priorities()
         self._job_counts: Counter[str] = Counter()  # By user.
@@ -85,7 +86,7 @@ class MasterMachine(Parent[ClusterJob]):
             self._record_stage(job, f"waiting for the sites to attach to the new leader {self._address}")
         job.costs = self._history.get_costs(job.spec.user, job.query_name)
         job.estimator.set_prior(job.costs.select_estimate())
-        self.flush_schedules[job.spec.id] = FlushSchedule(job, self._term)
+        self.flush_schedules[job.spec.id] = FlushSchedule(job, self._term, self._sampled_times)
         self.review_job(job, now)
 
     def review_job(self, job: ClusterJob, now: float) -> None:
@@ -223,6 +224,8 @@ class MasterMachine(Parent[ClusterJob]):
         ]
         overdue_by_site = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
         _, duplicates = self._planner.plan_job(job, sites, job.availability.readable, overdue_by_site, now)
+        if job.estimator.estimate.is_measured:
+            job.finish_seconds = max((site.finish_seconds for site in sites), default=math.inf)
         job.deliveries.update_paused_sites(sites)
         if job.spec.options.speculation and (names := job.deliveries.find_stalled_outputs(job, sites, now)):
             duplicates.append((names[1], job.ledger.yield_claims(names[0])))
