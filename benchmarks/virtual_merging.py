@@ -8,6 +8,7 @@ import asyncio
 import itertools
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -27,7 +28,8 @@ WAN_BYTES_PER_SECOND = 100e6
 WORKER_SEND_BYTES_PER_SECOND = 70e6
 WORKER_RECEIVE_BYTES_PER_SECOND = 140e6
 SERVER_BYTES_PER_SECOND = 300e6  # In each direction.
-KILL_PROGRESS = 0.9
+FAULT_PROGRESS = 0.9
+SILENT_WORKER = "s1w1"
 RESTART_SECONDS = 1.0
 
 
@@ -37,20 +39,28 @@ class Case(NamedTuple):
     seconds_per_event: float = 1.1e-6
     file_count: int | None = None
     inject_fault: object = None
+    lost_root: str | None = None  # The query omits the files that have no other replica.
 
 
-async def kill_workers_before_final_flush(world, cluster):
+def kill_workers(world, cluster):
     """Kill a tenth of the workers, and restart them, since some files have no other replica."""
+    for host in world.list_hosts("worker")[::10]:
+        host.process.kill()
+        world.loop.call_later(RESTART_SECONDS, cluster.start_host, host)
 
-    async def kill_workers():
+
+def pause_worker(world, cluster):
+    world.hosts[SILENT_WORKER].process.pause()
+
+
+async def inject_before_final_flush(inject_fault, world, cluster):
+    async def wait_and_inject():
         jobs = get_parent(*cluster.list_leaders()).jobs
-        while not any(len(job.ledger.claimed) > KILL_PROGRESS * len(job.ledger.owned) for job in jobs.values()):
+        while not any(len(job.ledger.claimed) > FAULT_PROGRESS * len(job.ledger.owned) for job in jobs.values()):
             await asyncio.sleep(0.01)
-        for host in world.list_hosts("worker")[::10]:
-            host.process.kill()
-            world.loop.call_later(RESTART_SECONDS, cluster.start_host, host)
+        inject_fault(world, cluster)
 
-    world.loop.create_task(kill_workers())
+    world.loop.create_task(wait_and_inject())
 
 
 async def throttle_site(world, cluster):
@@ -69,7 +79,8 @@ CASES = {
     "500kB": Case(500_000),
     "3MB": Case(3_000_000),
     "200MB": Case(200_000_000, seconds_per_event=4.5e-6),
-    "killed-workers": Case(inject_fault=kill_workers_before_final_flush),
+    "killed-workers": Case(inject_fault=partial(inject_before_final_flush, kill_workers)),
+    "silent-worker": Case(inject_fault=partial(inject_before_final_flush, pause_worker), lost_root=SILENT_WORKER),
     "slow-site": Case(inject_fault=throttle_site),
 }
 
@@ -113,6 +124,7 @@ def simulate_case(worker_count, name, seed):
     case, build_contribution = CASES[name], Round.build_contribution
     model = build_model(Layout(seed, worker_count, round(worker_count * FILES_PER_WORKER)))
     model.received_bytes, model.shard_bytes_by_round = Counter(), {}
+    files = [file for file in model.files if file.replicas != (case.lost_root,)][: case.file_count]
     analysis = Analysis(case.seconds_per_event, 10, case.result_bytes)
 
     def record_shard_bytes(round_, member):
@@ -128,7 +140,7 @@ def simulate_case(worker_count, name, seed):
         patch("tests.simulation.network.Call", SharedLinkCall),
         patch.object(Round, "build_contribution", record_shard_bytes),
     ):
-        runs = run_scenario(model, {"events": model.files[: case.file_count]}, run_queries, case.inject_fault)
+        runs = run_scenario(model, {"events": files}, run_queries, case.inject_fault)
     cells = [f"{sum(run.seconds for run in runs) / len(runs):.2f}", f"{max(run.seconds for run in runs):.2f}"]
     cells += [f"{max(run.first_view_seconds for run in runs):.2f}", f"{max(run.max_gap for run in runs):.1f}"]
     for role in ("submaster", "master"):
