@@ -18,6 +18,7 @@ S = TypeVar("S")
 T = TypeVar("T")
 
 MAX_INLINE_BYTES = 64 * 1024
+MIN_BULK_BYTES = 4 << 20  # Smaller work has threads of its own, so that it never waits for larger work.
 NICE_INCREMENT = 10  # Of executors, reader processes and bulk threads, relative to their daemon's event loop.
 
 
@@ -28,7 +29,8 @@ def create_bulk_threads(max_count: int, name: str) -> ThreadPoolExecutor:
 
 
 # Outputs with many small histograms hold the GIL most of the time, so more threads would stall the event loop.
-_OUTPUT_EXECUTOR = create_bulk_threads(8, "outputs")
+_OUTPUT_EXECUTOR = create_bulk_threads(3, "outputs")
+_BULK_OUTPUT_EXECUTOR = create_bulk_threads(6, "bulk-outputs")
 _GIL_BOUND_EXECUTOR = ThreadPoolExecutor(2, "gil-bound")  # With one, a long call would delay the short ones.
 
 
@@ -40,7 +42,8 @@ async def run_in_thread_if_large(byte_count: int, function: Callable[P, T], *arg
     """Call `function` in a thread, unless it handles so few bytes that the hand-over would cost more."""
     if byte_count <= MAX_INLINE_BYTES:
         return function(*args, **kwargs)
-    return await _run_in_executor(_OUTPUT_EXECUTOR, functools.partial(function, *args, **kwargs))
+    executor = _OUTPUT_EXECUTOR if byte_count < MIN_BULK_BYTES else _BULK_OUTPUT_EXECUTOR
+    return await _run_in_executor(executor, functools.partial(function, *args, **kwargs))
 
 
 async def run_gil_bound(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:

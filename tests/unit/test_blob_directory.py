@@ -2,6 +2,7 @@ import asyncio
 import errno
 import os
 import stat
+import threading
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from livehist.errors import InvalidRequestError, NotFoundError, ProtocolError
 from livehist.storage.blobs import directory as blobs
 from livehist.storage.blobs.directory import DirectoryBlobStore
+from livehist.tasks import MIN_BULK_BYTES, run_all
 
 
 @pytest.fixture
@@ -72,6 +74,20 @@ def test_full_disk_raises_and_leaves_no_file(tmp_path, store, monkeypatch):
     with pytest.raises(OSError, match="No space"):
         asyncio.run(store.write("name", [b"content"]))
     assert not os.listdir(tmp_path)
+
+
+def test_small_write_does_not_wait_for_bulk_writes(store, monkeypatch):
+    small_write_started, results = threading.Event(), []
+
+    def write_file(path, content):
+        if path.name == "small":
+            small_write_started.set()
+        results.append(small_write_started.wait(2))
+
+    monkeypatch.setattr(blobs, "write_file", write_file)
+    writes = [store.write(f"bulk{index}", [bytes(MIN_BULK_BYTES)]) for index in range(10)]
+    asyncio.run(run_all([*writes, store.write("small", [b"content"])]))
+    assert results == [True] * 11
 
 
 def test_temporary_files_of_a_crash_are_deleted(tmp_path):

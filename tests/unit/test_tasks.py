@@ -1,9 +1,10 @@
 import asyncio
+import threading
 
 import pytest
 
 from livehist.errors import NotLeaderError
-from livehist.tasks import map_bounded, run_all, run_with_background
+from livehist.tasks import MIN_BULK_BYTES, map_bounded, run_all, run_in_thread_if_large, run_with_background
 
 
 async def raise_after_event(event):
@@ -64,3 +65,10 @@ def test_map_bounded_limits_concurrency_and_keeps_the_order():
 
     assert asyncio.run(map_bounded(negate_item, range(20), 4)) == [-item for item in range(20)]
     assert max(running_counts) == 4
+
+
+def test_small_output_does_not_wait_for_bulk_outputs():
+    event = threading.Event()
+    calls = [run_in_thread_if_large(MIN_BULK_BYTES, event.wait, 2) for _ in range(20)]
+    *results, _ = asyncio.run(run_all([*calls, run_in_thread_if_large(MIN_BULK_BYTES - 1, event.set)]))
+    assert all(results)

@@ -20,6 +20,7 @@ from livehist.system.checksum import compute_checksum
 from livehist.system.disk_reserve import measure_available_bytes
 from livehist.system.durable_files import create_directory, delete_temporary_files, write_file
 from livehist.system.spool import allocate_buffer, iter_slices
+from livehist.tasks import MIN_BULK_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +43,7 @@ class DirectoryBlobStore:
         self._directory = Path(directory)
         # A stalled disk must not occupy the event loop's default executor.
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-store")
+        self._bulk_executor = ThreadPoolExecutor(_THREAD_COUNT, "bulk-writes")
         create_directory(self._directory)
         delete_temporary_files(self._directory)
         self._names_lock = threading.Lock()
@@ -49,7 +51,8 @@ class DirectoryBlobStore:
         self._next_scan_time = 0.0
 
     async def write(self, name: str, content: Sequence[Buffer]) -> None:
-        await asyncio.wrap_future(self._executor.submit(self._write_blob, self._get_path(name), content))
+        executor = self._executor if count_bytes(content) < MIN_BULK_BYTES else self._bulk_executor
+        await asyncio.wrap_future(executor.submit(self._write_blob, self._get_path(name), content))
 
     async def read(self, name: str) -> Buffer:
         return await asyncio.wrap_future(self._executor.submit(self._read_blob, self._get_path(name)))
