@@ -58,6 +58,20 @@ def test_every_element_equals_fsum(any_budget, log_spread):
     assert np.array_equal(transmit_partial(Partial(outputs=outputs.round())).outputs.to_user(), expected)
 
 
+@pytest.mark.parametrize(("dense", "expected_counts"), [(False, [2, 3, 4, 5, 6, 7, 1, 2, 3, 4]), (True, [1] * 10)])
+def test_packed_addends_are_summed_in_batches_and_dense_ones_at_once(dense, expected_counts):
+    generator = np.random.default_rng(0)
+    values = [{name: generator.random(SEGMENT_LENGTH // 2) for name in "abcdefgh"} for _ in range(11)]
+    total, *others = (receive_partial(create_partial(value, rank), dense=dense) for rank, value in enumerate(values))
+    addend_counts = []
+    for partial in others:
+        total.merge(partial)
+        addend_counts.append(len(next(iter(total.outputs.root.entries.values())).node.total.list_segments()))
+    assert addend_counts == expected_counts
+    assert count_bytes(total.encode()) < 1.2 * count_bytes(others[0].encode())
+    np.testing.assert_equal(receive_partial(total).outputs.to_user(), sum_densely(values).to_user())
+
+
 def test_overflows_non_finite_values_and_large_integers_stay_exact(any_budget):
     values = [{"floats": np.zeros(LENGTH), "integers": np.zeros(LENGTH, np.int64)} for _ in range(4)]
     for value, addend in zip(values, [1.5e308, 1.5e308, -1.5e308, -1e308], strict=True):

@@ -60,7 +60,7 @@ class SegmentedArray(ExactArray):
     def pack_array(cls, array: ExactArray) -> "SegmentedArray":
         """Return `array` with one packed addend per segment. A segmented `array` changes to that form itself."""
         if isinstance(array, SegmentedArray):
-            array._pack_addends()
+            pack_addends([array])
             return array
 
         return cls(array.length, {index: (tiles.pack(8 * array.length),) for index, tiles in _iter_tiles(array)})
@@ -99,12 +99,12 @@ class SegmentedArray(ExactArray):
             self._append_moved_rows(targets, other, rows)
         addends = self.addends_by_index.values()
         if has_memory(self.estimate_encoded_size()):
-            self.replace_addends(_is_sum_due, merge_segments)
+            _replace_addends([self], _is_sum_due, merge_segments)
         elif (
             sum(map(_estimate_size, addends)) > _MAX_DEFERRED_SIZE_RATIO * 9 * self.length
             or max(map(len, addends)) > _MAX_DEFERRED_COUNT
         ):
-            self._pack_addends()
+            pack_addends([self])
 
     def add_rows_to(self, total: ExactArray, targets: Offsets, rows: Rows) -> None:
         if (np.diff(rows.columns) < 0).any():
@@ -124,7 +124,7 @@ class SegmentedArray(ExactArray):
             mask, values = sum_segments(segments)
             return Tiles(mask, values.round()).pack(8 * self.length)
 
-        (result := self.copy()).replace_addends(bool, round_addends)
+        _replace_addends([result := self.copy()], bool, round_addends)
         return result
 
     def to_floats(self) -> Floats:
@@ -167,27 +167,35 @@ class SegmentedArray(ExactArray):
                 window.add_rows(window_targets, other, _slice_rows(rows, row_indexes, columns, 0))
             self._append_array(convert_window(window), start // SEGMENT_LENGTH)
 
-    def _pack_addends(self) -> None:
-        self.replace_addends(
-            lambda segments: len(segments) > 1 or not segments[0].is_packed,
-            lambda segments: sum_segments(segments).pack(8 * self.length),
-        )
 
-    def replace_addends(self, predicate: Callable[[Addends], bool], convert: Callable[[Addends], ArraySegment]) -> None:
-        """Each replacement frees its addends at once, and is atomic for other threads that read this array."""
+def pack_addends(arrays: Sequence[SegmentedArray]) -> None:
+    """Leave one packed addend per segment."""
+    byte_count = sum(8 * array.length for array in arrays)
+    _replace_addends(
+        arrays,
+        lambda segments: len(segments) > 1 or not segments[0].is_packed,
+        lambda segments: sum_segments(segments).pack(byte_count),
+    )
 
-        def replace_segment(index: int) -> None:
-            self.addends_by_index[index] = (convert(self.addends_by_index[index]),)
 
-        indexes = [index for index, segments in self.addends_by_index.items() if predicate(segments)]
-        parallel_count = sum(len(self.addends_by_index[index]) >= _MIN_PARALLEL_ADDENDS for index in indexes)
-        if _THREAD_COUNT == 1 or parallel_count < 2 * _THREAD_COUNT:
-            for index in indexes:
-                replace_segment(index)
-            return
-        # In a shared pool, small sums would wait for large ones.
-        with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:
-            list(pool.map(replace_segment, indexes))
+def _replace_addends(
+    arrays: Sequence[SegmentedArray], predicate: Callable[[Addends], bool], convert: Callable[[Addends], ArraySegment]
+) -> None:
+    """Each replacement frees its addends at once, and is atomic for other threads that read its array."""
+
+    def replace_segment(location: tuple[dict[int, Addends], int]) -> None:
+        addends_by_index, index = location
+        addends_by_index[index] = (convert(addends_by_index[index]),)
+
+    tables = [array.addends_by_index for array in arrays]
+    locations = [(table, index) for table in tables for index, segments in table.items() if predicate(segments)]
+    parallel_count = sum(len(table[index]) >= _MIN_PARALLEL_ADDENDS for table, index in locations)
+    if _THREAD_COUNT == 1 or parallel_count < 2 * _THREAD_COUNT:
+        for location in locations:
+            replace_segment(location)
+        return
+    with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
+        list(pool.map(replace_segment, locations))
 
 
 def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
@@ -199,8 +207,7 @@ def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
 
     if retains_unused_memory([segment for array in arrays for _, segment in array.list_segments()]):
         byte_count = sum(array.estimate_encoded_size() for array in arrays)
-        for array in arrays:
-            array.replace_addends(retains_unused_memory, lambda segments: segments[0].store(byte_count))
+        _replace_addends(arrays, retains_unused_memory, lambda segments: segments[0].store(byte_count))
 
 
 class _RowLocator:

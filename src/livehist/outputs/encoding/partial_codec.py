@@ -19,7 +19,12 @@ from livehist.model.codec import Buffer, check_format_version
 from livehist.model.derived import PartsByTarget
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.arrays.segment import SEGMENT_LENGTH, SEGMENT_TILE_COUNT, ArraySegment, count_tiles
-from livehist.outputs.arrays.segmented import MIN_SEGMENTED_LENGTH, SegmentedArray, release_sparse_payloads
+from livehist.outputs.arrays.segmented import (
+    MIN_SEGMENTED_LENGTH,
+    SegmentedArray,
+    pack_addends,
+    release_sparse_payloads,
+)
 from livehist.outputs.encoding.array_codec import ArrayRecord, EncodedArray, Size, decode_arrays, encode_arrays
 from livehist.outputs.encoding.migration import migrate_version_1, migrate_version_2_moments
 from livehist.outputs.encoding.plain import decode_integer, encode_integer
@@ -109,11 +114,11 @@ class _FieldWriter:
         short_arrays = encode_arrays([self.arrays_by_position[position] for position in short_positions], dense)
         for position, encoded in zip(short_positions, short_arrays, strict=True):
             self.records[position], self._sections_by_position[position] = encoded
+        convert_array = SegmentedArray.wrap_array if dense else SegmentedArray.pack_array
+        if not dense:
+            pack_addends([array for array in self.arrays_by_position.values() if isinstance(array, SegmentedArray)])
         for position in long_positions:
-            array = (SegmentedArray.wrap_array if dense else SegmentedArray.pack_array)(
-                self.arrays_by_position[position]
-            )
-            self.long_arrays.append(array)
+            self.long_arrays.append(array := convert_array(self.arrays_by_position[position]))
             self.records[position] = _build_segmented_record(array)
         decoded_size = sum(encoded.record.decoded_size for encoded in short_arrays)
         decoded_size += sum(segment.content.record.decoded_size for segment in self._list_segments())
