@@ -10,7 +10,7 @@ from livehist.control.uplink import Uplink
 from livehist.model.control_messages import Assignment, Capacity, Contribution, FlushOrder, JobDirective, JobReport
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.submaster.machine import LogBatch, SubmasterMachine
-from livehist.submaster.rounds import PeerGroups, Round, build_trees, may_start
+from livehist.submaster.rounds import PeerGroups, Round, build_trees, is_worthwhile, may_start
 from livehist.worker.output_machine import Deliver, OutputMachine
 from livehist.worker.output_server import _encode_shards
 from tests.unit.output_samples import create_partial
@@ -176,6 +176,11 @@ def test_every_tree_sums_each_member_once_and_workers_have_few_peers(worker_coun
         assert sorted(source.name for _, source in list_edges(tree) if not source.sources) == members
     connections = {(name, source.name) for tree in trees for name, source in list_edges(tree)}
     assert max(Counter(name for name, _ in connections).values()) <= 3 * math.sqrt(worker_count)
+
+
+@pytest.mark.parametrize(("sizes", "expected"), [([10**8] * 2, False), ([10**8] * 3, True), ([10**7] * 3, False)])
+def test_few_or_small_partials_need_no_round(sizes, expected):
+    assert is_worthwhile(sizes) == expected
 
 
 @pytest.mark.parametrize(("member_count", "expected"), [(80, False), (5, True)])

@@ -16,6 +16,7 @@ from livehist.model.node_messages import ShardTree
 
 GROUP_SIZE = 12  # At a site of more than 72 workers, groups grow with the square root of its size.
 MAX_DIRECT_BYTES = 40_000_000  # If the partials total less, direct deliveries are faster than a round.
+MAX_DIRECT_COUNT = 2  # So are this many of any size, since a sub-master receives twice as fast as a worker sends.
 MAX_RUNNING_ROUNDS = 2
 OVERTAKING_SIZE_RATIO = 4  # A round does not wait for one that moves this multiple of its bytes.
 FIRST_BACKOFF_SECONDS = 10.0
@@ -48,7 +49,7 @@ class Round:
 
 
 def is_worthwhile(partial_sizes: Collection[int]) -> bool:
-    return len(partial_sizes) > 1 and sum(partial_sizes) > MAX_DIRECT_BYTES
+    return len(partial_sizes) > MAX_DIRECT_COUNT and sum(partial_sizes) > MAX_DIRECT_BYTES
 
 
 def may_start(partial_sizes: Collection[int], running: Iterable[Round]) -> bool:
