@@ -1,5 +1,6 @@
 # Even data at scale, before the scheduling model
 
+`benchmarks.scale` was deleted later; c8f4981 still has its files and checksums.
 The figures of `benchmarks.scale`, at 407fd17 or earlier. docs/benchmarks-scale.md has the current ones, on uneven data.
 
 ## Method
