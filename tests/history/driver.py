@@ -17,7 +17,7 @@ FAULT_SEQUENCES = (
     [*(("submaster", kind) for kind in (*NODE_KINDS, "full_disk")), ("site", "slow_link")],
     [("worker", kind) for kind in NODE_KINDS],
 )
-FAULT_SEQUENCES_WITH_DRAIN = (*FAULT_SEQUENCES[:2], [*FAULT_SEQUENCES[2], ("worker", "drain")])
+FAULT_SEQUENCES_WITH_DRAIN = [[*sequence, (sequence[0][0], "drain")] for sequence in FAULT_SEQUENCES]
 ROUND_SECONDS = 70.0
 DURATION_RANGE_SECONDS = (1.0, 7.0)  # On both sides of the leases and failure detectors.
 SNAPSHOT_AGE_SECONDS = 3.0
@@ -109,10 +109,10 @@ class FaultDriver:
         snapshot_directory = None
         if fault.kind == "drain":
             with self._writer.record_interval("drain", **fields) as record:
-                self._client.drain_worker(node.name)
+                self._client.drain_node(node.name)
                 record["drained_at"] = time.time()
                 time.sleep(fault.duration)
-            fault = fault._replace(kind="empty_disk", duration=0.0)
+            fault = fault._replace(kind="kill" if node.role == "master" else "empty_disk", duration=0.0)
         if fault.kind == "old_disk":
             snapshot_directory = self._cluster.state_directory / f"{node.name}.snapshot"
             with self._writer.record_interval("fault", kind="snapshot", **fields):

@@ -60,7 +60,7 @@ def check_partitioned_sites(history):
 
 
 def check_drained_workers(history):
-    """A worker starts no chunk between the return of `drain_worker` and its restart."""
+    """A worker starts no chunk between the return of `drain_node` and its restart."""
     tolerance = history.clock_tolerance
     for drain in history.list_confirmed("drain"):
         history.statistics["drains"] += 1
