@@ -24,13 +24,11 @@ class Availability:
     """After `refresh`:
 
     - `local_by_site`: the chunks that a site's workers can read without leaving the site;
-    - `orphaned`: those that a file service can serve, but which are local at no site;
     - `blocked`: those with no reachable replica that has never failed.
     """
 
     def __init__(self, plan: ChunkPlan) -> None:
         self.local_by_site: dict[str, BitMap] = {}
-        self.orphaned = BitMap()
         self.readable = BitMap()
         self.blocked = BitMap()
         self.abandoned = BitMap()  # Crashed MAX_CRASH_COUNT times.
@@ -165,7 +163,6 @@ class Availability:
         self._avoided_by_replica = {root: usable[root] & fast for root in slow_roots}
         usable = _subtract_chunks(usable, self._avoided_by_replica)
         self.local_by_site = {name: self._unite_chunks(usable, replicas_by_site[name]) for name in working_sites}
-        self.orphaned = self.readable - BitMap().union(*self.local_by_site.values())
         return healthy
 
     def _unite_chunks(self, chunks_by_replica: Mapping[str, BitMap], replicas: Iterable[str]) -> BitMap:

@@ -11,7 +11,6 @@ from livehist.system.linux import call_libc
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER = 0x20000, 0x8000000, 0x10000000
 _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC, _MS_SLAVE = 1, 32, 1 << 12, 1 << 14, 1 << 19
-_MNT_DETACH = 2
 _LOCKED_FLAG_BY_OPTION = {"nosuid": 2, "nodev": 4, "noexec": 8}  # A user namespace may not clear these.
 _DEVICE_PATTERNS = ("full", "null", "nvidia*", "random", "urandom", "zero")
 _TARGET_BY_DEVICE_LINK = {"fd": "/proc/self/fd", "stdin": "fd/0", "stdout": "fd/1", "stderr": "fd/2"}
