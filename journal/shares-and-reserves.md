@@ -20,6 +20,44 @@ A query waits for space rather than ending at once, because deletions and garbag
 waited while it held the query's lock, so `cancel()` took the whole `unavailable_timeout`, 98 s. It now takes 0.1 s on a disk
 that another program has filled to the last byte.
 
+Catalog blobs at first counted towards no share, and neither did the file list that a Runner's query retains. With both counted,
+a user who registered data sets on a 24 MB disk was refused at the 549th. Another user could still register and submit.
+
+## Two thousand queries of one user
+
+Admission by memory alone started them all. Another user's query of 0.2 s then had a median of 0.67 s and a p95 of 1.8 s. No
+single function was at fault: over fifteen loops visit every job, on all three levels. Priorities took 42% of the leader's samples,
+and measuring hundreds of suspended executors took 46% of a worker's. Two one-slot workers, 1,980 queries:
+
+| Design | Cores: leader, sub-master, each worker | Outcome |
+| --- | --- | --- |
+| All start | 0.74, 0.25, 0.70 | Cancelling them took 24 s |
+| Queue beyond 64 per user | Not measured | Rejected twice. The release shows 300 queries of one user as `running`. A fixed cap also idles a large cluster under one-file queries, and lets queries that wait for a lost site block the others. |
+| Defer their jobs in the leader's state machine | 0.19, 0.07, 0.12 | Chosen. Median 0.28 s, beside 0.19 to 0.24 s alone; cancelling took 6 s. |
+
+Making each loop cheaper would have left a cost in proportion to the jobs, and an executor per job on each worker. A deferred job
+exists only in the leader. A new leader does not know which jobs had started, so it starts any that a site reports. With a limit of
+one job, 600 simulated seeds deferred 225 jobs and adopted 21, without a violation.
+
+The cost is that a deferred query has no live view. A user's own short query should not wait behind that user's burst, but its
+cost is unknown before it runs. So there is one queue per size, and the last job of a burst overtakes. Jobs whose files are
+unreadable do not count, so during an outage all 2,000 start, until their `unavailable_timeout`.
+
+## A neighbor that fills its scratch space
+
+We had blamed the disk and the executor's exit. The other user's timeline showed only `suspension` and `order`. A failed chunk left no
+cost in the history, so each resubmission was estimated as a scan and preempted the shorter query. Recording the failed chunks' CPU
+time as a lower bound took that query's median from 1.57 to 0.20 s, with 0.18 s alone.
+
+## Draining
+
+A rolling restart had to wait for an etcd member's admission, which no command showed. `drain` of a master now asks the other two
+whether they can vote, and a leader resigns first. Draining a sub-master does not stop its grants: that would idle the site and block
+every query with files only there, to save the little that it has not logged.
+
+Seven daemons with TLS were drained, sent SIGTERM and restarted, beside one long query and 174 short ones, all correct. The slowest
+short one took 0.2 s around a follower's restart, 2.0 s around the leader's, 3.2 s around the sub-master's and 0.6 s around a worker's.
+
 ## Lease
 
 Blob writes are bounded in the store itself, so no caller can open hundreds of TLS connections. Renewals run on their own
