@@ -26,6 +26,7 @@ from livehist.errors import UnavailableError
 from livehist.events.reader import MAX_READAHEAD_COUNT
 from livehist.model.chunks import Chunk
 from livehist.model.queries import Code, FailureKind
+from livehist.shipping.bundle import build_bundle
 from livehist.tasks import run_all
 from livehist.worker.derived.run_files import RunFiles
 from livehist.worker.executors.output_capture import MAX_PRINTED_BYTES
@@ -172,6 +173,25 @@ def test_preloaded_coffea_template_serves_only_coffea_analyses(tmp_path):
         ((child_pid, is_inherited),) = node.compute_outputs(use_xgboost, job_id="xgboost")
         assert is_preloaded and is_inherited and psutil.Process(child_pid).ppid() == template_pid
         assert node.compute_outputs(lambda events: {"coffea" in sys.modules}) == {False}
+
+
+def test_unchanged_files_of_the_same_user_are_not_fetched_again(node, tmp_path):
+    def read_table(user, revision, is_available):
+        code, artifacts = build_bundle(lambda events: {(open("table.txt").read(), revision)}, table)  # noqa: SIM115
+        node.artifacts |= artifacts
+        if not is_available:
+            del node.artifacts[dict(code.files)["table.txt"]]
+        result = node.run_job(msgspec.structs.replace(node.build_job(sum_columns, user, str(revision)), code=code))
+        return result.partial and result.partial.outputs.to_user()
+
+    (table := tmp_path / "table.txt").write_text("old")
+    assert read_table("editor", 1, is_available=True) == {("old", 1)}
+    assert read_table("editor", 2, is_available=False) == {("old", 2)}
+    assert read_table("stranger", 3, is_available=False) is None
+    table.write_text("new")
+    assert read_table("editor", 4, is_available=True) == {("new", 4)}
+    shutil.rmtree(next(path for path in node.directory.rglob("files/table.txt") if path.read_text() == "new").parent)
+    assert read_table("editor", 5, is_available=True) == {("new", 5)}
 
 
 def test_least_recently_used_executor_is_evicted(node):

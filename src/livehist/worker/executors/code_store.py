@@ -8,8 +8,11 @@ import shutil
 import tempfile
 from collections import OrderedDict
 from collections.abc import Container, Mapping
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError
 from livehist.executor import protocol
@@ -55,7 +58,7 @@ class CodeStore:
 
     async def evict_directories(self, keys_in_use: Container[CodeKey]) -> None:
         """Delete the least recently used directories that exceed the limits."""
-        stored = {key: task.result() for key, task in self._tasks.items() if task.done() and not task.exception()}
+        stored = {key: task.result() for key, task in self._tasks.items() if _has_result(task)}
         byte_count = sum(directory.byte_count for directory in stored.values())
         evicted_paths = []
         for key, directory in stored.items():
@@ -76,10 +79,31 @@ class CodeStore:
             self._tasks.pop(key, None)
 
     async def _create_directory(self, key: CodeKey) -> CodeDirectory:
-        artifacts = await self._fetch_artifacts(key[1].digests)
-        return await asyncio.to_thread(self._write_directory, self.locate_parent_directory(key), key[1], artifacts)
+        if sources := self._find_unchanged_files(*key):
+            with suppress(OSError):  # Their directory was evicted meanwhile.
+                return await self._fetch_directory(key, sources)
+        return await self._fetch_directory(key, {})
 
-    def _write_directory(self, parent_directory: Path, code: Code, artifacts: Mapping[str, Buffer]) -> CodeDirectory:
+    def _find_unchanged_files(self, user: str, code: Code) -> dict[str, str]:
+        """Return the paths of the files that `code` shares with the last code of `user`, by their relative paths.
+
+        Directories of code with requirements are no source, since an environment's template can write to them.
+        """
+        for (other_user, other), task in reversed(self._tasks.items()):
+            if other_user == user and not (code.requirements or other.requirements) and _has_result(task):
+                directory = task.result().path / protocol.FILES_DIRECTORY
+                return {name: f"{directory}/{name}" for name, _ in set(code.files).intersection(other.files)}
+        return {}
+
+    async def _fetch_directory(self, key: CodeKey, sources: Mapping[str, str]) -> CodeDirectory:
+        changed_files = tuple(file for file in key[1].files if file[0] not in sources)
+        artifacts = await self._fetch_artifacts(replace(key[1], files=changed_files).digests)
+        return await asyncio.to_thread(self._write_directory, key, artifacts, sources)
+
+    def _write_directory(
+        self, key: CodeKey, artifacts: Mapping[str, Buffer], sources: Mapping[str, str]
+    ) -> CodeDirectory:
+        parent_directory, code = self.locate_parent_directory(key), key[1]
         header = _validate_code(code, artifacts)
         self._directory.mkdir(parents=True, exist_ok=True)
         directory = Path(tempfile.mkdtemp(prefix="", dir=self._directory))
@@ -89,10 +113,15 @@ class CodeStore:
             byte_count = (directory / protocol.ANALYSIS_FILE).write_bytes(artifacts[code.function_digest])
             environment = artifacts[code.environment_digest] if code.environment_digest else encode({})
             byte_count += (directory / protocol.ENVIRONMENT_FILE).write_bytes(environment)
-            files = [(directory.joinpath(protocol.FILES_DIRECTORY, name), digest) for name, digest in code.files]
-            for parent in {os.path.dirname(path) for path, _ in files}:
+            files_directory = directory / protocol.FILES_DIRECTORY
+            for parent in {os.path.dirname(files_directory / name) for name, _ in code.files}:
                 os.makedirs(parent, exist_ok=True)
-            byte_count += sum(path.write_bytes(artifacts[digest]) for path, digest in files)
+            for name, digest in dict(code.files).items():
+                if name in sources:
+                    os.link(sources[name], files_directory / name)
+                    byte_count += os.path.getsize(sources[name])
+                else:
+                    byte_count += (files_directory / name).write_bytes(artifacts[digest])
             # Moved only when complete, since an environment's template could replace a path in it with a link.
             parent_directory.mkdir(exist_ok=True)
             directory = directory.rename(parent_directory / directory.name)
@@ -102,6 +131,10 @@ class CodeStore:
                 raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
             raise
         return CodeDirectory(directory, frozenset(header.libraries), byte_count)
+
+
+def _has_result(task: asyncio.Task[CodeDirectory]) -> bool:
+    return task.done() and not task.cancelled() and not task.exception()
 
 
 def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> AnalysisHeader:
