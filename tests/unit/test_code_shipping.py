@@ -44,6 +44,22 @@ def test_imports_are_followed_through_modules_and_packages(project):
     assert project.compute_outputs(analysis) == 3 * 105
 
 
+def test_binary_data_of_a_package_is_shipped_only_if_it_fits(project, monkeypatch):
+    def list_paths(*files):
+        return {path for path, _ in build_bundle(analysis, files)[0].files}
+
+    monkeypatch.setattr(bundle_files, "MAX_BYTES_WITH_BINARY_FILES", 1000)
+    project.write_file("tools/__init__.py")
+    project.write_file("tools/pileup.root", "7")
+    project.write_file("large.txt", "0" * 1000)
+    analysis = project.load_module(
+        "import tools\ndef process(_): return int(open(tools.__path__[0] + '/pileup.root').read())"
+    )
+    assert project.compute_outputs(analysis) == 3 * 7
+    assert list_paths("large.txt") == {"analysis.py", "large.txt", "tools/__init__.py"}
+    assert "tools/pileup.root" in list_paths("large.txt", "tools/pileup.root")
+
+
 def test_unused_member_of_a_package_causes_no_library_to_be_preloaded(project):
     project.write_file("tools/__init__.py", "import hist")
     project.write_file("tools/unused.py", "import uproot")

@@ -16,10 +16,13 @@ from livehist.shipping.local_modules import ModuleCollector, list_import_roots
 
 MAX_BUNDLE_BYTES = 256 << 20
 MAX_BUNDLE_FILE_COUNT = 5000
+MAX_BYTES_WITH_BINARY_FILES = (
+    128 << 20
+)  # Beyond this, the binary files of a package are more likely events than tables.
 # A second write within the resolution of a file system's timestamps would leave them unchanged.
 MIN_CACHED_AGE_SECONDS = 3.0
-_CACHE_BYTES = 64 << 20
-_ENTRY_BYTES = 64 << 10
+_CACHE_BYTES = 2 * MAX_BUNDLE_BYTES  # One submission can make two requests.
+_ENTRY_BYTES = 512 << 10
 
 
 class FileRequest(NamedTuple):
@@ -50,7 +53,7 @@ class _CacheEntry(NamedTuple):
 
 
 _cache = LRUCache[object, _CacheEntry](
-    _CACHE_BYTES, lambda entry: min(_CACHE_BYTES, _ENTRY_BYTES + sum(map(len, entry.files.contents.values())))
+    _CACHE_BYTES, lambda entry: _ENTRY_BYTES + sum(map(len, entry.files.contents.values()))
 )
 _cache_lock = threading.Lock()
 
@@ -106,6 +109,10 @@ def _read_files(request: FileRequest) -> BundleFiles:
     for name in request.module_names:
         collector.add_module(name)
     paths = _add_data_files(collector, request.data_paths)
+    extended_paths = collector.binary_paths | paths
+    byte_count = sum(path.stat().st_size for path in extended_paths.values())
+    if len(extended_paths) <= MAX_BUNDLE_FILE_COUNT and byte_count <= MAX_BYTES_WITH_BINARY_FILES:
+        paths = extended_paths
     if len(paths) > MAX_BUNDLE_FILE_COUNT:
         raise InvalidRequestError(f"the analysis has {len(paths)} files; the limit is {MAX_BUNDLE_FILE_COUNT}")
     check_bundle_size({name: path.stat().st_size for name, path in paths.items()})

@@ -16,6 +16,7 @@ from typing import Any, cast
 _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
 _PACKAGE_DATA_SUFFIXES = (".csv", ".json", ".json.gz", ".npy", ".npz", ".toml", ".txt", ".txt.gz", ".yaml", ".yml")
+_BINARY_DATA_SUFFIXES = (".bin", ".coffea", ".onnx", ".pkl", ".pkl.gz", ".root", ".ubj", ".xml")
 MAX_PACKAGE_DATA_FILE_BYTES = 8 << 20
 
 
@@ -102,6 +103,7 @@ class ModuleCollector:
 
     def __init__(self) -> None:
         self.paths: dict[str, Path] = {}
+        self.binary_paths: dict[str, Path] = {}  # Like `paths`, for the models and tables that are shipped if they fit.
         self.searched_paths: set[Path] = set()
         self.locations: dict[str, tuple[str | None, list[str]]] = {}
         self.root_names: list[str] = []
@@ -189,7 +191,7 @@ class ModuleCollector:
         if f"{prefix}/__init__.py" in self.paths:
             return
         for path in self.iter_directory_files(directory):
-            if path.name.endswith((".py", *_PACKAGE_DATA_SUFFIXES)):
+            if path.name.endswith((".py", *_PACKAGE_DATA_SUFFIXES, *_BINARY_DATA_SUFFIXES)):
                 self.searched_paths.add(path)
                 if path.suffix == ".py" or path.stat().st_size <= MAX_PACKAGE_DATA_FILE_BYTES:
                     self._add_file(path, f"{prefix}/{path.relative_to(directory).as_posix()}")
@@ -202,4 +204,5 @@ class ModuleCollector:
             name = get_module_name(relative_path)
             self._imports_by_module[name], self._path_by_module[name] = imports, path.absolute()
             self._pending_names += imports
-        self.paths[relative_path] = path.absolute()
+        paths = self.binary_paths if path.name.endswith(_BINARY_DATA_SUFFIXES) else self.paths
+        paths[relative_path] = path.absolute()
