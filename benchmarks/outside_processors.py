@@ -8,6 +8,7 @@ import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import NamedTuple
 
 import awkward as ak
@@ -113,11 +114,13 @@ def load_pocket(checkout):
     return OutsideAnalysis(configuration.processor_instance, entry["metadata"], dataset=dataset)
 
 
-def load_ewk(checkout):
-    """cmstas/ewkcoffea, installed from the checkout, as is TopEFT/topcoffea: the dilepton analysis of 2022."""
-    enter_directory(checkout / "analysis/dilepton")
-    sample = {"isData": False, "histAxisName": "ttbar", "year": "2022", "xsec": 98.0, "nSumOfWeights": 1e6}
-    return OutsideAnalysis(importlib.import_module("dilepton").AnalysisProcessor({"sample": sample}), {})
+def load_adl(checkout):
+    """CoffeaTeam/coffea-benchmarks: the two heavy ADL queries that run on current coffea, in one pass."""
+    script = checkout / "coffea-adl-benchmarks.py"
+    definitions = load_definitions(script.read_text(), script)
+    queries = {name: definitions[f"{name}Processor"]() for name in ("Q7", "Q8")}
+    processor = SimpleNamespace(process=lambda events: {name: item.process(events) for name, item in queries.items()})
+    return OutsideAnalysis(processor, {})
 
 
 def write_physlite(path, *, seed, file_index, event_count, compression):
@@ -153,10 +156,10 @@ def load_physlite(checkout):
 
 
 LOADERS = {
+    "adl": load_adl,
     "agc": functools.partial(load_agc, use_inference=False),
     "agc-ml": functools.partial(load_agc, use_inference=True),
     "btv": load_btv,
-    "ewk": load_ewk,
     "physlite": load_physlite,
     "pocket": load_pocket,
     "wr": load_wr,
