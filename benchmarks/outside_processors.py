@@ -45,7 +45,7 @@ def load_definitions(source, filename):
         node
         for node in statements
         if isinstance(node, ast.ClassDef | ast.FunctionDef)
-        or (isinstance(node, ast.Assign) and isinstance(node.value, ast.Constant))
+        or (isinstance(node, ast.Assign) and (type(node.targets[0]), type(node.value)) == (ast.Name, ast.Constant))
     ]
     used_names = {node.id for tree in definitions for node in ast.walk(tree) if isinstance(node, ast.Name)}
     imports = [
