@@ -256,7 +256,9 @@ class ModelledExecutors(TimedExecutors):
         """The transfers of the worker's daemon meanwhile take the core from `run`."""
         name, transfer_seconds = self._host.name, self._model.transfer_seconds_by_worker
         speed, transfer_seconds[name] = self._model.speed_by_worker[name], 0.0
-        await run.spend_seconds(cpu_seconds / speed, cpu_fraction=min(1.0, speed))
+        await run.spend_seconds(
+            cpu_seconds / speed, cpu_fraction=1.0 if speed > 0.5 else speed
+        )  # Below, its core is shared.
         run.contention_seconds += transfer_seconds[name]
         await run.spend_seconds(transfer_seconds.pop(name, 0.0))
 

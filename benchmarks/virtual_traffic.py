@@ -25,10 +25,11 @@ ANALYSES = {
     "regions": Analysis(0.7e-6, 20),
     "medium": Analysis(1.7e-6, 70),
     "variations": Analysis(1.7e-6, 10, result_bytes=22_000_000),
-    "combinatorics": Analysis(4.7e-6, 55, has_file_factors=True),
+    "combinatorics": Analysis(2.2e-6, 55, has_file_factors=True),
     "endless": Analysis(1.0, 10),
 }
 HEAVY_FILE_FACTOR = 30.0
+SPEED_RANGE = (0.55, 1.1)  # Processors differ by up to 2x.
 ENDLESS_NEIGHBOR = Arrival(0.0, "neighbor", "neighbor", "endless", "whole-5-1")
 SHARED_SECONDS = 30.0
 # The analysis and the number of simultaneous queries of each user who competes for a share.
@@ -38,6 +39,8 @@ BUSY_USERS = [("combinatorics", 1), ("combinatorics", 8), ("medium", 3), ("varia
 def build_model(layout):
     model = Model(layout.workers_per_site, layout.seed)
     workers = list(model.workers)
+    speeds = np.random.default_rng(layout.seed).uniform(*SPEED_RANGE, len(workers))
+    model.speed_by_worker = dict(zip(workers, speeds.tolist(), strict=True))
     for index in range(layout.file_count):
         plan, name = layout.plan_file(index), format_file_name(index)
         count, replicas = len(plan.blocks) * BLOCK_SIZE, tuple(workers[item] for item in plan.workers)
