@@ -164,3 +164,12 @@ def test_data_is_popular_from_its_second_query_if_it_fits_in_the_column_caches(r
     edit.set_plan(job.plan)
     machine.start_job(edit, now=0.3)
     assert (job.is_popular, edit.is_popular) == (False, expected)
+
+
+def test_timeline_counts_the_time_after_the_last_chunk_as_flush():
+    machine, job, (site, _) = start_job(["a"])
+    machine.tick(now=0.1)
+    machine.tick(now=0.2)
+    site.send_report(JobReport(finished=site.assigned), now=0.2)
+    machine.tick(now=0.5)
+    assert job.times.format_lines() == ["waiting, summed over workers: flush 0.30 s"]

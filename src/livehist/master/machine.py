@@ -12,7 +12,7 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents, Report
+from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents, Report, WaitReason
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.grants import concentrate_grant, select_grant
@@ -118,6 +118,9 @@ class MasterMachine(Parent[ClusterJob]):
         return True
 
     def tick(self, now: float) -> None:
+        for job in self.jobs.values():
+            if not job.unfinished_count:
+                job.times.record_waiting(WaitReason.FLUSH, max(0.0, now - self._ticked_at))
         self._remove_silent_children(now)
         self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
         if now >= self._adoption_deadline:

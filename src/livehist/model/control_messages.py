@@ -62,7 +62,10 @@ class JobReport(Struct, array_like=True):
 
 
 class WaitReason(StrEnum):
-    """Why chunks did not run. `CONTENTION` is the time for which an executor was runnable but had no core."""
+    """Why chunks did not run. `CONTENTION` is the time for which an executor was runnable but had no core.
+
+    `FLUSH` is the leader's time between the end of a job's last chunk and the arrival of its last outputs.
+    """
 
     WITHHELD = "withheld"
     ORDER = "order"
@@ -71,6 +74,7 @@ class WaitReason(StrEnum):
     STARTUP = "start-up"
     SUSPENSION = "suspension"
     CONTENTION = "contention"
+    FLUSH = "flush"
 
 
 class JobEvents(Struct, array_like=True):
