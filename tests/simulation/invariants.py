@@ -62,7 +62,7 @@ def list_leaks(world, referenced_blobs):
 def _list_resources(host):
     resources, server = {}, host.server
     if parent := get_parent(host):
-        resources["plans"] = [*parent._planner._due_times, *parent._planner._loads_by_job]
+        resources["plans"] = [*parent._planner._due_times, *set().union(*parent._planner._backlogs.values())]
         resources["jobs"] = [*parent.jobs, *(job_id for child in parent.children.values() for job_id in child.job_ids)]
     if host.role == "master" and parent:
         leader = get_leader(host)

@@ -87,6 +87,18 @@ def test_child_with_local_chunks_of_another_job_reads_none_non_locally():
     assert job.non_local
 
 
+def test_chunk_avoids_a_child_with_a_long_chunk_of_a_preceding_job():
+    planner = Planner(is_cross_site=False)
+    first, plan = create_job("ab")
+    first.priority = 10.0
+    report_chunks(first, "a", [0], started_seconds=5.0)
+    report_chunks(first, "b", [1], started_seconds=0.2)
+    plan_job(first, plan, "ab", planner)
+    job, plan = create_job("a")
+    plan_job(job, plan, "ab", planner)
+    assert count_planned(job, "ab") == [0, 1]
+
+
 def test_queue_behind_a_long_chunk_is_recalled():
     job, plan = create_job("aa")
     report_chunks(job, "a", [0, 1], queued=BitMap([1]), started_seconds=5.0)

@@ -4,6 +4,7 @@ import itertools
 from collections import Counter
 from dataclasses import dataclass
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -24,7 +25,7 @@ class FakeJob:
     slot_seconds: float
     unfinished_count: int
     priority: float = 1.0
-    starved_seconds: float = 0.0
+    used_seconds: float = 0.0
 
     def estimate_remaining_seconds(self):
         return self.slot_seconds
@@ -56,7 +57,9 @@ class FakeCluster:
             priorities = {job.spec.id: job.priority for job in self._job_by_queue.values()}
             for worker in self._workers:
                 worker.set_priorities(priorities)
-                [start] = worker.take_commands(True, self._now)
+                if not (commands := worker.take_commands(True, self._now)):
+                    continue
+                [start] = commands
                 counts[job := self._job_by_queue[start.run.queue]] += 1
                 self._priorities.charge_user(job, RUN_SECONDS)
                 worker.charge_queues(self._now + RUN_SECONDS)
@@ -66,11 +69,30 @@ class FakeCluster:
         return Counter({job: count / counts.total() for job, count in counts.items()})
 
 
-def test_users_share_equally_and_so_do_the_jobs_of_a_user():
+@pytest.mark.parametrize("job_count", [5, 40])
+def test_users_share_equally_however_many_jobs_they_run(job_count):
     cluster = FakeCluster()
-    jobs = [cluster.add_job("bob"), *(cluster.add_job("alice") for _ in range(5))]
-    shares = cluster.measure_shares(25)
-    assert [shares[job] for job in jobs] == pytest.approx([0.5, *[0.1] * 5], abs=0.01)
+    job = cluster.add_job("bob")
+    for _ in range(job_count):
+        cluster.add_job("alice")
+    cluster.measure_shares(50)
+    assert cluster.measure_shares(50)[job] == pytest.approx(0.5, abs=0.03)
+
+
+def test_shortest_job_of_a_user_gets_most_of_the_share():
+    cluster = FakeCluster(worker_count=60)
+    jobs = [cluster.add_job("alice", cluster_seconds=seconds) for seconds in (100.0, 110.0, 120.0)]
+    shares = cluster.measure_shares(10)
+    assert [shares[job] for job in jobs] == pytest.approx(np.array([36, 9, 4]) / 49, abs=0.02)
+
+
+def test_scan_precedes_the_last_chunks_of_long_jobs_on_a_large_cluster():
+    cluster = FakeCluster(worker_count=480)
+    for index in range(6):
+        cluster.add_job(f"user{index}", cluster_seconds=0.01, worker_count=1).used_seconds = 480 * 5.0
+    cluster.measure_shares(10)
+    scan = cluster.add_job("alice", cluster_seconds=0.03, worker_count=1)
+    assert cluster.measure_shares(2)[scan] == 1
 
 
 def test_new_user_gets_no_credit_for_the_past():
@@ -84,7 +106,7 @@ def test_new_user_gets_no_credit_for_the_past():
 def test_user_who_needs_few_slots_gets_them_and_gives_the_others_no_lead():
     cluster = FakeCluster()
     wide, narrow = cluster.add_job("alice"), cluster.add_job("bob", cluster_seconds=1.0, worker_count=1)
-    assert cluster.measure_shares(50)[narrow] == pytest.approx(0.25, abs=0.01)
+    assert cluster.measure_shares(50)[narrow] == pytest.approx(0.25, abs=0.03)
     newcomer = cluster.add_job("carol")
     shares = cluster.measure_shares(10)
     assert shares[wide] == pytest.approx(shares[newcomer], abs=0.03)

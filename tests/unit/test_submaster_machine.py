@@ -113,7 +113,7 @@ def test_full_worker_gets_short_jobs_at_once_and_others_in_order_of_arrival(monk
     spec, plan = build_job("a")
     jobs = [
         grant_chunks(machine, [worker], replace(spec, id=str(index)), plan.chunks, 0.0, priority=priority)
-        for index, priority in enumerate([1, 1, 0.1, 1, 2, 10])
+        for index, priority in enumerate([1, 1, 0.6, 1, 2, 10])
     ]
     assert [job.spec.id for job in jobs if job.is_working("a")] == ["0", "1", "5"]
     for job_id in "015":

@@ -204,10 +204,31 @@ def test_long_chunks_share_a_slot_in_proportion_to_their_priorities(priority):
     assert run.active_seconds / 100 == pytest.approx(priority / (priority + 1), abs=0.02)
 
 
+def test_second_job_of_a_user_starts_no_chunk_while_a_run_of_the_first_is_suspended():
+    machine, [long_run] = start_worker(build_packet([0], chunk_seconds=100.0))
+    machine.take_commands(now=1.0)
+    [second] = build_packet([0]).values()
+    second.job = replace(second.job, id="second")
+    send_directive(machine, {"second": second} | build_packet([0], user="other"), priorities={"other": 1000.0})
+    [start] = take_commands(machine, StartRun, now=1.0)
+    finish_run(machine, start.run)
+    assert take_commands(machine, StartRun | ResumeRun, now=1.0) == [ResumeRun(long_run)]
+
+
 def test_local_chunks_run_while_the_bytes_of_others_are_fetched():
     remote = build_packet([0], user="other", servers={"a": "b:1"})
     _, [run] = start_worker(remote | build_packet([0]), priorities={"other": 10.0})
     assert run.queue.spec.user == "user"
+
+
+@pytest.mark.parametrize(("servers", "expected"), [({}, True), ({"a": "b:1"}, False)])
+def test_run_is_not_overdue_while_its_source_may_be_serving_other_readers(servers, expected):
+    packet = build_packet([0], servers=servers)
+    estimate = packet["job"].estimate
+    packet["job"].estimate = replace(estimate, transfer_seconds_per_weight=2 * estimate.seconds_per_weight)
+    machine, [run] = start_worker(packet)
+    machine.take_commands(now=2.0)
+    assert run.is_overdue(now=2.0) == expected
 
 
 @pytest.mark.parametrize(("cpu_seconds", "expected"), [(0.1, True), (9.0, False)])

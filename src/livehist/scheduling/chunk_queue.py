@@ -33,7 +33,7 @@ class Packet:
 class Run:
     """The chunks of one call of an executor, whose outputs it returns as one partial.
 
-    It last got its slot at `selected_at`, when the highest priority among the waiting jobs was `rival_priority`.
+    It last got its slot at `selected_at`, when the highest priority among the other jobs was `rival_priority`.
     """
 
     id: int
@@ -66,7 +66,10 @@ class Run:
         estimator = self.queue.estimator
         reference = estimator.reference
         cpu_seconds = self.cpu_seconds * reference.seconds_per_weight / estimator.estimate.seconds_per_weight
-        expected_seconds = max(cpu_seconds, compute_weight(self.chunks) * reference.seconds_per_weight)
+        weight = compute_weight(self.chunks)
+        expected_seconds = max(cpu_seconds, weight * reference.seconds_per_weight)
+        if self.packet.assignment.servers:  # It would also wait for the source, behind the other readers.
+            expected_seconds += constants.MAX_READERS_PER_STALLED_SLOT * weight * reference.transfer_seconds_per_weight
         seconds = max(self.active_seconds, now - self.started_at - constants.STALL_TIMEOUT_SECONDS)
         return is_slow(seconds, expected_seconds, reference.is_measured)
 

@@ -16,15 +16,15 @@ STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been mea
 SLOW_ROOT_RETRY_SECONDS = 60.0
 ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker's environment may move elsewhere.
 
-# Order. A job's remaining time is in seconds of all slots of the cluster.
-MIN_REMAINING_SECONDS = 0.01
-PRIORITY_EXPONENT = 1.5
-FREE_LEAD_SECONDS = 5.0  # A user's lead up to this length costs no priority,
-HALVING_LEAD_SECONDS = 3.0  # and this much more halves it.
+# Order. A job's length is in seconds of all slots of the cluster.
+MIN_LENGTH_SECONDS = 0.01
+USED_TIME_FRACTION = 0.1  # Of a job's slot time so far, which counts towards its length.
+LONG_JOB_SECONDS = 2.0  # Below this length, priority grows with the cube of the inverse length.
+LONG_JOB_PRIORITY = 8.0  # At that length.
+FREE_LEAD_SECONDS = 4.0  # A user's lead up to this length costs no priority,
+HALVING_LEAD_SECONDS = 2.0  # and this much more halves it.
 MAX_LEAD_SECONDS = 20.0
-MAX_STARVED_SECONDS = 1.5  # The priority of a job that has had no slot for this long rises,
-STARVED_DOUBLING_SECONDS = 0.25  # at this rate.
-MAX_STARVED_FRACTION = 0.25  # Of the slots. With more jobs than that serves, they wait longer.
+RESERVED_FRACTION = 0.25  # Of the slots, at most, for jobs that would otherwise have none.
 PREEMPTION_RATIO = 4.0  # Of priorities.
 
 # Sizes, in seconds per slot.

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Iterable
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Estimate, JobEvents
+from livehist.model.control_messages import Estimate, JobEvents, WaitReason
 from livehist.scheduling import constants
 
 DEFAULT_ESTIMATE = Estimate(constants.DEFAULT_SECONDS_PER_WEIGHT, constants.DEFAULT_SECONDS_PER_WEIGHT)
@@ -80,8 +80,8 @@ class Estimator:
             previous = (seconds - usage.cpu_seconds) / events.weight
             self.startup_seconds = usage.startup_seconds / max(1, min(slot_count, usage.chunk_count))
         self._samples.append(seconds / events.weight)
-        # Waiting makes a child slow only if it dominates, as when another program occupies its cores.
-        elapsed_seconds = usage.slot_seconds - usage.startup_seconds
+        # Waiting for a core makes a child slow only if it dominates, as when another program occupies its cores.
+        elapsed_seconds = seconds + events.waiting_seconds.get(WaitReason.CONTENTION, 0.0)
         self._samples_by_child[child] = (previous, max(seconds, elapsed_seconds / 2) / events.weight)
         self._weight += events.weight
         self._service_seconds += seconds

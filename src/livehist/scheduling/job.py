@@ -28,7 +28,7 @@ class PlannedJob:
         self.table = ChunkTable()
         self.priority = 1.0
         self.withheld_seconds = 0.0  # For which its packets waited for full workers, since its last events.
-        self.starved_seconds = 0.0  # Since it last had a slot.
+        self.used_seconds = 0.0  # Its slot time so far. Known only to the leader.
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()

@@ -1,7 +1,7 @@
 """Keeps each worker supplied with the chunks that are planned for it. The worker decides their order."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Generic, TypeVar
 
 from pyroaring import BitMap
@@ -11,7 +11,7 @@ from livehist.scheduling import constants
 from livehist.scheduling.estimator import compute_urgent_weight
 from livehist.scheduling.job import PlannedJob
 
-MAX_JOBS_PER_WORKER = 24  # Bounds its executors and partials, and the size of its reports.
+MAX_JOBS_PER_WORKER = 32  # Bounds its executors and partials, and the size of its reports.
 
 J = TypeVar("J", bound=PlannedJob)
 
@@ -45,12 +45,12 @@ class PacketScheduler(Generic[J]):
     def iter_packets(self, worker: Child, now: float, only_job: J | None = None) -> Iterator[tuple[J, list[int]]]:
         """Yield a packet of each offered job whose queue at `worker` is short. The caller must assign it at once.
 
-        Beyond `MAX_JOBS_PER_WORKER`, jobs are admitted round-robin, except those that would preempt the average one.
+        While `MAX_JOBS_PER_WORKER` jobs of similar or higher priority are there, offers wait in order of arrival.
         """
         offers, weights = self._offers[worker.name], self._queued_weights[worker.name]
-        min_priority = constants.PREEMPTION_RATIO * sum(job.priority for job in weights) / MAX_JOBS_PER_WORKER
+        min_priority = _compute_min_priority(weights)
         for job in list(offers) if only_job is None else [only_job]:
-            if len(weights) >= MAX_JOBS_PER_WORKER and job.priority < min_priority:
+            if job.priority < min_priority:
                 continue
             max_weight = constants.PACKET_SECONDS * worker.slot_count / job.estimator.estimate_rate(worker.name)
             if 2 * weights.get(job, 0.0) < max_weight:
@@ -59,9 +59,15 @@ class PacketScheduler(Generic[J]):
                     packet = _select_packet(job, worker, chunks, max_weight)
                     if len(packet) < len(chunks):
                         offers[job] = now
-                    min_priority += constants.PREEMPTION_RATIO * job.priority / MAX_JOBS_PER_WORKER
                     job.withheld_seconds += 0.0 if job in weights else now - offered_at
                     yield job, packet
+                    min_priority = _compute_min_priority(weights)
+
+
+def _compute_min_priority(jobs: Collection[PlannedJob]) -> float:
+    if len(jobs) < MAX_JOBS_PER_WORKER:
+        return 0.0
+    return constants.PREEMPTION_RATIO * sorted(job.priority for job in jobs)[-MAX_JOBS_PER_WORKER]
 
 
 def _select_packet(job: PlannedJob, worker: Child, chunks: BitMap, weight: float) -> list[int]:

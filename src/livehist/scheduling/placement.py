@@ -33,8 +33,8 @@ class Candidate:
 
     It is a partner of the children that store the chunks in `nearby`.
     `delay_seconds` is added to its finish time, for a slow link or for the time since it stopped responding.
-    `Placement` sets the later fields. `load` counts the other jobs that keep it busy, and `contention` those with
-    which this job would share its slots.
+    `Placement` sets the later fields. `load` counts the other jobs that keep it busy. `contention` is the slot time
+    that they would get there per second of this job's.
     """
 
     name: str

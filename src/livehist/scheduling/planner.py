@@ -45,9 +45,7 @@ class Planner(Generic[J]):
         self._due_times: dict[J, float] = {}
         self._requested_jobs: set[J] = set()  # Those whose next plan is not optional.
         self._planned_at = -math.inf
-        self._loads: defaultdict[str, float] = defaultdict(float)  # By child: the number of jobs that keep it busy.
-        self._priority_sums: defaultdict[str, float] = defaultdict(float)  # Of those jobs.
-        self._loads_by_job: dict[J, tuple[dict[str, float], float]] = {}  # With its priority at that time.
+        self._backlogs: defaultdict[str, dict[J, float]] = defaultdict(dict)  # By child: each job's seconds per slot.
 
     def request_plan(self, job: J, due_at: float, is_optional: bool = False) -> None:
         """An optional plan could only balance the children better, like a periodic one."""
@@ -58,7 +56,8 @@ class Planner(Generic[J]):
     def remove_job(self, job: J) -> None:
         self._due_times.pop(job, None)
         self._requested_jobs.discard(job)
-        self._remove_loads(job)
+        for backlogs in self._backlogs.values():
+            backlogs.pop(job, None)
 
     @property
     def may_borrow(self) -> bool:
@@ -71,7 +70,7 @@ class Planner(Generic[J]):
         While every worker has many jobs, none can become idle, so optional plans are rare.
         """
         interval = constants.MAX_PLAN_INTERVAL_SECONDS
-        is_saturated = min(self._loads.values(), default=0.0) > constants.SATURATED_JOB_COUNT
+        is_saturated = min(map(len, self._backlogs.values()), default=0) > constants.SATURATED_JOB_COUNT
         allows_optional = self._is_cross_site or not is_saturated or now >= self._planned_at + interval
         urgencies = {
             job: (now - due_at + interval) * math.sqrt(job.priority)
@@ -94,16 +93,18 @@ class Planner(Generic[J]):
         now: float,
     ) -> Stragglers:
         """Update `job.planned` and `job.recalled`."""
-        self._remove_loads(job)
         for candidate in candidates:
-            candidate.load = max(0.0, self._loads[candidate.name])
-            candidate.contention = min(candidate.load, max(0.0, self._priority_sums[candidate.name]) / job.priority)
+            backlogs = self._backlogs[candidate.name]
+            own_seconds = max(backlogs.pop(job, 0.0), BUSY_SECONDS)
+            for other, seconds in backlogs.items():
+                candidate.load += min(1.0, seconds / BUSY_SECONDS)
+                candidate.contention += min(seconds / own_seconds, other.priority / job.priority)
         placement = Placement(job, candidates, readable, self._is_cross_site)
         placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)))
         self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
-        loads = {item.name: min(1.0, item.slot_seconds / item.slot_count / BUSY_SECONDS) for item in candidates}
-        self._loads_by_job[job] = loads, job.priority
-        self._add_loads(loads, job.priority, 1)
+        for candidate in candidates:
+            if candidate.slot_seconds:
+                self._backlogs[candidate.name][job] = candidate.slot_seconds / candidate.slot_count
         finish_times = [item.finish_seconds for item in candidates if item.planned or item.started]
         self._requested_jobs.discard(job)
         self._due_times[job] = now + min(
@@ -113,15 +114,6 @@ class Planner(Generic[J]):
         overdue, replicable = self._find_overdue_chunks(job, overdue_by_child)
         replicable &= readable
         return Stragglers(overdue, list(placement.iter_duplicates(replicable)) if replicable else [])
-
-    def _remove_loads(self, job: J) -> None:
-        if job in self._loads_by_job:
-            self._add_loads(*self._loads_by_job.pop(job), -1)
-
-    def _add_loads(self, loads: Mapping[str, float], priority: float, sign: int) -> None:
-        for name, load in loads.items():
-            self._loads[name] += sign * load
-            self._priority_sums[name] += sign * load * priority
 
     def _find_overdue_chunks(self, job: J, overdue_by_child: Mapping[str, BitMap]) -> tuple[BitMap, BitMap]:
         """Return the chunks that are overdue at all their holders, and those of them that may get another holder."""

@@ -1,5 +1,6 @@
 """The priority of each job, which the leader computes. Every worker divides its slot time in proportion to them."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -11,12 +12,10 @@ from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
 LENGTH_CLASS_COUNT = 7  # Each spans a factor of 4 in a job's remaining time.
-INITIAL_STARVED_SLOTS = 0.125
-MAX_DOUBLING_COUNT = 16
 
 
 class Priorities:
-    """A job's priority falls with its remaining time, and steeply with its user's lead.
+    """A job's priority falls with its length, and steeply with its user's lead.
 
     The lead is the slot time that a user has received beyond an equal share, in seconds of that share. It grows until
     it offsets the advantage of short jobs, so busy users get equal shares whatever they submit. It is kept per length
@@ -30,8 +29,7 @@ class Priorities:
         self._updated_at = 0.0
 
     def charge_user(self, job: PlannedJob, slot_seconds: float) -> None:
-        if slot_seconds:
-            job.starved_seconds = 0.0
+        job.used_seconds += slot_seconds
         self._leads[job.spec.user][_classify_length(self._estimate_length(job)) :] += slot_seconds / self._equal_share
 
     def update_priorities(self, jobs: Iterable[PlannedJob], now: float) -> None:
@@ -47,36 +45,51 @@ class Priorities:
         demands = [sum(job.unfinished_count for job in items) for items in jobs_by_user.values()]
         self._equal_share = _compute_equal_share(demands, self.slot_count)
         for items in jobs_by_user.values():
-            total = sum(priorities := list(map(self.compute_priority, items)))
-            for job, priority in zip(items, priorities, strict=True):
-                job.priority = priority * priority / total  # Together, a user's jobs count as one.
-        self._raise_starved_jobs([job for items in jobs_by_user.values() for job in items], seconds)
+            self._divide_user_priority(sorted(items, key=self._estimate_length))
+        self._reserve_slots([job for items in jobs_by_user.values() for job in items])
 
     def compute_priority(self, job: PlannedJob) -> float:
         """Return the priority that `job` has if it is its user's only job."""
         seconds = self._estimate_length(job)
         lead = max(0.0, float(self._leads[job.spec.user][_classify_length(seconds)]) - constants.FREE_LEAD_SECONDS)
-        return math.pow(0.5, (lead / constants.HALVING_LEAD_SECONDS) ** 2) / math.pow(
-            seconds, constants.PRIORITY_EXPONENT
-        )
+        return _compute_base_priority(seconds) * math.pow(0.5, (lead / constants.HALVING_LEAD_SECONDS) ** 2)
 
-    def _raise_starved_jobs(self, jobs: list[PlannedJob], elapsed_seconds: float) -> None:
-        """Give each job that has no slot the priority for a number of slots that doubles until it gets one."""
-        usable_counts = [min(job.unfinished_count, self.slot_count) for job in jobs]
-        total = sum(job.priority * count for job, count in zip(jobs, usable_counts, strict=True)) / self.slot_count
-        round_seconds = len(jobs) * constants.RUN_SECONDS / (constants.MAX_STARVED_FRACTION * self.slot_count)
-        for job, usable_count in zip(jobs, usable_counts, strict=True):
-            job.starved_seconds += elapsed_seconds
-            if (excess_seconds := job.starved_seconds - max(constants.MAX_STARVED_SECONDS, round_seconds)) > 0:
-                doubling_count = min(excess_seconds / constants.STARVED_DOUBLING_SECONDS, MAX_DOUBLING_COUNT)
-                job.priority = max(job.priority, total * INITIAL_STARVED_SLOTS * 2**doubling_count / usable_count)
+    def _divide_user_priority(self, jobs: list[PlannedJob]) -> None:
+        """Together, a user's `jobs` count as one. The first gets most, so that equal jobs do not all end last."""
+        widths = list(map(self._compute_width, jobs))
+        fractions = [rank**-2 for rank in itertools.accumulate(widths[:-1], initial=1.0)]
+        total = max(1.0, float(np.dot(fractions, widths)))
+        for job, fraction in zip(jobs, fractions, strict=True):
+            job.priority = self.compute_priority(job) * fraction / total
+
+    def _reserve_slots(self, jobs: list[PlannedJob]) -> None:
+        """Give each job at least the priority for about one slot, so that its views advance.
+
+        Jobs that are shorter than two runs end before they could starve another, so they count as that long.
+        """
+        max_priority = _compute_base_priority(2 * constants.RUN_SECONDS)
+        widths = list(map(self._compute_width, jobs))
+        total = sum(min(job.priority, max_priority) * width for job, width in zip(jobs, widths, strict=True))
+        for job, width in zip(jobs, widths, strict=True):
+            fraction = min(1 / self.slot_count, constants.RESERVED_FRACTION / len(jobs)) / width
+            job.priority = max(job.priority, total * min(fraction, constants.RESERVED_FRACTION))
+
+    def _compute_width(self, job: PlannedJob) -> float:
+        """Return the fraction of the slots that `job` can use."""
+        return min(1.0, job.unfinished_count / self.slot_count)
 
     def _estimate_length(self, job: PlannedJob) -> float:
-        return constants.MIN_REMAINING_SECONDS + job.estimate_remaining_seconds() / self.slot_count
+        """Without the used time, the last chunks of any job on a large cluster would precede a short job."""
+        seconds = job.estimate_remaining_seconds() + constants.USED_TIME_FRACTION * job.used_seconds
+        return constants.MIN_LENGTH_SECONDS + seconds / self.slot_count
+
+
+def _compute_base_priority(length_seconds: float) -> float:
+    return (1 + constants.LONG_JOB_SECONDS / length_seconds) ** 3
 
 
 def _classify_length(seconds: float) -> int:
-    return min(int(math.log(seconds / constants.MIN_REMAINING_SECONDS, 4)), LENGTH_CLASS_COUNT - 1)
+    return min(int(math.log(seconds / constants.MIN_LENGTH_SECONDS, 4)), LENGTH_CLASS_COUNT - 1)
 
 
 def _compute_equal_share(demands: list[int], slot_count: int) -> float:

@@ -144,7 +144,7 @@ class SlotScheduler:
                 pass
             for queue in self._queues:  # An idle slot starts the executor while the bytes arrive.
                 while self.has_free_slot and queue.queued and queue.preparing_since is None:
-                    self._activate_run(queue, queue.priority, now)
+                    self._activate_run(queue, 0.0, now)
         commands, self._commands = self._commands, []
         return commands
 
@@ -158,7 +158,13 @@ class SlotScheduler:
 
     def _fill_slot(self, now: float) -> bool:
         """Give a slot to the first runnable job, if one is free or can be preempted. Return whether it got one."""
-        if not (queues := [queue for queue in self._queues if queue.is_runnable]):
+        max_priority = max([queue.priority for queue in self._queues], default=0.0)
+        if not (self.has_free_slot or any(_is_preemptible(run, max_priority, now) for run in self.active_runs)):
+            return False
+        run_counts_by_user = Counter(run.queue.spec.user for queue in self._queues for run in queue.runs)
+        users = {user for user, count in run_counts_by_user.items() if count >= self._slot_count}
+        queues = [queue for queue in self._queues if queue.is_runnable]
+        if not (queues := [queue for queue in queues if not (queue.spec.user in users and self._is_blocked(queue))]):
             return False
         run_counts = Counter(run.queue for run in self.active_runs)
 
@@ -166,18 +172,28 @@ class SlotScheduler:
             return (queue.debt_seconds + run_counts[queue] * constants.RUN_SECONDS) / queue.priority
 
         first, max_priority = min(queues, key=rank_queue), max(queue.priority for queue in queues)
+        rivals = [queue for queue in queues if queue is not first]
         if not self.has_free_slot:
-            runs = [run for run in self.active_runs if _is_preemptible(run, first, max_priority, now)]
+            runs = [run for run in self.active_runs if _is_preemptible(run, max_priority, now)]
             last = max(reversed(runs), key=lambda run: rank_queue(run.queue), default=None)
             if last is None or rank_queue(last.queue) <= rank_queue(first):
                 return False
             self._suspend_run(last)
-            max_priority = max(max_priority, last.queue.priority)
+            rivals.append(last.queue)
         virtual_seconds = min(queue.debt_seconds / queue.priority for queue in queues)
         for queue in self._queues:
             queue.debt_seconds = max(0.0, queue.debt_seconds - virtual_seconds * queue.priority)
-        self._activate_run(first, max_priority, now)
+        self._activate_run(first, max((queue.priority for queue in rivals), default=0.0), now)
         return True
+
+    def _is_blocked(self, queue: ChunkQueue) -> bool:
+        """Return whether the user's jobs of similar or higher priority have a run for every slot.
+
+        A started chunk cannot move. So a user's queries must not all start the same costly file on one worker.
+        """
+        user, min_priority = queue.spec.user, queue.priority / constants.PREEMPTION_RATIO
+        runs = (len(item.runs) for item in self._queues if item.spec.user == user and item.priority > min_priority)
+        return not queue.runs and sum(runs) >= self._slot_count
 
     def _suspend_run(self, run: Run) -> None:
         run.is_suspended = True
@@ -205,15 +221,12 @@ class SlotScheduler:
             self._queues.remove(queue)
 
 
-def _is_preemptible(run: Run, successor: ChunkQueue, waiting_priority: float, now: float) -> bool:
+def _is_preemptible(run: Run, waiting_priority: float, now: float) -> bool:
     """Return whether a much shorter job has arrived, or the time slice of `run` has ended.
 
-    A suspended run occupies memory. So a slice is long unless a shorter job waits, and a user's jobs of similar length
-    wait for each other's runs.
+    A suspended run occupies memory, so a slice is long unless a short job waits.
     """
-    if waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority:
-        return True
-    ratio = waiting_priority / run.queue.priority
-    if ratio < constants.PREEMPTION_RATIO and successor.spec.user == run.queue.spec.user and not successor.runs:
-        return False
-    return now - run.selected_at > max(2 * constants.RUN_SECONDS, constants.MAX_RUN_SECONDS / max(1.0, ratio))
+    if waiting_priority <= constants.PREEMPTION_RATIO * max(run.queue.priority, constants.LONG_JOB_PRIORITY):
+        return now - run.selected_at > constants.MAX_RUN_SECONDS
+    has_arrived = waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority
+    return has_arrived or now - run.selected_at > 2 * constants.RUN_SECONDS
