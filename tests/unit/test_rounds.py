@@ -107,6 +107,18 @@ def test_unreachable_workers_deliver_directly_after_one_retry(finished_site, fai
     assert (finished_site.list_members()[2:], finished_site.direct_names) == (expected_members, set(failed_names))
 
 
+def test_worker_with_a_contested_claim_is_collected_after_the_verdict():
+    site = Site(chunks_per_worker=2)
+    site.report_progress(NAMES, now=0.1, finished_count=2)
+    job = site.packetizer.jobs["job"]
+    job.contested |= (contested := site.ledger.holders["a"].claimed[:1])
+    site.order_flush(0.1, is_draining=True)
+    assert (site.list_members(), site.direct_names) == (["bcdef"], set())
+    site.packetizer.confirm_claims(job, contested)
+    site.take_commands(0.2)
+    assert site.direct_names == {"a"}
+
+
 def test_idle_site_keeps_large_partials_until_the_job_drains():
     site = Site()
     site.report_progress(NAMES, now=0.1)

@@ -133,12 +133,16 @@ class OutputCollector(Parent[SiteJob]):
                 self._batch_reasons[job_id] = reason
 
     def _collect_partials(self, flush: SiteFlush, now: float) -> None:
-        """Start the transfer of every awaited partial that is not yet in one."""
+        """Start the transfer of every awaited partial that is not yet in one.
+
+        A worker with a contested claim waits for the master's verdict, since one partial may mix it with others.
+        """
         job = flush.job
         sizes = {
             name: holder.reported.ready_bytes
             for name, holder in job.ledger.holders.items()
-            if not self._is_transferring(flush, name) and holder.claimed.intersect(flush.awaited)
+            if not (self._is_transferring(flush, name) or job.has_contested_claim(name))
+            and holder.claimed.intersect(flush.awaited)
         }
         member_sizes = {
             name: size for name, size in sizes.items() if size >= SMALL_PARTIAL_BYTES and self._is_reachable(name, now)
