@@ -30,6 +30,7 @@ PREEMPTION_RATIO = 4.0  # Of priorities.
 # Sizes, in seconds per slot.
 RUN_SECONDS = 0.25
 MAX_RUN_SECONDS = 2.0
+MAX_LARGE_RUN_SECONDS = 4.0  # Of a run that is lengthened for its partial, which costs up to a second at 200 MB.
 PACKET_SECONDS = 2.0
 RUN_TO_TRANSFER_RATIO = 2.5  # A run lasts at least this multiple of the time to transfer its partial.
 

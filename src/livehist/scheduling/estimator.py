@@ -61,7 +61,7 @@ class Estimator:
     @property
     def run_seconds(self) -> float:
         seconds = constants.RUN_TO_TRANSFER_RATIO * self.flush_seconds
-        return min(max(constants.RUN_SECONDS, seconds), constants.MAX_RUN_SECONDS)
+        return min(max(constants.RUN_SECONDS, seconds), constants.MAX_LARGE_RUN_SECONDS)
 
     def set_prior(self, prior: Estimate) -> None:
         self.prior = prior

@@ -52,7 +52,11 @@ class PacketScheduler(Generic[J]):
         for job in list(offers) if only_job is None else [only_job]:
             if job.priority < min_priority:
                 continue
-            max_weight = constants.PACKET_SECONDS * worker.slot_count / job.estimator.estimate_rate(worker.name)
+            max_weight = (
+                max(constants.PACKET_SECONDS, job.estimator.run_seconds)
+                * worker.slot_count
+                / job.estimator.estimate_rate(worker.name)
+            )
             if 2 * weights.get(job, 0.0) < max_weight:
                 offered_at = offers.pop(job)
                 if chunks := job.compute_assignable(worker.name):
