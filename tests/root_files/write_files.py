@@ -97,7 +97,19 @@ struct Track : TObject {{
   std::vector<int> layers;
   ClassDefOverride(Track, 2)
 }};
+struct Value {{ double value; double error; }};
+struct Interval {{ Value low; double middle; Value high; }};
+struct KeyedValue : Key, Value {{ float weight; }};
+struct Bounds {{ Value values[2]; }};
+struct Summary {{ Interval interval; KeyedValue keyed; Value value; }};
 #ifdef __ROOTCLING__
+#pragma link C++ class Value+;
+#pragma link C++ class Interval+;
+#pragma link C++ class KeyedValue+;
+#pragma link C++ class Bounds+;
+#pragma link C++ class Summary+;
+#pragma link C++ class std::vector<Interval>+;
+#pragma link C++ class std::vector<Summary>+;
 #pragma link C++ class Key+;
 #pragma link C++ class Link+;
 #pragma link C++ class std::vector<Link>+;
@@ -128,6 +140,11 @@ template <> void randomize(std::vector<bool>& value) {{ value.assign(gRandom->In
 template <> void randomize(TLorentzVector& value) {{ value.SetXYZT(gRandom->Rndm(), 2, 3, gRandom->Rndm()); }}
 template <> void randomize(ROOT::Math::PtEtaPhiMVector& value) {{ value = {{gRandom->Uniform(4), -1, 2, 3}}; }}
 template <> void randomize(Link& link) {{ randomize(link.key); randomize(link.weight); }}
+template <> void randomize(Value& item) {{ randomize(item.value); randomize(item.error); }}
+template <> void randomize(Interval& item) {{ randomize(item.low); randomize(item.middle); randomize(item.high); }}
+template <> void randomize(KeyedValue& item) {{ randomize(item.key); randomize<Value>(item); randomize(item.weight); }}
+template <> void randomize(Bounds& item) {{ randomize(item.values); }}
+template <> void randomize(Summary& item) {{ randomize(item.interval); randomize(item.keyed); randomize(item.value); }}
 template <> void randomize(Track& track) {{
   randomize(track.pt); randomize(track.layers); track.SetBit(kIsReferenced, gRandom->Integer(2));
 }}
@@ -233,6 +250,24 @@ def write_tree(path, compression, has_offset_map, is_embedded):
             file.WriteTObject(tree)
         else:
             tree.Write()
+
+
+def write_nested_objects(path):
+    """Each object inside another has a header, unless the split level gives its members their own branches."""
+    ROOT.gRandom.SetSeed(1)
+    objects = [(f"unsplit_{name}", name, 0) for name in ("Value", "Interval", "KeyedValue", "Summary", "Bounds")]
+    objects += [("intervals", "vector<Interval>", 0), ("split.", "Summary", 1), ("summaries", "vector<Summary>", 1)]
+    with ROOT.TFile(path, "RECREATE") as file:
+        tree = ROOT.TTree("Events", "")
+        tree.SetAutoFlush(CLUSTER_SIZE)
+        for arguments in objects:
+            ROOT.add_branch(tree, *arguments)
+        for _ in range(ENTRY_COUNT):
+            for name, type_name, _ in objects:
+                ROOT.randomize_branch[type_name](tree.GetBranch(name))
+            tree.Fill()
+        file.Write()
+    return read_tree(path)
 
 
 def drop_bookkeeping(members):
@@ -443,6 +478,7 @@ def write_files():
     expected = {
         "tree": read_tree("zstd.root"),
         "external": read_tree("external.root"),
+        "nested_objects": write_nested_objects("nested_objects.root"),
         "relations": write_relations("relations.root"),
         "rntuple": read_rntuple("rntuple.root", write_rntuple("rntuple.root")),
     }

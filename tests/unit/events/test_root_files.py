@@ -75,6 +75,21 @@ def test_tree_has_roots_values(name):
     assert not (differences := list_differences(DIRECTORY / f"{name}.root", build_tree_columns())), differences
 
 
+def test_objects_inside_objects_have_roots_values():
+    columns = dict(EXPECTED["nested_objects"])
+    records, collections = columns.pop("split."), columns.pop("summaries")
+    del columns["unsplit_Bounds"]
+    for member in records[0]:
+        columns[f"split.{member}"] = [record[member] for record in records]
+        columns[f"summaries.{member}"] = [[item[member] for item in items] for items in collections]
+    assert not (differences := list_differences(DIRECTORY / "nested_objects.root", columns)), differences
+
+
+def test_array_of_objects_inside_an_unsplit_object_is_refused():
+    differences = list_differences(DIRECTORY / "nested_objects.root", {"unsplit_Bounds": []})
+    assert "unsupported type: uproot raised NotImplementedError: the array of objects values" in differences
+
+
 @pytest.mark.parametrize("name", TREE_FILES)
 def test_bits_of_referenced_objects(name):
     path = DIRECTORY / f"{name}.root"

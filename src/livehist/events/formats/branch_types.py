@@ -10,11 +10,11 @@ from typing import Any, NamedTuple
 import awkward as ak
 import numpy as np
 import uproot
-from uproot.interpretation.identify import parse_typename
+from uproot.interpretation.identify import interpretation_of, parse_typename
 
 from livehist.events.decoding.basket_keys import SerializedEntries
 from livehist.events.decoding.conversions import parse_packing
-from livehist.events.decoding.root_framing import VECTOR_HEADER
+from livehist.events.decoding.root_framing import BYTE_COUNT_FLAG, VECTOR_HEADER, WORD
 from livehist.events.formats.flat_tree import DTYPE_BY_LEAF_CLASS
 from livehist.events.formats.interface import UnsupportedTypeError
 from livehist.events.formats.streamers import PACKED_TYPE, ObjectVector
@@ -99,21 +99,64 @@ def _skip_no_header(model: Any, *_: Any) -> None:
     model._instance_version = model.class_version
 
 
-def _find_interpretation(branch: Any) -> tuple[Any, bool]:
+def _has_several_bases(model: Any, file: Any) -> bool:
+    bases = getattr(model, "base_names_versions", ())
+    return len(bases) > 1 or any(_has_several_bases(file.class_named(name, "max"), file) for name, _ in bases)
+
+
+def _has_inner_headers(strided: Any, file: Any) -> bool:
+    """Return whether the header of a member or base class can follow a value."""
+    return _has_several_bases(strided.model, file) or any(
+        isinstance(member, uproot.AsStridedObjects) and (index or _has_inner_headers(member, file))
+        for index, (_, member) in enumerate(strided.members)
+    )
+
+
+def _adapt_to_object_headers(branch: Any, parts: Sequence[SerializedEntries]) -> Any:
+    """uproot assumes that all headers precede the first value of a simple object, and in a split collection has none.
+
+    Return an interpretation that parses each object if the first entry of `parts` contradicts either assumption.
+    """
+    interpretation = branch.interpretation
+    is_list = type(interpretation) is uproot.AsJagged and branch.member("fType", none_if_missing=True) in (31, 41)
+    strided = interpretation.content if is_list else interpretation
+    if type(strided) is not uproot.AsStridedObjects:
+        return interpretation
+    bounds = ((part, *pair) for part in parts if part.offsets is not None for pair in itertools.pairwise(part.offsets))
+    entry = next((part.data[start:stop] for part, start, stop in bounds if stop > start), None)
+    if entry is None:
+        return interpretation
+    if is_list:
+        item_size = WORD.size + (int.from_bytes(entry[: WORD.size].tobytes()) ^ BYTE_COUNT_FLAG)
+        array = interpretation.original
+        if item_size <= strided.itemsize or len(entry) % item_size or type(array) is not uproot.containers.AsArray:
+            return interpretation
+        model = uproot.containers.AsArray(False, False, array.values, array.inner_shape)
+    elif len(entry) == strided.itemsize or not _has_inner_headers(strided, branch.file):
+        return interpretation
+    else:
+        model = interpretation_of(branch, branch.context, simplify=False).model
+    interpretation = uproot.AsObjects(model, branch)
+    interpretation._forth = False
+    return interpretation
+
+
+def _find_interpretation(branch: Any, parts: Sequence[SerializedEntries] = ()) -> tuple[Any, bool]:
     """Return uproot's interpretation, and whether its float32 values stand for `Double32_t`."""
-    interpretation, type_name = branch.interpretation, get_type_name(branch)
+    interpretation, type_name = _adapt_to_object_headers(branch, parts), get_type_name(branch)
     if _NESTED_DOUBLE32.fullmatch(type_name) and branch.count_leaf is None:
         stored_type = type_name.replace("Double32_t", "float")
         return uproot.AsObjects(parse_typename(stored_type, outer_header=True), branch), True
     is_unsplit = type_name and branch.top_level and (branch.member("fID"), branch.member("fType")) == (-1, 0)
     if is_unsplit and type(interpretation) is uproot.AsObjects and hasattr(interpretation.model, "known_versions"):
         # Such an object has no byte count and version, but uproot takes its first member for them if it can.
+        is_compiled = interpretation._forth
         model = branch.file.class_named(type_name, int(branch.member("fClassVersion")))
         interpretation = uproot.AsObjects(
             type(model.__name__, (model,), {"read_numbytes_version": _skip_no_header}), branch
         )
         # uproot's compiled reader assumes that either all TObjects are referenced, and so 2 bytes longer, or none.
-        interpretation._forth = not model.base_names_versions
+        interpretation._forth = is_compiled and not model.base_names_versions
     return interpretation, False
 
 
@@ -166,7 +209,7 @@ def describe_objects(branch: Any) -> ak.forms.Form:
 
 
 def deserialize_objects(branch: Any, parts: Sequence[SerializedEntries]) -> ak.Array:
-    interpretation, is_double32 = _find_interpretation(branch)
+    interpretation, is_double32 = _find_interpretation(branch, parts)
     interpretation = _adapt_to_vector_headers(interpretation, branch, parts)
     library, options = uproot.interpretation.library.Awkward(), {"ak_add_doc": False}
     context = {**branch.context, "forth": threading.local()}

@@ -18,6 +18,7 @@ PACKED_TYPE = re.compile(
     r"(?P<vector>(?:vector|ROOT::VecOps::RVec)<)?(?P<name>Float16_t|Double32_t)(?:>|(?P<pointer>\*))?"
 )
 
+_OBJECT_ELEMENT_CLASSES = uproot.streamers.Model_TStreamerObject, uproot.streamers.Model_TStreamerObjectAny
 _ITEM_VERSION = struct.Struct(">6xh")  # It follows the byte count and version of the vector.
 
 _parse_packing_cached = functools.lru_cache(maxsize=1024)(parse_packing)
@@ -51,6 +52,16 @@ class Model_PackedFloatElement(uproot.streamers.Model_TStreamerElement):
         strided_interpretation.append("        raise CannotBeStrided('packed floating-point member')")
         awkward_form.append(f"        contents[{self.name!r}] = {form}")
         member_names.append(self.name)
+
+
+class Model_ObjectArrayElement(uproot.streamers.Model_TStreamerElement):
+    """A fixed-size array of objects inside an unsplit object. uproot's own elements read only one of them."""
+
+    def class_code(self, _: Any, index: int, __: Any, *code_lists: Any) -> None:
+        for statements in code_lists[:2]:
+            statements.append(f"        raise NotImplementedError({f'the array of objects {self.name}'!r})")
+        code_lists[2].append("        raise CannotBeStrided('array of objects')")
+        code_lists[10].append(self.name)
 
 
 def _list_member_readers(model: Any, items: list[Any], read_empty: Any, file: Any) -> Iterator[Callable[..., None]]:
@@ -108,6 +119,8 @@ class RootFile(uproot.ReadOnlyFile):
             for element in streamer.elements:
                 if PACKED_TYPE.fullmatch(element.typename):
                     element.__class__ = Model_PackedFloatElement
+                elif element.array_length > 1 and isinstance(element, _OBJECT_ELEMENT_CLASSES):
+                    element.__class__ = Model_ObjectArrayElement
         return streamers
 
     def read_packed_floats(self, chunk: Any, cursor: Any, type_name: str, title: str, count: int) -> NDArray[Any]:
