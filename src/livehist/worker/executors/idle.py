@@ -69,11 +69,12 @@ class IdleExecutors:
             del self._idle[executor]
             self._launcher.discard_executor(executor)
 
-    def trim_heaps(self, kept_count: int) -> None:
-        """Keep one heap per free slot. A virtual machine reuses freed pages far faster than it gets more."""
+    def trim_heaps(self, kept_count: int, kept_bytes: int) -> None:
+        """Trim all but the latest `kept_count` heaps, or the latest that fit in `kept_bytes` if those are more."""
         oldest_time = time.monotonic() - MAX_UNTRIMMED_SECONDS
         for index, executor in enumerate(reversed(self._idle)):
-            if index >= kept_count or executor.last_used_at < oldest_time:
+            kept_bytes -= executor.memory_bytes
+            if (index >= kept_count and kept_bytes < 0) or executor.last_used_at < oldest_time:
                 executor.trim_heap()
 
     async def _wait_for_executor(self, key: _JobKey) -> ExecutorProcess | None:
