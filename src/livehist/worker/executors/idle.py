@@ -81,7 +81,7 @@ class IdleExecutors:
         """Return a new idle executor; or None if a run releases one sooner, as a template forks one at a time."""
         if (start := _pop_last(self._unawaited_starts, key)) is None:
             start = self._launcher.start_task(self._add_executor(key))
-            start.add_done_callback(lambda task: self._unawaited_starts.pop(task, None))
+            start.add_done_callback(self._forget_start)
         release = asyncio.get_running_loop().create_future()
         self._release_waiters[release] = key
         try:
@@ -91,6 +91,11 @@ class IdleExecutors:
             if not start.done():
                 self._unawaited_starts[start] = key
         return start.result() if start.done() else None
+
+    def _forget_start(self, start: asyncio.Task[ExecutorProcess]) -> None:
+        self._unawaited_starts.pop(start, None)
+        if not start.cancelled():
+            start.exception()  # If no run awaits this start, the next one repeats it and reports the error.
 
     async def _add_executor(self, key: _JobKey) -> ExecutorProcess:
         def list_keys_in_use() -> set[CodeKey]:

@@ -177,8 +177,8 @@ class ExecutorPool:
     def end_jobs(self, job_ids: Container[str]) -> None:
         for job_id in [job_id for job_id in self._history_by_job_id if job_id in job_ids]:
             del self._history_by_job_id[job_id]
+            self._reserve.expect_change()
         self._idle.discard_executors(lambda _, job_id: job_id in job_ids)
-        self._reserve.expect_change()
 
     def truncate_run(self, run_id: int) -> BitMap:
         return run.truncate_chunks() if (run := self._find_run(run_id)) else BitMap()
