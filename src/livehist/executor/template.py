@@ -25,7 +25,7 @@ from livehist.system import access_rules, isolation
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc, set_parent_death_signal
 from livehist.system.mapping_limit import limit_mapping_size
-from livehist.system.memory import collapse_into_huge_pages
+from livehist.system.memory import collapse_into_huge_pages, fill_heap
 
 _MAX_DESCRIPTOR_COUNT = 16
 _REAP_INTERVAL_SECONDS = 0.002
@@ -118,6 +118,7 @@ class Template:
         gc.freeze()
         libc.malloc_trim(0)
         collapse_into_huge_pages()
+        fill_heap()
 
     def _fork_template(self, libraries: frozenset[str], channel_descriptor: int) -> int:
         if (pid := os.fork()) == 0:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from livehist.system.linux import HUGE_PAGE_BYTES, libc
 
 _MADV_COLLAPSE = 25
+_FILLED_BLOCK_BYTES, _MAX_FILLED_BLOCK_COUNT = 32 << 10, 1024
 _ANONYMOUS_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p \w+ 00:00 0 +(?:\[heap\])?$", re.MULTILINE)
 _PROCESS_MEMORY = re.compile(rb"\nRssAnon:\s*(\d+).*?\nRssShmem:\s*(\d+).*?\nVmSwap:\s*(\d+)", re.DOTALL)
 
@@ -121,3 +122,15 @@ def collapse_into_huge_pages() -> None:
         for index in range(-(-int(start, 16) // HUGE_PAGE_BYTES), int(stop, 16) // HUGE_PAGE_BYTES):
             # One call for the whole mapping would stop at its first empty page. Before Linux 6.1, every call fails.
             libc.madvise(ctypes.c_void_p(index * HUGE_PAGE_BYTES), HUGE_PAGE_BYTES, _MADV_COLLAPSE)
+
+
+def fill_heap() -> None:
+    """Leak the heap's free blocks up to the next huge page, without touching them.
+
+    A fork's arrays then start in a new huge page, instead of copying small pages of this process one fault at a time.
+    """
+    malloc, sbrk = (ctypes.CFUNCTYPE(ctypes.c_size_t, ctypes.c_size_t)((name, libc)) for name in ("malloc", "sbrk"))
+    end = -(-sbrk(0) // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
+    for _ in range(_MAX_FILLED_BLOCK_COUNT):
+        if malloc(_FILLED_BLOCK_BYTES) + 2 * _FILLED_BLOCK_BYTES > end:
+            break
