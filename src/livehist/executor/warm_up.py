@@ -5,6 +5,7 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 
+from livehist.environment.profile import build_profile_environment
 from livehist.events import reader
 from livehist.executor.executor import REQUEST_TYPES
 from livehist.executor.patches import install_patches
@@ -35,6 +36,7 @@ def preload_libraries(libraries: Iterable[str]) -> None:
 def warm_up_libraries() -> None:
     for name in _PRELOADED_MODULES:
         importlib.import_module(name)
+    build_profile_environment()  # It caches the processor's flags.
     reader.warm_up()
     partial.warm_up()
     for message_type in (AssignCode, REQUEST_TYPES, QueryEnvironment, AnalysisArtifact):
