@@ -200,7 +200,9 @@ def test_least_recently_used_executor_is_evicted(node):
     assert node.compute_outputs(collect_pids, user="user1") == pids[1]
 
 
-def test_executor_returns_its_free_heap_when_another_takes_its_slot(node):
+def test_idle_executor_returns_a_heap_that_exceeds_the_limit_when_another_takes_its_slot(node, monkeypatch):
+    monkeypatch.setattr("livehist.worker.executors.pool.MAX_UNTRIMMED_BYTES_PER_SLOT", 16 << 20)
+
     def analysis(events):
         np.ones(100 << 20, np.uint8)
         return {os.getpid()}

@@ -160,7 +160,7 @@ class Template:
             status = protocol.SharedStatus.from_buffer(memory)
             run_channel, read_channel = map(BlockingChannel, channel_descriptors)
             if is_spare:
-                self._sample.run_scan()  # Copies the template's pages that every analysis writes to.
+                warm_up.prefault_memory(self._sample, run_channel.wait_until_readable)
             assignment = run_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment)
             self._send_shared_memory_directory(run_channel)

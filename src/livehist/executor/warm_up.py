@@ -1,19 +1,23 @@
-"""Work that is done before the first run: imports, first calls and kernel loading."""
+"""Work that is done before the first run: imports, first calls, kernel loading and page faults."""
 
 import importlib
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+
+import numpy as np
 
 from livehist.environment.profile import build_profile_environment
 from livehist.events import reader
 from livehist.executor.executor import REQUEST_TYPES
 from livehist.executor.patches import install_patches
 from livehist.executor.protocol import MODULES_BY_LIBRARY, AssignCode
+from livehist.executor.sample_run import SampleRun
 from livehist.model.codec import get_decoder
 from livehist.outputs import partial
 from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.query_environment import QueryEnvironment
+from livehist.system.linux import HUGE_PAGE_BYTES
 
 _PRELOADED_MODULES = (
     "livehist.compiled.decorator",
@@ -22,6 +26,8 @@ _PRELOADED_MODULES = (
     "vector",
     "vector.backends.awkward",
 )
+_SPARE_HEAP_BYTES = 32 << 20
+_SPARE_HEAP_DELAY_SECONDS = 2.0
 
 
 def preload_libraries(libraries: Iterable[str]) -> None:
@@ -41,3 +47,12 @@ def warm_up_libraries() -> None:
     partial.warm_up()
     for message_type in (AssignCode, REQUEST_TYPES, QueryEnvironment, AnalysisArtifact):
         get_decoder(message_type)
+
+
+def prefault_memory(sample: SampleRun, wait_for_assignment: Callable[[float], bool]) -> None:
+    """In a spare, copy the template's pages that every analysis writes to. On a quiet node, also fault in a heap."""
+    sample.run_scan()
+    if not wait_for_assignment(_SPARE_HEAP_DELAY_SECONDS):
+        blocks: list[object] = []
+        while len(blocks) * HUGE_PAGE_BYTES < _SPARE_HEAP_BYTES and not wait_for_assignment(0):
+            blocks.append(np.ones(HUGE_PAGE_BYTES, np.uint8))

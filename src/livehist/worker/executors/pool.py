@@ -37,7 +37,6 @@ from livehist.worker.executors.interface import FetchArtifacts, RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, ExecutorLauncher
 from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.node_memory import WorkerMemory
-from livehist.worker.executors.page_reserve import MAX_BYTES_PER_SLOT, PageReserve, is_free_memory_reported
 from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess
 from livehist.worker.executors.runs import RunState
 from livehist.worker.executors.shares import Termination, select_victim
@@ -50,6 +49,7 @@ from livehist.worker.root_directory import RootDirectory
 logger = logging.getLogger(__name__)
 
 MAX_IDLE_SECONDS = 600.0
+MAX_UNTRIMMED_BYTES_PER_SLOT = 256 << 20  # Of idle executors. Each run of a trimmed one faults in its heap again.
 SCAN_INTERVAL_SECONDS = 0.5
 MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 512 << 20, 8 << 30
 MIN_SCRATCH_SHARE_COUNT = 8  # All executors together may use this many times the limit of one, or once per slot.
@@ -106,9 +106,6 @@ class ExecutorPool:
         code_root = Path(scratch_directory).resolve() / "code"
         environment_store = environment_store or EnvironmentStore(code_root.with_name("environments"))
         root_paths = [path for root in self._roots.values() for path in root.list_local_paths()]
-        self._reserve = PageReserve(
-            is_free_memory_reported() * slot_count * MAX_BYTES_PER_SLOT, self._measure_executors
-        )
         self._memory = WorkerMemory(
             node_memory_limit_bytes,
             slot_count,
@@ -157,7 +154,6 @@ class ExecutorPool:
         if self.isolation is None and self._has_secrets:
             logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
         self._launcher.start_task(self._inspect_executors())
-        self._launcher.start_task(self._reserve.adjust_continuously())
 
     async def close(self) -> None:
         await self._launcher.close()
@@ -177,7 +173,6 @@ class ExecutorPool:
     def end_jobs(self, job_ids: Container[str]) -> None:
         for job_id in [job_id for job_id in self._history_by_job_id if job_id in job_ids]:
             del self._history_by_job_id[job_id]
-            self._reserve.expect_change()
         self._idle.discard_executors(lambda _, job_id: job_id in job_ids)
 
     def truncate_run(self, run_id: int) -> BitMap:
@@ -297,7 +292,6 @@ class ExecutorPool:
         if executor.is_trimmed or not executor.run_count:
             executor.is_trimmed = False
             self._trim_idle_executors()
-            self._reserve.expect_change()
         is_reusable = False
         try:
             with run.attach_executor(executor):
@@ -366,21 +360,15 @@ class ExecutorPool:
     def _list_executors(self) -> list[ExecutorProcess]:
         return self._launcher.list_executors()
 
-    def _measure_executors(self) -> tuple[int, int]:
-        running = [run.executor for run in self._runs if run.executor and not run.executor.is_stopped]
-        for executor in running:
-            executor.measure_memory()
-        return sum(executor.memory_bytes for executor in self._list_executors()), len(running)
-
     def _count_environment_bytes(self) -> int:
         return self._launcher.environments.count_bytes()
 
     def _evict_idle_process(self) -> bool:
-        return self._reserve.release_pages() or self._idle.evict_executor() or self._launcher.evict_process()
+        return self._idle.evict_executor() or self._launcher.evict_process()
 
     def _trim_idle_executors(self) -> None:
         free_slot_count = self._slot_count - sum(not run.is_suspended for run in self._runs)
-        self._idle.trim_heaps(free_slot_count, self._slot_count * MAX_BYTES_PER_SLOT)
+        self._idle.trim_heaps(free_slot_count, self._slot_count * MAX_UNTRIMMED_BYTES_PER_SLOT)
 
     def _can_start_spare(self) -> bool:
         return (
