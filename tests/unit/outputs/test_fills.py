@@ -12,7 +12,10 @@ import pytest
 
 from livehist import fill_variations
 from livehist.environment.library_patches import SWITCH_VARIABLE
+from livehist.model.chunks import Chunk
+from livehist.model.files import FileRecord
 from livehist.outputs.accumulator import OutputAccumulator
+from livehist.outputs.chunk_moments import build_chunk_moments
 from livehist.outputs.fills import patches, sparse_storage
 from livehist.outputs.fills.patches import install_fast_fills
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage
@@ -271,4 +274,13 @@ def test_fills_with_string_arrays_equal_stock_fills(axis, count, order):
 def test_constant_string_array_takes_the_fast_path():
     with install_fast_fills():
         histogram = hist.Hist.new.StrCat([], growth=True).Reg(600, 0, 1).Weight().fill(np.full(3, "a"), np.zeros(3))
+        assert type(CORE_SLOT.__get__(histogram)) is SparseStorage
+
+
+def test_moments_leave_a_large_histogram_sparse():
+    chunk = Chunk(0, 0, "data", FileRecord("file", "Events", 1, 10, b"", (0, 10)), 0, 10, has_moments=True)
+    with install_fast_fills():
+        histogram = hist.Hist.new.Reg(100_000, 0, 1).Weight().fill(np.linspace(0, 1, 10))
+        assert histogram.storage_type is bh.storage.Weight
+        assert build_chunk_moments(histogram, chunk, ["data"]) == {}
         assert type(CORE_SLOT.__get__(histogram)) is SparseStorage
