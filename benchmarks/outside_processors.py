@@ -115,10 +115,10 @@ def load_pocket(checkout):
 
 
 def load_adl(checkout):
-    """CoffeaTeam/coffea-benchmarks: the two heavy ADL queries that run on current coffea, in one pass."""
+    """CoffeaTeam/coffea-benchmarks: the ADL queries in one pass, except Q5 and Q8, which fail on current coffea."""
     script = checkout / "coffea-adl-benchmarks.py"
     definitions = load_definitions(script.read_text(), script)
-    queries = {name: definitions[f"{name}Processor"]() for name in ("Q7", "Q8")}
+    queries = {name: definitions[f"{name}Processor"]() for name in ("Q1", "Q2", "Q3", "Q4", "Q6", "Q7")}
     processor = SimpleNamespace(process=lambda events: {name: item.process(events) for name, item in queries.items()})
     return OutsideAnalysis(processor, {})
 
