@@ -63,7 +63,7 @@ def build_cartesian_product(
     (first_offsets, first), (second_offsets, second) = (
         layouts.pack_lists(layouts.remove_index(get_layout(operand))) for operand in operands
     )
-    check_supported(len(first_offsets) == len(second_offsets) and not first.is_union and not second.is_union)
+    check_supported(len(first_offsets) == len(second_offsets))
     parents, bounds = get_indexes(compute_parents(first_offsets)), get_indexes(second_offsets)
     starts, stops = gather_values(bounds[:-1], parents), gather_values(bounds[1:], parents)
     offsets = compute_offsets(starts, stops)
