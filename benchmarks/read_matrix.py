@@ -29,6 +29,7 @@ from msgspec.structs import replace
 
 from benchmarks.single_worker import build_job, start_pool
 from livehist.deploy.allocator import configure_allocator
+from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.files import describe_file
 from livehist.events.sources import join_location
 from livehist.model.chunks import ChunkPlan
@@ -44,6 +45,7 @@ NAMES = ["met", "weight", "jet_pt", "jet_eta"]
 UNUSED_COLUMN_COUNT = 4
 FILE_COUNT = 4  # Per query. They are one file, which both readers open anew each time.
 MBIT_PER_SECOND = 10_000
+CACHE_BYTES = 1 << 30
 
 
 def sum_columns(events):
@@ -103,6 +105,7 @@ async def time_query(pool, file, expected):
     chunks = ChunkPlan({str(index): [file] for index, file in enumerate(files)}).chunks
     result = await pool.execute_run(job := build_job(sum_columns), chunks, {})
     pool.end_jobs([job.id])
+    await pool._reads.idle_queue.wait_until_empty()  # Transcoding would slow the next run.
     assert not result.failures, result.failures
     assert result.partial.outputs.to_user() == expected
     return result.usage.slot_seconds - result.usage.startup_seconds
@@ -110,7 +113,8 @@ async def time_query(pool, file, expected):
 
 async def compare_readers(directory, roots, options):
     print("| Format | Clusters | Storage | Peer | livehist, first | livehist, edited |\n" + "| --- " * 6 + "|")
-    async with start_pool(directory / "scratch", roots) as pool:
+    cache = ColumnCache(1, directory / "columns", CACHE_BYTES)
+    async with start_pool(directory / "scratch", roots, column_cache=cache) as pool:
         for file_format, cluster_count in itertools.product(options.formats, options.clusters):
             name = f"{file_format}-{cluster_count}"
             write_file(directory / "data" / name, file_format, cluster_count, options.events)
