@@ -17,8 +17,9 @@ also audited after its commits, because a part that was sealed before a disk los
 
 **Recompute files, not chunks.** Removing a chunk from the coverage would break P3, and its histograms cannot be
 subtracted. So a worker runs the chunk again and only its files are kept, if their row counts match. If that fails, the
-query ends `incomplete`. Ending `failed` would keep coverage and missing ranges disjoint, but `result()` would then
-withhold correct histograms.
+query ends `failed`, with the ranges in its error, and can be resumed. It first ended `incomplete`, but `missing` then
+overlapped `coverage`, and the simulator needed an exemption from P4. `incomplete` without missing ranges would break the
+other half of P4. `get_view()` still has the histograms.
 
 **The replacement rule compares events, not options.** A trial can be limited by a file name, `entries` or a work item.
 Files match by name or content, so a refreshed or moved file is still the same source.
@@ -28,6 +29,10 @@ others leave instead, so the next user always finds some space.
 
 **Executors do not see the store.** They could read every user's skims from it. Local derived files now pass through
 the daemon's reader processes. The cost of that was not measured.
+
+**A store inside a storage root is hidden, not refused.** `LocalCluster({"site": "."}, state_directory="state")` is a
+valid configuration, and a node cannot know the stores of others on a shared file system. The scanner therefore omits each
+directory below a store's version file. Before, `**/*.root` also counted other users' skims as events.
 
 ## Results
 

@@ -46,9 +46,11 @@ see a trial's value that no chunk modifies, which looks like a constant. A runni
 a running maximum is then overwritten with the new output.
 
 The probe also refused `self.luminosity *= 1000`, which coffea accepts. Whether `process` has run in the client does not
-separate the two cases, since coffea's iterative executor runs it on a copy. A processor's attribute is therefore probed
-only if it is of a type that counts or is returned. A plain number that a trial call raised, and of which only a derived
-value is returned, now counts again in each chunk, as it does in coffea.
+separate the two cases, since coffea's iterative executor runs it on a copy. Probing only the attributes that are of a type that counts, or
+are returned, missed `self.count += len(events); return self.count / 2`. Testing for an addition would refuse
+`self.cuts["pt"] += 5`, and comparing two chunks of an executor would depend on the schedule. So the two halves of the chunk
+run once, and an attribute is accepted if it gets the same value from both and from the whole. A counter of calls, of which
+only a derived value is returned, still passes: nothing separates it from `+= 5`.
 
 ## Executors per query
 

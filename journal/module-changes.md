@@ -98,3 +98,27 @@ Ranges of the medians of three alternating runs on a shared machine, with the AD
 | `run_local` of one chunk, which starts an executor | 25 to 30 | 25 to 29 |
 | CPU time of an empty chunk | 0.13 to 0.14 | 0.14 to 0.16 |
 | First and second `build_bundle` of WrCoffea, in one run | 1,393 and 111 | 517 and 90 |
+
+## Lookups that stayed silent
+
+A script of 19 forms of lookup, each compared with a direct call, found six that differed without an error.
+
+| Form | Change |
+| --- | --- |
+| `../x`, `Path(__file__).parent.parent` | Refused whether or not the client has the file. Listing the client's ancestors would send the names in a home directory. |
+| An absolute path | The client sends which of the paths in its code exist. Refusing every miss would refuse `if os.path.exists("/cvmfs")`. |
+| A file in a command | Its words are checked like lookups. |
+| `rglob` from the working directory | It skipped the link to a package. Links are expanded at the first listing, since a package can have thousands of files. |
+| `find .` in a subprocess, and C code | Unchanged. Placeholders of mode 000 would cover files, but root opens them, and `os.walk` ignores an unreadable directory. |
+
+Two faults of the guard itself had no test. Its check of the client's own directory never fired, because it took its own
+frame for the caller. And it refused every script in the working directory that used `livehist.jit` or numba, since
+`inspect` looks for the script's file; the tests had defined such functions in modules or cells.
+
+Changes to installed packages cannot be found by a second import, which would take seconds per package, nor by comparing
+scalars in the executor, which differ by machine. The assignments in the script's or notebook's text are shipped instead.
+
+These changes added about 130 lines to shipping and the state handling, which a review had expected to lose 700 by sharing
+one traversal. The three traversals answer different questions: what pickles refer to, what two imports agree on, and what
+can be restored in place. The remaining saving is in refusing aliases, views and changed module values, which are released
+behaviour. Neither was attempted.

@@ -42,3 +42,25 @@ CPU time in ms of three alternating runs, on a busy 32-core machine with the fil
 
 Only the last difference exceeds the spread between runs. Memberwise vectors, and unsplit objects with a base class, are
 parsed one object at a time in Python; their rate was not measured.
+
+## All of scikit-hep-testdata
+
+The first 2,000 entries of every branch of 403 trees in 225 files were compared between 2d79583 and the current reader, and
+the differences with `TTreeFormula` in ROOT 6.38. No tree or branch became unreadable.
+
+| Difference | Branches | ROOT |
+| --- | --- | --- |
+| `Float16_t` and `Double32_t` | 61 | Equal. Two arrays were checked through `SetBranchAddress`, since the formula reads one item. |
+| `fBits` in Delphes files | 10 | Equal, except for `kMustCleanup`, which ROOT sets in memory on a referenced object |
+| RNTuple `char` is `int8`, not `uint8` | 41 | The declared type, checked for one field |
+| Aliases, newly exposed | 68 | One was wrong, in both versions. |
+
+That one was the cross section in CMS's `GenRunInfoProduct`: -4.4e-174 for 0.0005765. uproot reads a simple object as a numpy
+record, and takes all surplus bytes for leading headers. A nested member or a second base class has its header after a value.
+Such objects are now parsed one at a time; those with only leading headers, like `LorentzVector`, keep the fast path.
+
+A comparison of two versions cannot find a fault that both have. So 18 generated classes were written in 8 layouts each. That
+found one more: uproot reads one item of an array of objects. Of the 144 trees, 108 now equal ROOT and 36 have a refused branch.
+A formula for every numeric member of the TTrees gave 47,081 equal, 3,414 without a valid formula and 530 different. The
+sampled differences came from the formula (repeated branch names, collection sizes, three levels of lists), except that a
+`TMatrixTSym` has only its stored triangle. ROOT crashed or timed out on parts of four files.

@@ -27,3 +27,5 @@ other outputs. NaN propagates through Add, Scale and hadd. With NaN errors, `Dra
 - With checksums, it exited with 0 but left an unreadable RNTuple for one in a subdirectory. Moving those to the top
   directory would have changed their paths, so they are TTrees where their types allow.
 - It refuses an RNTuple with a dot or space in its name. Those are TTrees too.
+- It concatenates the table of a summed array, and keeps one input's `Min` or `Max`. Both forms are released, so each has a
+  copy under `livehist/mergeable/`. A `TParameter` would merge an extremum, but uproot cannot write one.
