@@ -32,7 +32,7 @@ the daemon's reader processes. The cost of that was not measured.
 
 **A store inside a storage root is hidden, not refused.** `LocalCluster({"site": "."}, state_directory="state")` is a
 valid configuration, and a node cannot know the stores of others on a shared file system. The scanner therefore omits each
-directory below a store's version file. Before, `**/*.root` also counted other users' skims as events.
+directory below a store's version file.
 
 ## Results
 

@@ -101,7 +101,8 @@ Ranges of the medians of three alternating runs on a shared machine, with the AD
 
 ## Lookups that stayed silent
 
-A script of 19 forms of lookup, each compared with a direct call, found six that differed without an error.
+A script of 19 forms of lookup, each compared with a direct call, found five that differed without an error. Absolute paths differ
+only between machines.
 
 | Form | Change |
 | --- | --- |
@@ -118,7 +119,7 @@ frame for the caller. And it refused every script in the working directory that 
 Changes to installed packages cannot be found by a second import, which would take seconds per package, nor by comparing
 scalars in the executor, which differ by machine. The assignments in the script's or notebook's text are shipped instead.
 
-These changes added about 130 lines to shipping and the state handling, which a review had expected to lose 700 by sharing
+These changes added about 150 lines to shipping and the state handling, which a review had expected to lose 700 by sharing
 one traversal. The three traversals answer different questions: what pickles refer to, what two imports agree on, and what
 can be restored in place. The remaining saving is in refusing aliases, views and changed module values, which are released
 behaviour. Neither was attempted.

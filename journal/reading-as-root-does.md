@@ -53,7 +53,7 @@ the differences with `TTreeFormula` in ROOT 6.38. No tree or branch became unrea
 | `Float16_t` and `Double32_t` | 61 | Equal. Two arrays were checked through `SetBranchAddress`, since the formula reads one item. |
 | `fBits` in Delphes files | 10 | Equal, except for `kMustCleanup`, which ROOT sets in memory on a referenced object |
 | RNTuple `char` is `int8`, not `uint8` | 41 | The declared type, checked for one field |
-| Aliases, newly exposed | 68 | One was wrong, in both versions. |
+| Aliases, newly exposed | 68 | ROOT crashed on most. One was wrong, as was its branch in both versions. |
 
 That one was the cross section in CMS's `GenRunInfoProduct`: -4.4e-174 for 0.0005765. uproot reads a simple object as a numpy
 record, and takes all surplus bytes for leading headers. A nested member or a second base class has its header after a value.

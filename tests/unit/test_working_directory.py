@@ -122,6 +122,7 @@ def test_optional_module_that_only_the_client_has_is_refused(project):
     [
         "os.path.exists('../scale.json')",
         "glob.glob('../tables/*.json')",
+        "glob.glob('../*.json')",
         "(pathlib.Path(__file__).parent.parent / 'scale.json').exists()",
         "(pathlib.Path.cwd().parent / 'scale.json').exists()",
         "os.system('test -f scale.json')",

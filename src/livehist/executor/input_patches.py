@@ -107,7 +107,6 @@ def _list_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], lis
 
 
 def _scan_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) -> Any:
-    guard.directory.expand_package_links()
     iterator, entries = _open_path(guard, path, call), {}
     for text in guard.list_withheld_names(path):
         name = text.rstrip("/")

@@ -114,8 +114,12 @@ class WithheldInputGuard:
 
     def list_withheld_names(self, directory: Any) -> list[str]:
         """Return the names that a listing of `directory` has only on the client, unless livehist itself lists it."""
-        frame = _find_caller() if (names := self.directory.list_withheld_names(directory)) else None
-        return [] if frame is not None and _get_module_name(frame).startswith("livehist.") else names
+        if (frame := _find_caller()) is not None and _get_module_name(frame).startswith("livehist."):
+            return []
+        if self.directory.is_private_ancestor(directory):
+            self.check_missing_path(os.path.join(directory, "*"))
+        self.directory.expand_package_links()
+        return self.directory.list_withheld_names(directory)
 
     @functools.cached_property
     def _mentioned_names(self) -> set[str]:

@@ -126,15 +126,20 @@ class WorkingDirectory:
                 return path
         return None
 
+    def is_private_ancestor(self, directory: Any) -> bool:
+        """Return whether `directory` stands for one above the client's working directory or modules."""
+        return (
+            isinstance(directory, str | Path)
+            and Path(directory).resolve() in self.path.resolve().parents[:_PRIVATE_DEPTH]
+        )
+
     def _find_external_path(self, missing_path: Any) -> str | None:
         """Return `missing_path`, which is outside the working directory, if the client may have it."""
         if missing_path is None or isinstance(missing_path, int):
             return None
         path = Path(os.path.abspath(text := os.fsdecode(missing_path)))
         absent = next((item for item in (*reversed(path.parents), path) if not posix.access(item, os.F_OK)), path)
-        leaves_working_directory = (
-            text.startswith("../") or absent.parent.resolve() in self.path.resolve().parents[:_PRIVATE_DEPTH]
-        )
+        leaves_working_directory = text.startswith("../") or self.is_private_ancestor(absent.parent)
         return text if leaves_working_directory or bytes(absent) in self._environment.client_paths else None
 
     @functools.cached_property
