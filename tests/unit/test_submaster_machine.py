@@ -107,19 +107,33 @@ def test_file_that_was_costly_in_the_previous_query_starts_first():
     assert list(worker.assigned) == [70]
 
 
-def test_full_worker_gets_short_jobs_at_once_and_others_in_order_of_arrival(monkeypatch):
+def test_full_worker_gets_short_jobs_and_other_users_at_once_and_the_rest_by_priority_and_age(monkeypatch):
     monkeypatch.setattr(packets, "MAX_JOBS_PER_WORKER", 2)
     machine, [worker] = start_site("a")
     spec, plan = build_job("a")
     jobs = [
-        grant_chunks(machine, [worker], replace(spec, id=str(index)), plan.chunks, 0.0, priority=priority)
-        for index, priority in enumerate([1, 1, 0.6, 1, 2, 10])
+        grant_chunks(machine, [worker], replace(spec, id=str(index), user=user), plan.chunks, now, priority=priority)
+        for index, (user, priority, now) in enumerate(
+            [("x", 1, 0), ("x", 1, 0), ("x", 1, 0), ("x", 0.1, 0), ("x", 9, 0), ("x", 1.5, 0.9), ("y", 1, 0.9)]
+        )
     ]
-    assert [job.spec.id for job in jobs if job.is_working("a")] == ["0", "1", "5"]
-    for job_id in "015":
+    short = grant_chunks(machine, [worker], replace(spec, id="7", user="x"), plan.chunks, 0.9, priority=100)
+    assert [job.spec.id for job in (*jobs, short) if job.is_working("a")] == ["0", "1", "6", "7"]
+    for job_id in "0167":
         machine.packetizer.end_job(job_id)
-    worker.send_report(None, now=0.1)
-    assert [job.spec.id for job in jobs[2:5] if job.is_working("a")] == ["2", "3"]
+    worker.send_report(None, now=1.0)
+    assert [job.spec.id for job in jobs[2:6] if job.is_working("a")] == ["2", "4"]
+
+
+def test_full_worker_gets_one_chunk_of_a_job_that_may_only_seem_short(monkeypatch):
+    monkeypatch.setattr(packets, "MAX_JOBS_PER_WORKER", 1)
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("a" * 10)
+    jobs = [
+        grant_chunks(machine, [worker], replace(spec, id=job_id), plan.chunks, 0.0, chunk_seconds=None, priority=100)
+        for job_id in "01"
+    ]
+    assert [len(job.compute_unfinished("a")) for job in jobs] == [10, 1]
 
 
 def test_master_recalls_chunks_from_the_queue_of_a_worker():

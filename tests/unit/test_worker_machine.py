@@ -204,6 +204,16 @@ def test_long_chunks_share_a_slot_in_proportion_to_their_priorities(priority):
     assert run.active_seconds / 100 == pytest.approx(priority / (priority + 1), abs=0.02)
 
 
+@pytest.mark.parametrize(("priority", "expected_job_count"), [(1.0, 1), (1000.0, 2)])
+def test_job_keeps_the_slots_for_its_turn_unless_a_short_job_waits(priority, expected_job_count):
+    machine, runs = start_worker(build_packet(range(50), chunk_seconds=1.0), slot_count=4)
+    machine.take_commands(now=1.0)
+    send_directive(machine, build_packet(range(50), user="other"), priorities={"other": priority})
+    finish_run(machine, runs[0])
+    runs += [command.run for command in take_commands(machine, StartRun, now=1.0)]
+    assert len({run.queue for run in runs}) == expected_job_count
+
+
 def test_second_job_of_a_user_starts_no_chunk_while_a_run_of_the_first_is_suspended():
     machine, [long_run] = start_worker(build_packet([0], chunk_seconds=100.0))
     machine.take_commands(now=1.0)

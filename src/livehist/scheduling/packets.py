@@ -1,7 +1,7 @@
 """Keeps each worker supplied with the chunks that are planned for it. The worker decides their order."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 from pyroaring import BitMap
@@ -11,7 +11,7 @@ from livehist.scheduling import constants
 from livehist.scheduling.estimator import compute_urgent_weight
 from livehist.scheduling.job import PlannedJob
 
-MAX_JOBS_PER_WORKER = 32  # Bounds its executors and partials, and the size of its reports.
+MAX_JOBS_PER_WORKER = 16  # Bounds its executors and partials, and the size of its reports.
 
 J = TypeVar("J", bound=PlannedJob)
 
@@ -45,33 +45,30 @@ class PacketScheduler(Generic[J]):
     def iter_packets(self, worker: Child, now: float, only_job: J | None = None) -> Iterator[tuple[J, list[int]]]:
         """Yield a packet of each offered job whose queue at `worker` is short. The caller must assign it at once.
 
-        While `MAX_JOBS_PER_WORKER` jobs of similar or higher priority are there, offers wait in order of arrival.
+        A worker with `MAX_JOBS_PER_WORKER` jobs gets only short ones. The others wait, by priority times age.
         """
         offers, weights = self._offers[worker.name], self._queued_weights[worker.name]
-        min_priority = _compute_min_priority(weights)
-        for job in list(offers) if only_job is None else [only_job]:
-            if job.priority < min_priority:
+        jobs = list(offers) if only_job is None else [only_job]
+        if len(weights) < MAX_JOBS_PER_WORKER < len(weights) + len(jobs):
+            jobs.sort(key=lambda job: job.priority * (offers[job] - now - constants.RUN_SECONDS))
+        users = {job.spec.user for job in weights}
+        for job in jobs:
+            has_user_quota = job.spec.user not in users and len(users) < MAX_JOBS_PER_WORKER
+            is_full = len(weights) >= MAX_JOBS_PER_WORKER and not has_user_quota
+            if is_full and job.priority <= constants.PREEMPTION_RATIO * constants.LONG_JOB_PRIORITY:
                 continue
-            max_weight = (
-                max(constants.PACKET_SECONDS, job.estimator.run_seconds)
-                * worker.slot_count
-                / job.estimator.estimate_rate(worker.name)
-            )
-            if 2 * weights.get(job, 0.0) < max_weight:
+            packet_seconds = max(constants.PACKET_SECONDS, job.estimator.run_seconds)
+            max_weight = packet_seconds * worker.slot_count / job.estimator.estimate_rate(worker.name)
+            is_probe = is_full and not job.estimator.estimate.is_measured  # The job may only seem short.
+            if job not in weights or (not is_probe and 2 * weights[job] < max_weight):
                 offered_at = offers.pop(job)
                 if chunks := job.compute_assignable(worker.name):
-                    packet = _select_packet(job, worker, chunks, max_weight)
+                    packet = [chunks.min()] if is_probe else _select_packet(job, worker, chunks, max_weight)
                     if len(packet) < len(chunks):
                         offers[job] = now
+                    users.add(job.spec.user)
                     job.withheld_seconds += 0.0 if job in weights else now - offered_at
                     yield job, packet
-                    min_priority = _compute_min_priority(weights)
-
-
-def _compute_min_priority(jobs: Collection[PlannedJob]) -> float:
-    if len(jobs) < MAX_JOBS_PER_WORKER:
-        return 0.0
-    return constants.PREEMPTION_RATIO * sorted(job.priority for job in jobs)[-MAX_JOBS_PER_WORKER]
 
 
 def _select_packet(job: PlannedJob, worker: Child, chunks: BitMap, weight: float) -> list[int]:
