@@ -7,6 +7,7 @@ between the warm-up and the time at which the queries are stopped.
 """
 
 import argparse
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,6 +17,7 @@ import psutil
 from benchmarks.datasets import SITES
 from benchmarks.simulated_workers import FleetSettings, check_view, start_fleet
 from benchmarks.timing import QUERY_TIMEOUT
+from livehist.errors import InvalidRequestError
 
 
 def measure_cpu_seconds(fleet, role):
@@ -29,9 +31,15 @@ def compute_percentiles(samples, start, stop, percentiles):
     return np.percentile([1000 * seconds for taken_at, seconds in samples if start <= taken_at <= stop], percentiles)
 
 
+def stop_query(query):
+    with contextlib.suppress(InvalidRequestError):  # It may have completed.
+        query.stop()
+
+
 def measure_pulls(fleet, threads, datasets, query_count, arguments):
     def count_chunks():
-        return np.array([info.usage.chunk_count for info in fleet.client.get_cluster_status().queries])
+        counts = {info.id: info.usage.chunk_count for info in fleet.client.list_queries(query_count)}
+        return np.array([counts[query_id] for query_id in query_ids])
 
     clients = list(threads.map(fleet.cluster.connect, (f"user{index}" for index in range(query_count))))
     query_ids = list(threads.map(lambda client: client.submit(len, datasets).id, clients))
@@ -43,7 +51,7 @@ def measure_pulls(fleet, threads, datasets, query_count, arguments):
     loads = [max(measure_cpu_seconds(fleet, role) - before) / (stop - start) for role, before in cpu_seconds.items()]
     samples = fleet.take_samples()
     queries = list(threads.map(fleet.client.get_query, query_ids))
-    list(threads.map(lambda query: query.stop(), queries))
+    list(threads.map(stop_query, queries))
     for view in threads.map(lambda query: query.result(QUERY_TIMEOUT), queries):
         if view.event_count:
             check_view(view, [item.file for item in view.coverage])
