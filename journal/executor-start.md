@@ -25,7 +25,8 @@ pages that reference counting copies. Only moving that work to idle time gets be
 
 1. **Spares.** Up to four executors are forked in advance. Each runs a sample analysis and touches 32 MB of heap, and
    confines itself when it is assigned.
-2. **One heap per slot.** An executor trims its heap when another takes its slot, and otherwise after a minute.
+2. **One heap per slot.** An executor trims its heap when another takes its slot, and otherwise after a minute. Small
+   heaps are now kept: see worker-cost.md.
 3. **64 idle executors per slot** instead of 32. With 40 users in turn, LRU eviction missed every time.
 
 `taskset -c 0 python -m benchmarks.executor_start DIRECTORY` at f5b7376 and its parent. Five variants alternated three

@@ -24,3 +24,20 @@ The changes' own gains are in awkward-fast-paths.md (light and heavy), executor-
 
 The typical query gained least. Filling its histograms is boost-histogram's time, and about 0.65 s pass after its last
 chunk: the result is packed and unpacked four times, logged twice and sent over a 1 Gbit/s link.
+
+## Profile at f8f7662
+
+The target was 2.5 s. On 32 idle cores the sum was 3.51 s (3.41 to 3.82). Seconds of one run, from the queries' timelines:
+
+| Query | Total | Slot time per worker | Of that, start-up | Grants, reports and idle slots | After the last chunk |
+| --- | --- | --- | --- | --- | --- |
+| Light | 0.34 | 0.21 | 0.03 | 0.11 | 0.02 |
+| Typical | 1.58 | 0.74 | 0.03 | 0.17 | 0.67 |
+| Heavy | 1.56 | 1.18 | 0.03 | 0.32 | 0.06 |
+
+The slots alone take 2.1 s, and most of that is the analyses' own array operations: in the heavy one, ufuncs take 30% and gathers 22%, both
+bound by memory. The typical analysis is flat: 50 fills, constructions and exact additions per chunk. After its last chunk,
+22 MB per site are packed, sent over 1 Gbit/s, summed and committed.
+
+The cheaper calls of worker-cost.md did not move the sum: 3.56 s (3.36 to 4.20) before and 3.56 s (3.55 to 3.63) after, in three
+alternating runs. We had expected 15% from a profile of chunks that all had moments, but only 64 of the 180 do.

@@ -40,7 +40,9 @@ Six combinatorics queries with one heavy chunk each, on one core; single runs:
 4 MiB suits this analysis slightly better, but doubles the calls of one that has a single large array and a high fixed cost.
 
 coffea processors are exempt instead of having a higher threshold. 100,000 events with 103 PDF weights already make an array of
-82 MB, and quartering slows a processor by 2.5x.
+82 MB, and quartering slows a processor by 2.5x. The design exempts only an explicit chunk size, so this goes further: a processor
+that builds combinations gains nothing from parts. It is never probed either. One processor on four chunks, two of them heavy, had no
+splits, and took 0.83 to 1.55 CPU s with the rule and 0.88 to 1.49 s without, in alternating runs on a busy machine.
 
 ## Gain
 
