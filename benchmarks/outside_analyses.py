@@ -13,6 +13,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 
+import boost_histogram
 import loky
 import numpy as np
 import uproot
@@ -107,9 +108,12 @@ def build_branch_filter(columns):
 
 
 def normalize_outputs(value):
-    """Sort columns and sets, since coffea's order of merging varies."""
+    """Sort columns, sets and categories, whose order depends on coffea's order of merging or on the hash seed."""
     if isinstance(value, Mapping):
         return {key: normalize_outputs(item) for key, item in value.items()}
+    if isinstance(value, boost_histogram.Histogram):
+        categories = {index: axis for index, axis in enumerate(value.axes) if axis.traits.growth and len(axis) > 1}
+        return value[{index: np.argsort(list(axis)).tolist() for index, axis in categories.items()} or ...]
     if isinstance(value, processor.column_accumulator):
         return np.sort(value.value, axis=0)
     return sorted(value) if isinstance(value, Set) else value

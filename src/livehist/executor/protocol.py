@@ -28,6 +28,7 @@ MODULES_BY_LIBRARY = {
     # These compile numba functions when they are imported, for up to 5 s.
     **{f"coffea.{name}_tools": (f"coffea.{name}_tools",) for name in ("btag", "jetmet", "lookup", "lumi")},
     "correctionlib": ("correctionlib.highlevel",),
+    "correctionlib.schemav2": ("correctionlib.schemav2",),
     "fastjet": ("fastjet",),
     "lightgbm": ("lightgbm",),
     "matplotlib": ("matplotlib.pyplot",),
@@ -41,14 +42,9 @@ MODULES_BY_LIBRARY = {
 }
 # coffea and the libraries that it requires.
 COFFEA_LIBRARIES = frozenset(
-    [
-        *(name for name in MODULES_BY_LIBRARY if "coffea" in name),
-        "correctionlib",
-        "matplotlib",
-        "mplhep",
-        "pandas",
-        "scipy",
-    ]
+    name
+    for name in MODULES_BY_LIBRARY
+    if name.startswith(("coffea", "correctionlib", "matplotlib", "mplhep", "pandas", "scipy"))
 )
 
 
