@@ -60,6 +60,20 @@ def test_binary_data_of_a_package_is_shipped_only_if_it_fits(project, monkeypatc
     assert "tools/pileup.root" in list_paths("large.txt", "tools/pileup.root")
 
 
+def test_large_module_is_not_compiled_again_and_keeps_its_tracebacks(project):
+    padding = "#" * bundle_files.MIN_COMPILED_SOURCE_BYTES
+    analysis = project.load_cell(
+        "def process(events):\n import sys\n names = []\n"
+        " sys.addaudithook(lambda event, values: event == 'compile' and names.append(str(values[1])))\n"
+        " import tools.large\n return {(tools.large.describe(), any('large' in name for name in names))}"
+    )
+    project.write_file("tools/__init__.py")
+    for revision in (1, 2):
+        line = f"def describe(): return traceback.extract_stack()[-1].line + str({revision})"
+        project.write_file("tools/large.py", f"import traceback\n{line}\n{padding}")
+        assert project.compute_outputs(analysis) == {(f"{line}{revision}", False)}
+
+
 def test_unused_member_of_a_package_causes_no_library_to_be_preloaded(project):
     project.write_file("tools/__init__.py", "import hist")
     project.write_file("tools/unused.py", "import uproot")

@@ -1,12 +1,15 @@
 """The files of a bundle. A repeated submission reads them again only if a file or directory has changed."""
 
+import functools
 import hashlib
+import importlib.util
+import marshal
 import os
 import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from cachetools import LRUCache
@@ -21,6 +24,8 @@ MAX_BYTES_WITH_BINARY_FILES = (
 )  # Beyond this, the binary files of a package are more likely events than tables.
 # A second write within the resolution of a file system's timestamps would leave them unchanged.
 MIN_CACHED_AGE_SECONDS = 3.0
+MIN_COMPILED_SOURCE_BYTES = 8 << 10  # Each executor would take about 5 ms to compile that.
+_CHECKED_HASH_FLAGS = b"\3\0\0\0"
 _CACHE_BYTES = 2 * MAX_BUNDLE_BYTES  # One submission can make two requests.
 _ENTRY_BYTES = 512 << 10
 
@@ -32,7 +37,10 @@ class FileRequest(NamedTuple):
 
 
 class BundleFiles(NamedTuple):
-    """The dicts have the local path, content and SHA-256 digest of each shipped file, by its relative path."""
+    """The dicts have the local path, content and SHA-256 digest of each shipped file, by its relative path.
+
+    Bytecode files have no local path.
+    """
 
     collector: ModuleCollector
     paths: dict[str, Path]
@@ -101,6 +109,22 @@ def check_bundle_size(sizes: Mapping[str, int]) -> None:
         )
 
 
+@functools.lru_cache(maxsize=1024)
+def _compile_module(relative_path: str, source: bytes) -> dict[str, bytes]:
+    """Return the module's bytecode file by its path. Python uses it only if it has the hash of the source (PEP 552)."""
+    try:
+        code = compile(source, relative_path, "exec", dont_inherit=True, optimize=0)
+    except (SyntaxError, ValueError):
+        return {}  # The executor reports the error if the analysis imports this file.
+    path = PurePosixPath(relative_path)
+    header = importlib.util.MAGIC_NUMBER + _CHECKED_HASH_FLAGS + importlib.util.source_hash(source)
+    # Later versions of the format depend on reference counts, so equal sources could have different digests.
+    return {
+        str(path.parent / f"__pycache__/{path.stem}.{sys.implementation.cache_tag}.pyc"): header
+        + marshal.dumps(code, 2)
+    }
+
+
 def _read_files(request: FileRequest) -> BundleFiles:
     collector = ModuleCollector()
     for name in request.forced_module_names:
@@ -117,6 +141,10 @@ def _read_files(request: FileRequest) -> BundleFiles:
         raise InvalidRequestError(f"the analysis has {len(paths)} files; the limit is {MAX_BUNDLE_FILE_COUNT}")
     check_bundle_size({name: path.stat().st_size for name, path in paths.items()})
     contents = {name: path.read_bytes() for name, path in sorted(paths.items())}
+    imported_paths = set(collector.find_module_paths(collector.root_names).values())
+    for name, path in sorted(paths.items()):
+        if path in imported_paths and len(contents[name]) >= MIN_COMPILED_SOURCE_BYTES:
+            contents |= _compile_module(name, contents[name])
     digests = {name: hashlib.sha256(content).hexdigest() for name, content in contents.items()}
     return BundleFiles(collector, paths, contents, digests)
 
