@@ -50,8 +50,8 @@ first only by epochs and the second stage, which were not measured apart. The mo
 | One site with a twentieth of its link | 7.4; 8; 9 | 8.6; 2; 7 | 8.6; 2; 7 |
 
 The 25-file query lost 0.3 s while its sites waited for each other, so jobs of up to 64 chunks now drain as soon as they
-are granted. The loss with a slow link, and that with killed workers in the last column, were not profiled. At bd0f4da,
-the case with killed workers took 6.4 s, with one round per site.
+are granted. With a slow link, the site's one batch takes 4.4 s, and it now starts only after the site's round.
+[merge-tail.md](merge-tail.md) has the probable cause of the loss with killed workers.
 
 ## Not kept, or not built
 
@@ -59,7 +59,7 @@ the case with killed workers took 6.4 s, with one round per site.
   batches, one query on 120 virtual workers took 4.1, 4.4 and 4.5 s against 4.3, 4.7 and 4.4 s. Three at once took 9.8, 9.6
   and 9.4 s against 9.7, 8.9 and 9.5 s. That does not pay for another rule.
 - **Pipelining by segment** from the round to the leader was not built. All shards of a round end at about the same time,
-  so it needs rounds in waves and a batch format of several parts. Workers do add each shard as it arrives.
+  so it needs rounds in waves and a batch format of several parts. [merge-tail.md](merge-tail.md) bounds its gain.
 
 ## A fault that the new schedule exposed
 

@@ -16,7 +16,7 @@ the log, the WAN transfer, replication and the client's download each waited for
 
 The output nodes did not change: `SegmentedArray` has the interface of `ExactArray`. While the heap budget allows, addends are
 summed at once. Otherwise they are only listed, and summed in one pass when the array is encoded, or when they reach four times
-its size. Summing spilled segments in pairs would unpack and pack the total once per addend.
+its size. Packed addends are now [deferred in memory too](merge-tail.md). Summing spilled segments in pairs would unpack and pack the total once per addend.
 
 The price is CPU time for results that fitted in memory before. Milliseconds on one core for four 20 MB partials from an
 executor, best of two, 2d79583 against now:

@@ -36,7 +36,7 @@ def _encode_shards(partial: Partial, contribution: Contribution) -> list[list[Bu
 
 
 class _ShardTotal:
-    """Adds shards as they arrive, so that summing overlaps with the transfers and their buffers are reused."""
+    """Verifies and adds shards as they arrive, so that this overlaps with the transfers."""
 
     def __init__(self) -> None:
         self._total: Partial | None = None
