@@ -242,3 +242,58 @@ Each commit ran once, with seed 1 and 210 faults:
 These sites have two workers, so they issue no [provisional packets](short-queries.md). A model that wrote none of the change ran
 715 queries on one-worker sites under 94 kills and pauses, with no violation in 2,347 views. It did not check the lag. About 5% of
 the simulator's seeds issue such packets.
+
+## Epochs, derived data and the long workload
+
+Two runs on one machine preceded this section's changes to the checker:
+
+| Commit | Faults | Views | Violations | Simulator |
+| --- | --- | --- | --- | --- |
+| 9c28dfa | 142 | 6,174 | 0 | |
+| 7d8e3c0 | | 5,344 | 0 | 8,000 seeds |
+
+A model that wrote no product code then listed the promises that the checker could not see:
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| A result of 20 MB at full size is exact | Linear checksums, within 0.01 | Bit for bit |
+| Epochs and the second reduce stage keep P1 to P3 | Sites of two workers; queries of seconds | The long workload; `--first-site-size 14` |
+| A split chunk counts once, and `view.splits` reproduces it | No chunk was split | Chunks that exceed the memory; `contents` per part |
+| A `sample` is reproducible, and estimates scale | Unchecked | `sample` |
+| A friend's rows belong to their events | Unchecked | Each complete friend is read back |
+| Derived data is as durable as a result | Downloaded only when written | Downloaded again in the audit |
+| Private until shared; replaced only by rule | Unchecked under faults | `privacy`, `replacement` |
+| A drained node can restart | Unchecked under faults | A `drain` fault on each role; no start on a drained worker |
+
+Still unchecked in histories: shares and quotas, that a drain or a `stop()` saves every finished chunk (the execution log has no
+end times), and friends in the audit. The interval between live views is reported, but has no rule.
+
+The long query must last ten minutes on machines that are paid by the minute and differ in speed by a factor of 2. A fixed amount of
+work had missed that once (445 s on 995 machines). Its chunks now spin for 5 s each until a given time, and then cost only their
+fill. The price is that the chunks left at that time, about half of them under faults, end within seconds: the run tests exactness
+and liveness, and says nothing about throughput.
+
+All runs used TLS, and shared 32 cores with other jobs at load averages of 30 to 70. Each ran once.
+
+| Commit | Run | Faults | Queries | Views | Lag (s) | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| before 94a24e8 | Long, 3 sites, seed 1 | 23 | 109 | 1,306 | 6.7 (6.7) | 6 exceptions of the new audit code |
+| before c8f4981 | Long, 3 sites, seed 2 | 42 | 168 | 2,271 | **13.3** (13.3) | 3 of `lag` |
+| about c8f4981 | Long, 34 machines, 110 s | 17 | 119 | 8,574 | 1.0 (1.0) | 0 |
+| 492529d | Long, sites of 14, 2 and 2, seed 3 | | | 2,767 | 9.4 (16.2) | The driver called a renamed method; no audit |
+| 11a9702 | The same, with 15 drains | 106 | 423 | 6,476 | 6.4 (10.4) | 0 |
+| 4472c53 | Long, sites of 14 and 2, only worker faults, two at a time | 60 | 283 | 3,555 | 3.9 (3.9) | **3 of `derived`**, and their retries as `error` |
+
+No view was wrong in any of them, and no chunk started after its save.
+
+- **The lag of 13.3 s had two masters down.** One returned with an old disk, and the leader was killed 0.5 s later. The first one's
+  log shows that it rejoined etcd only after the second had returned and the stall was over. P3 exempts this; the rule, which cannot
+  see an admission, was left as strict as it is.
+- **Three skims lost both copies.** The disks of their two holders were erased 4.6 s apart, the second 1.3 s before the first worker
+  listened again. Two copies cannot survive that, and downloads failed with both paths. The guarantees had not named this case. That
+  run interrupted 13 rounds at the site of 14 workers.
+- **The rehearsal on 34 machines** erased one worker's event files at each site for good, so 68 attempts rightly ended `incomplete`.
+  These six faults had no record, and their times were inferred from the workers' logs. To die within an epoch, a worker killed itself
+  when it both sent and received 10 MB/s; the sub-masters' logs show the aborted rounds.
+- **Using only the documentation** found no leak or wrong result in about 45 calls, and two defects. Another user's data set named
+  `A/hi` made user A's skim `hi` ambiguous under both of its names. Draining the last worker waited without a message.
