@@ -115,10 +115,12 @@ class Snapshot:
     def add_library_attributes(self, modules: Iterable[ModuleType]) -> None:
         """Save what the analysis's code names in `modules`, and in the library modules and classes that it holds."""
         owners = [*modules, *self._recorded_library_names]
+        all_names = self._code_strings.difference(_INTERPRETER_GLOBALS)  # Large, so the owners share it unmodified.
         for owner in owners:  # Grows by the named submodules, classes and functions.
-            recorded_names = self._recorded_library_names.setdefault(owner, set())
-            if names := self._code_strings - recorded_names - set(_INTERPRETER_GLOBALS):
-                recorded_names |= names
+            recorded_names = self._recorded_library_names.get(owner, set())
+            self._recorded_library_names[owner] = all_names
+            if len(recorded_names) < len(all_names):  # `_code_strings` only grows.
+                names = all_names - recorded_names if recorded_names else all_names
                 self.origins[record := records.LibraryAttributeRecord(owner, names)] = Origin.PACKAGE
                 self._add_library_containers(record.list_children())
                 self.add_values(record.list_children(), Origin.PACKAGE)
