@@ -154,6 +154,7 @@ UNARY_OPERATIONS = {
     "lengths": ak.num,
     "firsts": ak.firsts,
     "flatten": ak.flatten,
+    "flatten all": lambda array: ak.flatten(array, axis=None),
     "pad": lambda array: ak.pad_none(array, 2, clip=True),
     "missing": ak.is_none,
     "fill with boolean": lambda array: ak.fill_none(array, True),
@@ -277,6 +278,14 @@ def test_results_follow_modified_buffers():
         assert ((array + 0).to_list(), (selected + 0).to_list()) == ([[4, 5], [0, 1]], [[4, 5]])
         values[5], starts[1] = 9, 1
         assert ((array + 0).to_list(), (selected + 0).to_list()) == ([[4, 9], [1]], [[4, 9]])
+
+
+@pytest.mark.parametrize("is_optional", [False, True])
+def test_flattened_array_is_a_view_only_as_in_awkward(is_optional):
+    values = np.arange(4.0)
+    array = ak.unflatten(values, [1, 3])
+    array = ak.mask(array, array >= 0) if is_optional else array
+    check_calls(lambda: np.shares_memory(ak.flatten(array, axis=None).to_numpy(), values), {"array": []})
 
 
 def test_cached_indexes_are_not_pickled_and_need_no_garbage_collection(request):
