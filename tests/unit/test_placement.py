@@ -87,6 +87,18 @@ def test_child_with_local_chunks_of_another_job_reads_none_non_locally():
     assert job.non_local
 
 
+def test_short_job_moves_from_a_child_with_other_short_jobs_to_one_with_many_long_jobs():
+    planner = Planner(is_cross_site=False)
+    for replicas, priority in [("ab" * 9, 1.0)] * 20 + [("a" * 9, 1000.0)] * 3:
+        other, plan = create_job(replicas, chunk_seconds=1.0, transfer_seconds=1.0)
+        other.priority = priority
+        plan_job(other, plan, "ab", planner)
+    job, plan = create_job("a" * 20, chunk_seconds=0.1, transfer_seconds=0.05)
+    job.priority = 1000.0
+    plan_job(job, plan, "ab", planner)
+    assert job.planned["b"]
+
+
 def test_chunk_avoids_a_child_with_a_long_chunk_of_a_preceding_job():
     planner = Planner(is_cross_site=False)
     first, plan = create_job("ab")

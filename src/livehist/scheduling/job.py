@@ -7,6 +7,7 @@ from pyroaring import BitMap
 from livehist.control.ledger import Ledger
 from livehist.model.control_messages import Backlog, JobDirective
 from livehist.model.queries import Job
+from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import ChunkTable
 from livehist.scheduling.estimator import Estimator
 
@@ -37,6 +38,11 @@ class PlannedJob:
     @property
     def unfinished_count(self) -> int:
         return len(self.ledger.owned) - len(self.ledger.claimed) - len(self.ledger.received)
+
+    @property
+    def is_short(self) -> bool:
+        """Whether it preempts long jobs."""
+        return self.priority > constants.PREEMPTION_RATIO * constants.LONG_JOB_PRIORITY
 
     def estimate_remaining_seconds(self) -> float:
         """Return the slot time that the job still needs. That of a run grows while it exceeds its estimate."""

@@ -55,7 +55,7 @@ class PacketScheduler(Generic[J]):
         for job in jobs:
             has_user_quota = job.spec.user not in users and len(users) < MAX_JOBS_PER_WORKER
             is_full = len(weights) >= MAX_JOBS_PER_WORKER and not has_user_quota
-            if is_full and job.priority <= constants.PREEMPTION_RATIO * constants.LONG_JOB_PRIORITY:
+            if is_full and not job.is_short:
                 continue
             packet_seconds = max(constants.PACKET_SECONDS, job.estimator.run_seconds)
             max_weight = packet_seconds * worker.slot_count / job.estimator.estimate_rate(worker.name)

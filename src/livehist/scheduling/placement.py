@@ -255,9 +255,10 @@ class Placement:
         if self._is_impaired(source):
             served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
             return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
-        # A source that has other jobs serves only chunks that cost it much more to process.
-        min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + min(1.0, source.load)
-        is_saturated = target.load > max(constants.SATURATED_JOB_COUNT, source.load / 2)
+        # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
+        is_busier = 1 + source.contention >= 2 * (1 + target.contention)
+        min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + (0.0 if is_busier else min(1.0, source.load))
+        is_saturated = target.contention > max(constants.SATURATED_JOB_COUNT, source.contention / 2)
         if is_saturated or source.slowdown * self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
             return 0
         if job.estimator.estimate.is_measured or self._expects_hits:

@@ -67,7 +67,7 @@ class Planner(Generic[J]):
     def iter_due_jobs(self, now: float) -> Iterator[J]:
         """Yield the jobs to plan in this tick. If too many are due, those with a high priority wait less.
 
-        While every worker has many jobs, none can become idle, so optional plans are rare.
+        While every worker has many jobs, none can become idle, so optional plans of long jobs are rare.
         """
         interval = constants.MAX_PLAN_INTERVAL_SECONDS
         is_saturated = min(map(len, self._backlogs.values()), default=0) > constants.SATURATED_JOB_COUNT
@@ -75,7 +75,7 @@ class Planner(Generic[J]):
         urgencies = {
             job: (now - due_at + interval) * math.sqrt(job.priority)
             for job, due_at in self._due_times.items()
-            if due_at <= now and (allows_optional or job in self._requested_jobs)
+            if due_at <= now and (allows_optional or job in self._requested_jobs or job.is_short)
         }
         self._budget = min(0, self._budget) + BUDGET_PER_TICK
         for job in sorted(urgencies, key=urgencies.__getitem__, reverse=True):
