@@ -82,6 +82,14 @@ In `benchmarks.read_matrix`, a remote file of 32 MB takes 45 to 60 ms to transfe
 through the daemon's cache to the executor. Prefetching 32 instead of 16 MiB, into 96 instead of 32 MiB per slot, made remote cells
 about 20% faster, while the peer's varied by 10%. Not kept: it triples the daemon's cache, and left most of those cells over 20% slower than the peer.
 
+The matrix had run without a disk cache, unlike a worker, so a large read evicted the next file's prefetched columns, which were
+fetched twice. Letting reads of over half of the memory bypass it removed that. With the disk cache, it changed no cell beyond the
+noise (three alternating runs on an idle machine), so it was not kept. In one query of 128 MB over HTTP, on a loaded machine, the reader process took 0.5
+to 0.7 s of CPU time and the daemon 0.5 to 0.6 s, against about 0.8 s for the executor's own work. A read larger than the prefetch limit does not overlap with decoding.
+
+In a warm process, livehist's Parquet reader takes as long as pyarrow alone. In a new executor, pyarrow has 60% of the profile;
+reading and verifying blocks has 8%, opening files 6% and copying rows 7%.
+
 For Parquet, converting numbers without `ak.from_arrow` took a file of 20 row groups from 0.14 to 0.08 s in a warm process, and avoiding
 the import of `pyarrow.compute` saves each executor 70 ms.
 

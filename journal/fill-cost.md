@@ -59,3 +59,18 @@ fixed that. A binary search written without branches was no faster than the libr
 `Histogram(Regular(2, 0, 1, underflow=False), Integer(0, 2)).fill([-1, 0.2, 0.7], 1).sum()` is 0 instead of 2: a scalar
 coordinate invalidates a whole block if the block's first entry has no bin on an earlier axis. Results must equal those
 of the same code under plain hist, so such fills go to the library, and the manual warns of it.
+
+## Arrays of strings
+
+BTVNanoCommissioning spent 53% of its time in fills that pass `np.full(n, name)` as a category. boost-histogram converts and
+looks up each item, and the array also kept the fill from the kernels above. One `memcmp` of the array against itself,
+shifted by an item, now shows that it is constant, and the fill gets the string instead. An array of several strings, or
+with non-ASCII or null characters, still goes to the library: converting it to category indexes was not built, since no
+analysis of the corpus has one.
+
+| CPU ms for a new histogram and one weighted fill; best of five | Stock | Patched | Patched, with a single string |
+| --- | --- | --- | --- |
+| 100,000 entries | 6.4 | 1.3 | 0.65 |
+| 1,000 entries | 0.16 | 0.16 | 0.12 |
+
+Fills are now 7 to 13% of that analysis.

@@ -40,6 +40,16 @@ correctionlib's evaluation and 26% its parsing of JSON, once per executor. Parse
 
 AGC's remaining profile is flat: reading 20%, gathers 10%, the builtin `sum` over a numpy mask 10%, random numbers 6%.
 
+## Additions from the corpus
+
+| Change | Gain |
+| --- | --- |
+| `ak.flatten(axis=None)`, 9% of BTVNanoCommissioning on small chunks | 128 to 25 µs for 900 lists |
+| `ak.cartesian` accepts unions, as from concatenated leptons | It replaces a fallback that took 8% of PocketCoffea. Not timed afterwards. |
+| Deleting the fast `ak.Array` constructor | Not done: it takes 3 instead of 16 µs, and 1% of BTV's and WrCoffea's time. |
+
+Fast `is_none`, `ones_like` and `where` for further layouts would each gain at most 3% of one analysis, and were not built.
+
 ## Wrong guesses
 
 - awkward's types depend on layouts: `pad_none` of a `ListArray` can omit the option type. The fast paths keep awkward's
