@@ -2,7 +2,7 @@
 
 On 60 one-core workers under open traffic, 2d79583 took 24 s for a small trial at p95 and 154 s for a 2 s scan. An endless loop
 held its slots for `chunk_timeout`. The scheduler was a set of separate rules, most of them tuned for one query at a time.
-docs/internals/scheduling.md describes the replacement. It supersedes the policies in packet-policies.md, shared-load.md and
+This file describes the replacement; worker-order.md has its successor. It supersedes the policies in packet-policies.md, shared-load.md and
 short-queries.md; `benchmarks.packet_policies` is in 2d79583.
 
 ## Results on machines
