@@ -30,7 +30,7 @@ from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 
-MAX_CONCURRENT_SUBMISSIONS_PER_USER = 32
+MAX_CONCURRENT_SUBMISSIONS_PER_USER = 8  # Other users' blob writes and commits wait behind them.
 _PUBLIC_FIELDS = ("id", "user", "status", "submitted_at", "committed_at", "event_count", "total_event_count")
 
 
