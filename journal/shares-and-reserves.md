@@ -43,6 +43,16 @@ The cost is that a deferred query has no live view. A user's own short query sho
 cost is unknown before it runs. So there is one queue per size, and the last job of a burst overtakes. Jobs whose files are
 unreadable do not count, so during an outage all 2,000 start, until their `unavailable_timeout`.
 
+**The target of 1.25x is still missed.** On 60 real workers, in 45 s of traffic during which the burst was still being submitted, the
+p95 of small trials rose from 4.6 to 8.1 s and that of scans from 2.5 to 9.9 s. The other three neighbors stayed within the noise.
+The leader was the slow stage: saving a submission took 0.71 s instead of 0.12 s. One user's concurrent submissions were then limited to 8
+instead of 32, which has not been measured. A fair order of blob writes and commits between users was not built.
+
+On two local workers, after the burst, the p95 was 0.28 to 0.84 s in six runs, beside 0.21 to 0.28 s alone. In the slow trials
+that we inspected, the query waited 0.4 s for the time slice of one of the burst's runs. Letting unmeasured jobs adopt their siblings'
+estimate took the median from 0.67 to 0.25 s under one version of the scheduler. Under the next it gained nothing in three pairs of runs,
+so it was dropped.
+
 ## A neighbor that fills its scratch space
 
 We had blamed the disk and the executor's exit. The other user's timeline showed only `suspension` and `order`. A failed chunk left no
@@ -85,3 +95,15 @@ The growth came mostly from two caches that only their size limited: finished re
 | 680 | 251 MiB | 98 MiB |
 | 2,400 | 567 MiB | 110 MiB |
 | 9,500 | 902 MiB | Not measured |
+
+A soak of 50 minutes had a sole master, eight users and 5.9 newly edited queries per second:
+
+| Minutes | Queries | Leader | Sub-master | Worker |
+| --- | --- | --- | --- | --- |
+| 10 | 3,513 | 96 MiB | 71 MiB | 70 MiB |
+| 30 | 10,584 | 103 MiB | 80 MiB | 80 MiB |
+| 50 | 17,603 | 116 MiB | 91 MiB | 90 MiB |
+
+The leader's early growth of 3 MiB per minute ends with the first archive volume. It then grows by about 1.4 kB per retained query. We
+attribute that to the blob names, which the limit of 1,000,000 queries bounds. The other nodes' growth is their cache of code: with
+unchanged code, they stayed at 63 to 64 MiB for 9,400 queries.
