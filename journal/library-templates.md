@@ -30,7 +30,7 @@ imported `coffea.lumi_tools` and scipy.
 | **A deployed worker starts that template when it starts** (`preload_coffea`) | No query waits. A library outside the set, such as xgboost, is imported in a fork of it. |
 
 `LocalCluster` leaves the last row off, since each of its short-lived workers would spend those 6 s of CPU time.
-Analyses without coffea never use that template, because importing coffea changes global state of other libraries.
+Analyses without coffea never use that template, so its size does not slow their forks.
 
 ## Each further change's gain
 
