@@ -116,10 +116,9 @@ class MemoryBudget:
         return bool(candidates)
 
     def _evict_active_executor(self) -> bool:
-        """Each eviction halves a run's weight, so every run eventually finishes."""
         if not (candidates := [item for item in self._reservations if item.executor is not None]):
             return False
-        victim = select_victim({item: item.used_bytes >> item.eviction_count for item in candidates})
+        victim = select_victim({item: item.used_bytes for item in candidates})
         # Other programs, or memory that cannot be attributed to the executor, leave less than `executor_limit_bytes`.
         is_alone = len(candidates) == 1 and not self._node.has_large_partials()
         if is_alone and victim.unexplained_eviction_count == _MAX_UNEXPLAINED_EVICTION_COUNT:

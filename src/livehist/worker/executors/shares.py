@@ -45,9 +45,7 @@ def select_victim(usage_by_holder: Mapping[Reservation, int]) -> Reservation:
     Each eviction halves what a holder's own usage counts against it, so that every run eventually finishes.
     """
     usage_by_user = sum_by_user(usage_by_holder)
-
-    def compute_weights(holder: Reservation) -> tuple[float, float]:
-        own_weight = usage_by_holder[holder] / 2**holder.eviction_count
-        return usage_by_user[holder.user] - usage_by_holder[holder] + own_weight, own_weight * (1 + holder.is_suspended)
-
-    return max(usage_by_holder, key=compute_weights)
+    weights = {holder: usage / 2**holder.eviction_count for holder, usage in usage_by_holder.items()}
+    user = max(weights, key=lambda holder: usage_by_user[holder.user] - usage_by_holder[holder] + weights[holder]).user
+    holders = (holder for holder in weights if holder.user == user)
+    return max(holders, key=lambda holder: weights[holder] * (1 + holder.is_suspended))
