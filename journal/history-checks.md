@@ -297,3 +297,4 @@ No view was wrong in any of them, and no chunk started after its save.
   when it both sent and received 10 MB/s; the sub-masters' logs show the aborted rounds.
 - **Using only the documentation** found no leak or wrong result in about 45 calls, and two defects. Another user's data set named
   `A/hi` made user A's skim `hi` ambiguous under both of its names. Draining the last worker waited without a message.
+  Both are fixed.
