@@ -43,7 +43,9 @@ def test_seeds_pass_and_reach_rare_paths():
 
 
 @pytest.mark.parametrize(
-    "seed", [32510, 78376, 92236], ids=["packet of an ended job", "chunks starved by repeated grants", "yielded claim"]
+    "seed",
+    [32510, 78376, 92236, 5429],
+    ids=["packet of an ended job", "chunks starved by repeated grants", "yielded claim", "repeated eviction"],
 )
 def test_regression_seed(seed):
     assert run_seed(seed).error is None
