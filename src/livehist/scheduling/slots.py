@@ -86,7 +86,8 @@ class SlotScheduler:
         if not queue.has_chunks:
             self.charge_queues(now)
             # A job with a small share then runs at different times on different workers, so its views keep advancing.
-            max_debt_seconds = constants.RUN_SECONDS + self._turn_seconds * self._slot_count
+            turn_seconds = self._turn_seconds if queue.priority <= constants.LONG_JOB_PRIORITY else 0.0
+            max_debt_seconds = constants.RUN_SECONDS + turn_seconds * self._slot_count
             queue.debt_seconds = max(queue.debt_seconds, self._random.uniform(0, max_debt_seconds))
             self._queues.append(queue)
             if queue.spec.code.requirements and queue.preparing_since is None:

@@ -69,6 +69,7 @@ class WorkerMachine:
             if job_id not in self._queues and job_directive.job is not None:
                 self._queues[job_id] = ChunkQueue(job_directive.job)
             if queue := self._queues.get(job_id):
+                queue.priority = directive.priorities.get(job_id, queue.priority)
                 self._apply_job_directive(queue, job_directive, now)
             else:
                 self._is_report_due |= bool(job_directive.assignments)
