@@ -22,8 +22,8 @@ consecutive chunks; "segment" had eight meanings, and the executor's messages sa
 | Two fork clients | The reader pool's was synchronous, the scanners' asynchronous only to start a process. | One, 30 lines fewer |
 | One interpreter for `draw` and aliases | Comparisons, conditions, integer types, indexing and errors all differ, so hooks would replace the shared cases line for line. | Only the operator table is shared. |
 | The fast path of awkward's ufunc entry | The light query takes 16.3 instead of 12.2 CPU ms without it on 40,000 events, and 31.2 instead of 25.9 on 100,000 (medians of nine alternating series, busy machine). The ablation on NanoEvents had found no gain. | Kept |
-| The fast path of `ak.Array.__init__` | 13.5 against 12.2 ms, and 24.6 against 25.9: noise | No gain on the light query either |
-| Dead code | vulture, unpassed parameters and equal function bodies gave one unread bitmap. | Deleted |
+| The fast path of `ak.Array.__init__` | 13.5 against 12.2 ms, and 24.6 against 25.9: noise. But it saves 13 µs per array, about 2% of two public analyses. | Kept |
+| Dead code | vulture, unpassed parameters and equal function bodies gave two unread bitmaps and a constant. | Deleted |
 
 So the source does not shrink by searching for copies: what grew is features.
 
