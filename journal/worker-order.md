@@ -46,6 +46,9 @@ gain, and that of the sum, are resolved.**
 | The burst's median, before and after | 44, 39 | 36, 29 | 16, 15 |
 | The longest gap, before and after | 26, 20 | 21, 17 | 3.5, 3.5 |
 
+On 240 workers for 36 s, all changes together took the scans' p95 from 2.75 to 2.48 s, the burst from 45 to 36 s, and the mean of all
+queries from 7.4 to 6.4 s.
+
 The last step matters under overload, with 30 workers at 3/s for 36 s:
 
 | Mean and slowest scan | Seed 1 | Seed 2 | Seed 3 |
@@ -106,3 +109,6 @@ minute, whatever their priority. Without a limit, and with simultaneous submissi
 sub-master's cost grows with the pairs of job and worker. Recalling the queues of jobs whose priority has collapsed was not tried.
 
 `concentrate_grant` stays, since without it each of 300 jobs has two chunks at every worker (large-sites.md). Deleting it was not measured.
+
+Turns brought initial debts of up to a whole turn. The slowest trial beside a new endless query then took 1.1 to 2.2 s in six runs,
+against 0.3 s in one run before. Exempting short jobs from that debt did not remove it: one more run gave 1.65 s. The cause is open.
