@@ -283,6 +283,7 @@ All runs used TLS, and shared 32 cores with other jobs at load averages of 30 to
 | 492529d | Long, sites of 14, 2 and 2, seed 3 | | | 2,767 | 9.4 (16.2) | The driver called a renamed method; no audit |
 | 11a9702 | The same, with 15 drains | 106 | 423 | 6,476 | 6.4 (10.4) | 0 |
 | 4472c53 | Long, sites of 14 and 2, only worker faults, two at a time | 60 | 283 | 3,555 | 3.9 (3.9) | **3 of `derived`**, and their retries as `error` |
+| 6ef7fed | Long, sites of 14, 2 and 2, seed 5, 14 drains | 94 | 370 | 4,643 | 7.9 (11.1) | **1 of `error`** |
 
 No view was wrong in any of them, and no chunk started after its save.
 
@@ -292,9 +293,18 @@ No view was wrong in any of them, and no chunk started after its save.
 - **Three skims lost both copies.** The disks of their two holders were erased 4.6 s apart, the second 1.3 s before the first worker
   listened again. Two copies cannot survive that, and downloads failed with both paths. The guarantees had not named this case. That
   run interrupted 13 rounds at the site of 14 workers.
+- **A drain was refused after a failover.** 1.8 s after an election, draining a sub-master without a fault raised `NotFoundError`,
+  probably because it had not attached to the new leader yet. That ended the driver before the reboots, so the audit ran after a
+  restart of the whole cluster. It loses nothing, and was not fixed at 6ef7fed.
 - **The rehearsal on 34 machines** erased one worker's event files at each site for good, so 68 attempts rightly ended `incomplete`.
   These six faults had no record, and their times were inferred from the workers' logs. To die within an epoch, a worker killed itself
   when it both sent and received 10 MB/s; the sub-masters' logs show the aborted rounds.
 - **Using only the documentation** found no leak or wrong result in about 45 calls, and two defects. Another user's data set named
   `A/hi` made user A's skim `hi` ambiguous under both of its names. Draining the last worker waited without a message.
   Both are fixed.
+
+### Seeds
+
+Before the freeze, 11,700 seeds of all three ranges ran at 94a24e8, 626d860 and f28cfdc. One failed: in seed 5429 a run was evicted
+five times in a row beside a suspended one of the same user, because the halving of an evicted run's weight was applied twice and
+ranked holders by the size of their discount. 49861af fixed it, and the seed is a regression test.
