@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -70,6 +71,18 @@ def test_master_is_drained_only_while_both_others_can_vote(require_program):
         drain.result(TIMEOUT)
         cluster.kill_node(leader)
         assert client.create_token("user_a")
+
+
+def test_drain_waits_for_a_submaster_to_attach_to_a_new_leader():
+    with livehist.LocalCluster({"cern": None}, 0) as cluster, ThreadPoolExecutor() as threads:
+        client = cluster.connect()
+        os.kill(cluster.get_node("submaster-cern").pid, signal.SIGSTOP)
+        cluster.restart_node("master-0")
+        client.get_cluster_status()
+        drain = threads.submit(client.drain_node, "submaster-cern")
+        assert not wait([drain], timeout=1).done
+        os.kill(cluster.get_node("submaster-cern").pid, signal.SIGCONT)
+        drain.result(TIMEOUT)
 
 
 def test_drained_worker_stops_without_repeated_chunks_and_is_not_lost(data_directory):

@@ -4,10 +4,10 @@ import contextlib
 
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
 from livehist.errors import NotFoundError, NotLeaderError, UnavailableError
-from livehist.master.workers import WorkerTable
+from livehist.master.workers import REATTACH_TIMEOUT_SECONDS, WorkerTable
 from livehist.model.node_messages import GetMasterState, MasterState
 from livehist.storage.blobs.replication import ReplicatedBlobStore
-from livehist.tasks import TaskSet, run_all
+from livehist.tasks import TaskSet, get_time, run_all
 from livehist.transport.interface import Network
 
 
@@ -22,6 +22,7 @@ class Drains:
         self._replicas = blobs.replicas
         self._workers = workers
         self._tasks = tasks
+        self._attach_deadline = get_time() + REATTACH_TIMEOUT_SECONDS
 
     async def drain_node(self, name: str) -> bool:
         """Start or continue the drain, and return whether it has ended."""
@@ -32,6 +33,8 @@ class Drains:
         if (
             target := next((replica for replica, state in others.items() if state and state.name == name), None)
         ) is None:
+            if get_time() < self._attach_deadline:  # A new leader knows only the sub-masters that have attached.
+                return False
             raise NotFoundError(f"no worker, and no reachable sub-master or master, is named {name[:200]!r}")
         del others[target]
         if not others:  # A sole master has no successor.
