@@ -10,6 +10,7 @@ import uproot
 import livehist
 from livehist.errors import IncompleteResultError, LivehistError, RegistrationError
 from livehist.events.identity import END_BYTES, SAMPLE_BYTES
+from livehist.local import run
 from tests.event_files import invert_byte
 from tests.storage_servers import start_https_server
 
@@ -101,7 +102,7 @@ def test_registration_errors_have_no_credentials(server, cluster, pattern):
     assert "://" in str(raised.value) and "SECRET" not in str(raised.value)
 
 
-def test_urls_that_differ_only_in_parameters_get_distinct_names(server, cluster):
+def test_urls_that_differ_only_in_parameters_get_distinct_names(server, cluster, monkeypatch):
     def list_names(events):
         return [events.metadata["filename"]]
 
@@ -110,6 +111,8 @@ def test_urls_that_differ_only_in_parameters_get_distinct_names(server, cluster)
     client.register_dataset("numbered", urls, allow_duplicates=True)
     expected = [f"{server.url}/download#1", f"{server.url}/download#2"]
     assert client.submit(list_names, "numbered", chunk_size=len(VALUES)).result(timeout=120).outputs == expected
+    # An earlier test's reader processes started without this server's SSL_CERT_FILE.
+    monkeypatch.setattr(run, "_get_local_pool", run._get_local_pool.__wrapped__)
     assert livehist.run_local(list_names, urls, chunk_size=len(VALUES), allow_duplicates=True).outputs == expected
 
 
