@@ -308,3 +308,8 @@ No view was wrong in any of them, and no chunk started after its save.
 Before the freeze, 11,700 seeds of all three ranges ran at 94a24e8, 626d860 and f28cfdc. One failed: in seed 5429 a run was evicted
 five times in a row beside a suspended one of the same user, because the halving of an evicted run's weight was applied twice and
 ranked holders by the size of their discount. 49861af fixed it, and the seed is a regression test.
+
+## 490 machines: no result
+
+A run of 600 s under faults on 490 machines (480 workers) was made at 6ef7fed. Its records were lost before they were checked, so
+**it shows nothing about the promises.**
