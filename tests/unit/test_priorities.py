@@ -131,6 +131,15 @@ def test_user_who_has_exceeded_a_share_with_long_jobs_still_gets_a_trial_first()
     assert cluster.measure_shares(1)[trial] == 1
 
 
+@pytest.mark.parametrize(("user", "burst_seconds", "job_seconds"), [("bob", 0.05, 0.2), ("alice", 0.5, 0.05)])
+def test_short_job_precedes_a_burst_that_is_long_in_total(user, burst_seconds, job_seconds):
+    cluster = FakeCluster()
+    for _ in range(60):
+        cluster.add_job("alice", cluster_seconds=burst_seconds)
+    job = cluster.add_job(user, cluster_seconds=job_seconds)
+    assert cluster.measure_shares(1)[job] == 1
+
+
 def test_stream_of_short_jobs_gets_no_larger_share():
     cluster = FakeCluster()
     long_job, _ = cluster.add_job("bob"), cluster.add_job("alice", cluster_seconds=0.01)

@@ -26,6 +26,7 @@ class Priorities:
         self.slot_count = 1
         self._equal_share = 1.0  # In slots.
         self._leads: defaultdict[str, NDArray[np.float64]] = defaultdict(lambda: np.zeros(LENGTH_CLASS_COUNT))
+        self._lengths_by_user: dict[str, NDArray[np.float64]] = {}
         self._updated_at = 0.0
 
     def charge_user(self, job: PlannedJob, slot_seconds: float) -> None:
@@ -44,14 +45,22 @@ class Priorities:
                 jobs_by_user[job.spec.user].append(job)
         demands = [sum(job.unfinished_count for job in items) for items in jobs_by_user.values()]
         self._equal_share = _compute_equal_share(demands, self.slot_count)
-        for items in jobs_by_user.values():
+        self._lengths_by_user.clear()
+        for user, items in jobs_by_user.items():
+            self._lengths_by_user[user] = np.array(list(map(self._estimate_length, items)))
             self._divide_user_priority(sorted(items, key=self._estimate_length))
         self._reserve_slots([job for items in jobs_by_user.values() for job in items])
 
     def compute_priority(self, job: PlannedJob) -> float:
-        """Return the priority that `job` has if it is its user's only job."""
+        """Return the priority of `job` before it is divided among its user's jobs.
+
+        A burst of short jobs is as long as their sum, so the length includes those that `job` would not preempt.
+        """
         seconds = self._estimate_length(job)
         lead = max(0.0, float(self._leads[job.spec.user][_classify_length(seconds)]) - constants.FREE_LEAD_SECONDS)
+        if (lengths := self._lengths_by_user.get(job.spec.user)) is not None:
+            similar_lengths = np.minimum(lengths[lengths < constants.PREEMPTION_RATIO * seconds], seconds)
+            seconds = max(seconds, float(similar_lengths.sum()))
         return _compute_base_priority(seconds) * math.pow(0.5, (lead / constants.HALVING_LEAD_SECONDS) ** 2)
 
     def _divide_user_priority(self, jobs: list[PlannedJob]) -> None:
