@@ -46,7 +46,23 @@ unreadable do not count, so during an outage all 2,000 start, until their `unava
 **The target of 1.25x is still missed.** On 60 real workers, in 45 s of traffic during which the burst was still being submitted, the
 p95 of small trials rose from 4.6 to 8.1 s and that of scans from 2.5 to 9.9 s. The other three neighbors stayed within the noise.
 The leader was the slow stage: saving a submission took 0.71 s instead of 0.12 s. One user's concurrent submissions were then limited to 8
-instead of 32, which has not been measured. A fair order of blob writes and commits between users was not built.
+instead of 32, which was not measured by itself. A fair order of blob writes and commits between users was not built.
+
+Blaming the leader was half wrong. Timelines on six local workers showed seconds of `order` and `suspension`: each of the burst's
+scans was shorter than other users' trials, and they saturated the fullest worker without giving their user a lead. A job's length now
+includes its user's similar jobs. Cells are the p95 of each run of 45 s, with seed 31:
+
+| Design | Small trials | Scans | Mean of all queries |
+| --- | --- | --- | --- |
+| No neighbor | 1.9, 1.2, 1.9 | 2.2, 2.5, 1.2 | 1.5, 1.5, 1.1 |
+| Each job has its own length | 6.4, 5.1, 7.8 | 4.4, 7.1, 6.1 | 4.0, 3.7, 5.0 |
+| Jobs up to four times as long count fully (ab207ae) | 2.0, 3.2, 2.7 | 2.3, 3.5, 2.9 | 1.7, 2.6, 2.3 |
+| Longer jobs count by the cube of the ratio (chosen) | 2.9, 3.6, 2.4 | 2.4, 2.7, 3.2 | 1.6, 2.0, 2.1 |
+
+The threshold took the priority of the same user's trial from 4,300 to 1.2 in one step. Without a neighbor, five seeds on 60 virtual
+workers have a mean of 3.75 s before and after. The trials' p95 is still 1.8x that without the neighbor. While the burst is submitted, the
+leader's core is full and a submission takes 0.2 s to save. A sixth of that core goes to quota, disk and memory checks that each visit all of the
+user's queries.
 
 On two local workers, after the burst, the p95 was 0.28 to 0.84 s in six runs, beside 0.21 to 0.28 s alone. In the slow trials
 that we inspected, the query waited 0.4 s for the time slice of one of the burst's runs. Letting unmeasured jobs adopt their siblings'

@@ -137,7 +137,7 @@ def test_short_job_precedes_a_burst_that_is_long_in_total(user, burst_seconds, j
     for _ in range(60):
         cluster.add_job("alice", cluster_seconds=burst_seconds)
     job = cluster.add_job(user, cluster_seconds=job_seconds)
-    assert cluster.measure_shares(1)[job] == 1
+    assert cluster.measure_shares(RUN_SECONDS)[job] == 1
 
 
 def test_stream_of_short_jobs_gets_no_larger_share():

@@ -54,13 +54,12 @@ class Priorities:
     def compute_priority(self, job: PlannedJob) -> float:
         """Return the priority of `job` before it is divided among its user's jobs.
 
-        A burst of short jobs is as long as their sum, so the length includes those that `job` would not preempt.
+        A burst of short jobs is as long as their sum, so the length includes the user's shorter and similar jobs.
         """
         seconds = self._estimate_length(job)
         lead = max(0.0, float(self._leads[job.spec.user][_classify_length(seconds)]) - constants.FREE_LEAD_SECONDS)
         if (lengths := self._lengths_by_user.get(job.spec.user)) is not None:
-            similar_lengths = np.minimum(lengths[lengths < constants.PREEMPTION_RATIO * seconds], seconds)
-            seconds = max(seconds, float(similar_lengths.sum()))
+            seconds *= max(1.0, float(np.minimum(lengths / seconds, (seconds / lengths) ** 3).sum()))
         return _compute_base_priority(seconds) * math.pow(0.5, (lead / constants.HALVING_LEAD_SECONDS) ** 2)
 
     def _divide_user_priority(self, jobs: list[PlannedJob]) -> None:
