@@ -204,14 +204,12 @@ def test_long_chunks_share_a_slot_in_proportion_to_their_priorities(priority):
     assert run.active_seconds / 100 == pytest.approx(priority / (priority + 1), abs=0.02)
 
 
-@pytest.mark.parametrize(("priority", "expected_job_count"), [(1.0, 1), (1000.0, 2)])
-def test_job_keeps_the_slots_for_its_turn_unless_a_short_job_waits(priority, expected_job_count):
-    machine, runs = start_worker(build_packet(range(50), chunk_seconds=1.0), slot_count=4)
-    machine.take_commands(now=1.0)
-    send_directive(machine, build_packet(range(50), user="other"), priorities={"other": priority})
-    finish_run(machine, runs[0])
-    runs += [command.run for command in take_commands(machine, StartRun, now=1.0)]
-    assert len({run.queue for run in runs}) == expected_job_count
+@pytest.mark.parametrize(("priority", "expected_suspension_count"), [(1.0, 0), (1000.0, 1)])
+def test_late_first_run_yields_to_an_equal_priority_only_if_it_is_short(priority, expected_suspension_count):
+    machine, _ = start_worker(build_packet([0]), priorities={"job": priority})
+    send_directive(machine, build_packet([0], user="other"), priorities={"other": priority})
+    assert take_commands(machine, SuspendRun, now=0.2) == []
+    assert len(take_commands(machine, SuspendRun, now=0.6)) == expected_suspension_count
 
 
 def test_second_job_of_a_user_starts_no_chunk_while_a_run_of_the_first_is_suspended():

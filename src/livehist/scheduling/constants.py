@@ -26,6 +26,7 @@ HALVING_LEAD_SECONDS = 2.0  # and this much more halves it.
 MAX_LEAD_SECONDS = 20.0
 RESERVED_FRACTION = 0.25  # Of the slots, at most, for jobs that would otherwise have none.
 PREEMPTION_RATIO = 4.0  # Of priorities.
+SHORT_JOB_PRIORITY = PREEMPTION_RATIO * LONG_JOB_PRIORITY
 
 # Sizes, in seconds per slot.
 RUN_SECONDS = 0.25

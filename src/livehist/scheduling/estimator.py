@@ -42,6 +42,10 @@ class Estimator:
         self._weight, self._service_seconds, self._transfer_seconds = 0, 0.0, 0.0
 
     @property
+    def has_samples(self) -> bool:
+        return bool(self._samples)
+
+    @property
     def reference(self) -> Estimate:
         """The estimate for a healthy node. It differs from `estimate` if this whole node is slow."""
         return min(self.estimate, self.prior, key=lambda item: (not item.is_measured, item.seconds_per_weight))

@@ -61,8 +61,7 @@ SlotCommand = PrepareEnvironment | StartRun | CancelRun | SuspendRun | ResumeRun
 class SlotScheduler:
     """Stride scheduling: a slot goes to the job with the least debt per priority, and running adds to the debt.
 
-    Each job thus gets slot time in proportion to its priority. With several slots, the chosen job gets all that become
-    free during its turn, so that a report covers few jobs. `name` seeds the initial debts.
+    Each job thus gets slot time in proportion to its priority. `name` seeds the initial debts.
     """
 
     def __init__(self, name: str, slot_count: int) -> None:
@@ -72,9 +71,6 @@ class SlotScheduler:
         self._random = Random(name)
         self._run_ids = itertools.count(1)
         self._charged_at = 0.0
-        self._turn_seconds = constants.MAX_RUN_SECONDS * (1 - 1 / slot_count) if slot_count else 0.0
-        self._turn_holder: ChunkQueue | None = None
-        self._turn_deadline = 0.0
         self._preparing_queues: list[ChunkQueue] = []
         self._commands: list[SlotCommand] = []
 
@@ -86,9 +82,7 @@ class SlotScheduler:
         if not queue.has_chunks:
             self.charge_queues(now)
             # A job with a small share then runs at different times on different workers, so its views keep advancing.
-            turn_seconds = self._turn_seconds if queue.priority <= constants.LONG_JOB_PRIORITY else 0.0
-            max_debt_seconds = constants.RUN_SECONDS + turn_seconds * self._slot_count
-            queue.debt_seconds = max(queue.debt_seconds, self._random.uniform(0, max_debt_seconds))
+            queue.debt_seconds = max(queue.debt_seconds, self._random.uniform(0, constants.RUN_SECONDS))
             self._queues.append(queue)
             if queue.spec.code.requirements and queue.preparing_since is None:
                 self._start_preparation(queue, now)
@@ -178,10 +172,6 @@ class SlotScheduler:
             return (queue.debt_seconds + run_counts[queue] * constants.RUN_SECONDS) / queue.priority
 
         first, max_priority = min(queues, key=rank_queue), max(queue.priority for queue in queues)
-        holder = self._turn_holder
-        has_turn = self.has_free_slot and now < self._turn_deadline
-        if has_turn and holder is not None and holder in queues and not _yields_to(holder, max_priority):
-            first = holder
         rivals = [queue for queue in queues if queue is not first]
         if not self.has_free_slot:
             runs = [run for run in self.active_runs if _is_preemptible(run, max_priority, now)]
@@ -190,8 +180,6 @@ class SlotScheduler:
                 return False
             self._suspend_run(last)
             rivals.append(last.queue)
-        if first is not holder or now >= self._turn_deadline:
-            self._turn_holder, self._turn_deadline = first, now + self._turn_seconds
         virtual_seconds = min(queue.debt_seconds / queue.priority for queue in queues)
         for queue in self._queues:
             queue.debt_seconds = max(0.0, queue.debt_seconds - virtual_seconds * queue.priority)
@@ -233,17 +221,17 @@ class SlotScheduler:
             self._queues.remove(queue)
 
 
-def _yields_to(queue: ChunkQueue, waiting_priority: float) -> bool:
-    """Return whether the job of `waiting_priority` is short, and much shorter than that of `queue`."""
-    return waiting_priority > constants.PREEMPTION_RATIO * max(queue.priority, constants.LONG_JOB_PRIORITY)
-
-
 def _is_preemptible(run: Run, waiting_priority: float, now: float) -> bool:
     """Return whether a much shorter job has arrived, or the time slice of `run` has ended.
 
-    A suspended run occupies memory, so a slice is long unless a short job waits.
+    A suspended run occupies memory, so a slice is long unless a much shorter job waits. A job whose first run is late
+    may only seem short, so it yields to any short job.
     """
-    if not _yields_to(run.queue, waiting_priority):
-        return now - run.selected_at > constants.MAX_RUN_SECONDS
-    has_arrived = waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority
-    return has_arrived or now - run.selected_at > 2 * constants.RUN_SECONDS
+    seconds, queue = now - run.selected_at, run.queue
+    if waiting_priority > constants.SHORT_JOB_PRIORITY:
+        if waiting_priority > constants.PREEMPTION_RATIO * queue.priority:
+            has_arrived = waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority
+            return has_arrived or seconds > 2 * constants.RUN_SECONDS
+        if not queue.estimator.has_samples and seconds > constants.RUN_SECONDS + run.estimate_seconds():
+            return True
+    return seconds > constants.MAX_RUN_SECONDS
