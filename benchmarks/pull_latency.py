@@ -62,7 +62,8 @@ def measure_pulls(fleet, threads, datasets, query_count, arguments):
         f"{query_count} queries: {len(samples.pulls):,} pulls in {stop - start:.1f} s; "
         f"p50 {p50:.2f} ms, p99 {p99:.1f} ms, max {maximum:.0f} ms; "
         f"CPU of the busiest sub-master {loads[0]:.0%}, master {loads[1]:.0%}; "
-        f"slots {utilization:.0%} busy; shares {shares.min():.2f} to {shares.max():.2f}; "
+        f"slots {utilization:.0%} busy; shares {shares.min():.2f} to {shares.max():.2f}, "
+        f"{np.mean(abs(shares - 1) <= 0.1):.0%} of them within 10%; "
         f"workers' event loop lag p99 {compute_percentiles(samples.loop_lags, start, stop, 99):.1f} ms",
         flush=True,
     )

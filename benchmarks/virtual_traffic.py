@@ -86,15 +86,17 @@ async def run_traffic(client: VirtualClient, arguments, datasets, rate_factor=1.
 async def measure_shares(client: VirtualClient, arguments, datasets):
     async def submit_repeatedly(user, analysis):
         while (seconds := deadline - asyncio.get_running_loop().time()) > 0:
-            await client.run_query(ANALYSES[analysis], "whole-0-1", user, cancel_after=seconds)
+            runs.append(await client.run_query(ANALYSES[analysis], "whole-0-1", user, cancel_after=seconds))
 
-    deadline = asyncio.get_running_loop().time() + SHARED_SECONDS
+    deadline, runs = asyncio.get_running_loop().time() + SHARED_SECONDS, []
     users = {f"{count}x {analysis}": (analysis, count) for analysis, count in BUSY_USERS}
     await asyncio.gather(
         *(submit_repeatedly(user, name) for user, (name, count) in users.items() for _ in range(count))
     )
     seconds = client.model.slot_seconds_by_user
-    return "; ".join(f"{user} {seconds[user] * len(users) / seconds.total():.2f}" for user in users)
+    shares = "; ".join(f"{user} {seconds[user] * len(users) / seconds.total():.2f}" for user in users)
+    gaps = ", ".join(f"{gap:.1f}" for gap in sorted((run.max_gap for run in runs), reverse=True)[:5])
+    return f"{shares}; {len(runs)} queries; longest gaps: {gaps}"
 
 
 CASES = {

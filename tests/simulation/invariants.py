@@ -74,7 +74,7 @@ def _list_resources(host):
     elif host.role == "submaster":
         resources["outboxes"] = list(server._machine._outboxes)
         resources["deliveries"] = len(server._deliveries)
-        resources["packets"] = sum(map(len, parent._packets._queued_weights.values()))
+        resources["packets"] = sum(map(len, parent._packets._queues.values()))
         resources["busy slots"] = parent.count_busy_slots()
         resources["offers"] = sum(map(len, parent._packets._offers.values()))
         resources["flushes"] = [*parent._rounds, *parent._flushes, *parent._changed_flushes]

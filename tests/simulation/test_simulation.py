@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from livehist.scheduling import packets
 from tests.simulation.probes import PLANNER_LABELS, PROBES
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import MAX_FAULT_RATES
@@ -15,11 +16,19 @@ from tests.simulation.scenario import MAX_FAULT_RATES
 QUICK_SEED_COUNT = 315
 MAX_SEED_COUNT = 1500
 DETERMINISM_SEED_COUNT = 15
+OVERSUBSCRIBED_SEED_COUNT = 30
 
 
 def summarize_seeds():
     outcomes = map(run_seed, range(DETERMINISM_SEED_COUNT))
     return repr([(outcome.digest, outcome.simulated_seconds, sorted(outcome.counts.items())) for outcome in outcomes])
+
+
+def test_seeds_pass_with_oversubscribed_workers(monkeypatch):
+    monkeypatch.setattr(packets, "MAX_JOBS_PER_WORKER", 1)
+    monkeypatch.setattr(packets, "PACKET_TIMEOUT_SECONDS", 0.5)
+    for seed in range(OVERSUBSCRIBED_SEED_COUNT):
+        assert (error := run_seed(seed).error) is None, f"seed {seed}\n{error}"
 
 
 def test_seeds_pass_and_reach_rare_paths():

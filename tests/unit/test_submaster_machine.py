@@ -107,7 +107,7 @@ def test_file_that_was_costly_in_the_previous_query_starts_first():
     assert list(worker.assigned) == [70]
 
 
-def test_full_worker_gets_short_jobs_and_other_users_at_once_and_the_rest_by_priority_and_age(monkeypatch):
+def test_full_worker_gets_short_jobs_and_other_users_at_once_and_other_first_packets_by_priority(monkeypatch):
     monkeypatch.setattr(packets, "MAX_JOBS_PER_WORKER", 2)
     machine, [worker] = start_site("a")
     spec, plan = build_job("a")
@@ -122,7 +122,7 @@ def test_full_worker_gets_short_jobs_and_other_users_at_once_and_the_rest_by_pri
     for job_id in "0167":
         machine.packetizer.end_job(job_id)
     worker.send_report(None, now=1.0)
-    assert [job.spec.id for job in jobs[2:6] if job.is_working("a")] == ["2", "4"]
+    assert [job.spec.id for job in jobs[2:6] if job.is_working("a")] == ["4", "5"]
 
 
 def test_full_worker_gets_one_chunk_of_a_job_that_may_only_seem_short(monkeypatch):
@@ -134,6 +134,63 @@ def test_full_worker_gets_one_chunk_of_a_job_that_may_only_seem_short(monkeypatc
         for job_id in "01"
     ]
     assert [len(job.compute_unfinished("a")) for job in jobs] == [10, 1]
+
+
+def report_queues(machine, worker, queued_by_job_id, now, busy_slot_count=1):
+    """Return the job directives in the answer."""
+    job_reports = {job_id: JobReport(chunks, backlog=Backlog(chunks)) for job_id, chunks in queued_by_job_id.items()}
+    machine.receive_report(worker.uplink.build_report(job_reports, busy_slot_count, now), now)
+    worker.receive_job_directive(commands := machine.take_commands(now), now)
+    return next(command.message for command in commands if command.address == worker.uplink.name).job_directives
+
+
+def start_oversubscribed_site(monkeypatch, priorities):
+    """Return a site whose worker has a packet of job 0 and one of job 1. The others are withheld."""
+    monkeypatch.setattr(packets, "MAX_JOBS_PER_WORKER", 2)
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("a" * 100)
+    for index, priority in enumerate(priorities):
+        user_spec = replace(spec, id=str(index), user=str(index))
+        grant_chunks(machine, [worker], user_spec, plan.chunks, 0.0, chunk_seconds=0.251, priority=priority)
+    return machine, worker, machine.packetizer.jobs
+
+
+def test_withheld_jobs_get_chunks_in_proportion_to_their_priorities_and_in_smaller_packets(monkeypatch):
+    machine, worker, jobs = start_oversubscribed_site(monkeypatch, [8] * 20 + [4, 0.25])
+    packet_sizes = {job_id: [] for job_id in jobs}
+    for now in range(1, 400):
+        for job_id, job_directive in report_queues(machine, worker, {}, now).items():
+            packet_sizes[job_id] += [len(packet.chunks) for packet in job_directive.assignments]
+    shares = [sum(packet_sizes[job_id]) / sum(packet_sizes["0"]) for job_id in ("19", "20", "21")]
+    assert shares == pytest.approx([1, 1 / 2, 1 / 32], rel=0.15)
+    assert (set(packet_sizes["0"]), set(packet_sizes["21"])) == ({8}, {1})
+
+
+@pytest.mark.parametrize(("busy_slot_count", "now", "expected"), [(1, 0.5, False), (0, 0.5, True), (1, 2.5, True)])
+def test_queue_withholds_other_jobs_unless_it_is_stuck(monkeypatch, busy_slot_count, now, expected):
+    machine, worker, jobs = start_oversubscribed_site(monkeypatch, [1, 1, 1])
+    report_queues(machine, worker, {"0": jobs["0"].compute_queued("a")}, now, busy_slot_count)
+    assert jobs["2"].is_working("a") == expected
+
+
+def test_expired_packet_is_recalled_once_and_issued_again(monkeypatch):
+    machine, worker, jobs = start_oversubscribed_site(monkeypatch, [1, 1, 1])
+    queues, now = {job_id: jobs[job_id].compute_queued("a") for job_id in "01"}, packets.PACKET_TIMEOUT_SECONDS
+    assert report_queues(machine, worker, queues, now + 1)["0"].recalled == queues["0"]
+    assert report_queues(machine, worker, {"1": queues["1"]}, now + 2)["2"].assignments
+    job_directive = report_queues(machine, worker, {"1": queues["1"]}, now + 3)["0"]
+    assert (len(job_directive.assignments), job_directive.recalled) == (1, None)
+
+
+def test_job_is_not_short_while_its_priority_rests_on_an_underestimate():
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("a" * 10)
+    job = grant_chunks(machine, [worker], spec, plan.chunks, 0.0, chunk_seconds=None, priority=1000)
+    assert job.is_short
+    job.estimator.add_sample("a", 1, JobEvents("job", weight=CHUNK_WEIGHT, service_seconds=1.0))
+    assert not job.is_short
+    assert not grant_chunks(machine, [worker], spec, [], 0.1, chunk_seconds=1.0, priority=999).is_short
+    assert grant_chunks(machine, [worker], spec, [], 0.2, chunk_seconds=1.0, priority=100).is_short
 
 
 def test_master_recalls_chunks_from_the_queue_of_a_worker():

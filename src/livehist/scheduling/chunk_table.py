@@ -12,6 +12,7 @@ from livehist.model.chunks import Chunk
 from livehist.scheduling import constants
 
 MAX_EXAMINED_CHUNKS = 4096  # Chunk indexes are in shuffled order, so this many represent any larger set.
+_MIN_VECTORIZED_CHUNKS = 48
 _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 
 
@@ -38,8 +39,8 @@ class ChunkTable:
         )
 
     def sum_weights(self, chunks: BitMap) -> float:
-        if not chunks:
-            return 0.0
+        if len(chunks) < _MIN_VECTORIZED_CHUNKS:
+            return sum(map(self.weights.item, chunks)) if chunks else 0.0
         sample = _take_sample(chunks)
         return float(self.weights[sample].sum()) * len(chunks) / len(sample)
 

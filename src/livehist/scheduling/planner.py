@@ -70,8 +70,8 @@ class Planner(Generic[J]):
         While every worker has many jobs, none can become idle, so optional plans of long jobs are rare.
         """
         interval = constants.MAX_PLAN_INTERVAL_SECONDS
-        is_saturated = min(map(len, self._backlogs.values()), default=0) > constants.SATURATED_JOB_COUNT
-        allows_optional = self._is_cross_site or not is_saturated or now >= self._planned_at + interval
+        saturation = min(map(len, self._backlogs.values()), default=0) / constants.SATURATED_JOB_COUNT
+        allows_optional = self._is_cross_site or saturation <= 1 or now >= self._planned_at + interval * saturation
         urgencies = {
             job: (now - due_at + interval) * math.sqrt(job.priority)
             for job, due_at in self._due_times.items()

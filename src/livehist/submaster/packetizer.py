@@ -33,7 +33,9 @@ class Packetizer(OutputCollector):
     def set_priorities(self, priority_by_job_id: dict[str, float]) -> None:
         self._priority_by_job_id = priority_by_job_id
         for job_id, job in self.jobs.items():
-            job.priority = priority_by_job_id.get(job_id, job.priority)
+            if (priority := priority_by_job_id.get(job_id, job.priority)) != job.priority:
+                # A priority can lag behind the estimate in its own directive, which is applied later.
+                job.priority, job.priority_rate = priority, job.estimator.prior.seconds_per_weight
 
     def apply_job_directive(self, job_id: str, job_directive: JobDirective, now: float) -> None:
         """Apply the master's grants, estimate and recall."""
@@ -45,6 +47,7 @@ class Packetizer(OutputCollector):
         if job_directive.estimate is not None:
             job.estimator.set_prior(job_directive.estimate)
             job.is_popular = job_directive.is_popular
+        job.priority_rate = job.priority_rate or job.estimator.prior.seconds_per_weight
         if job_directive.recalled:
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
@@ -107,6 +110,9 @@ class Packetizer(OutputCollector):
         while self._requeued_jobs:
             self._remove_returning_chunks(job := self._requeued_jobs.pop())
             self._offer_job(job, now)
+        for job in self._packets.list_expired_jobs(child.name, now):
+            job.recalled[child.name] = job.compute_queued(child.name)
+            self._notify_child(child.name, job.spec.id)
         self._issue_packets(child, now)
 
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
@@ -115,7 +121,7 @@ class Packetizer(OutputCollector):
         self._packets.update_queue(job, child.name)
         if len(job.ledger.pending) > pending_count:
             self._requeued_jobs.append(job)
-        if job.get_backlog(child.name).overdue:
+        if not job.get_backlog(child.name).overdue.issubset(job.overdue):
             self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
 
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
@@ -159,6 +165,7 @@ class Packetizer(OutputCollector):
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         for name, chunks in duplicates:
             if chunks := chunks & self.locality.compute_healthy_chunks(job, now):
+                job.issued_at = now
                 self._send_packet(self.children[name], job, chunks, is_speculative=True)
                 overdue -= chunks
         if not overdue.issubset(job.overdue):
@@ -204,8 +211,9 @@ class Packetizer(OutputCollector):
     def _offer_job(self, job: SiteJob, now: float) -> None:
         for name, planned in list(job.planned.items()):
             if name in self.children and planned.intersect(job.ledger.pending):
-                self._packets.offer_job(job, name, now)
-                self._issue_packets(self.children[name], now, job)
+                is_new = self._packets.offer_job(job, name, now)
+                if is_new or job.is_short:
+                    self._issue_packets(self.children[name], now, job)
 
     def _issue_packets(self, worker: Child, now: float, only_job: SiteJob | None = None) -> None:
         if now >= self.lease_deadline or not worker.is_responsive(now) or not worker.slot_count:
@@ -222,5 +230,7 @@ class Packetizer(OutputCollector):
         assignment.is_speculative = is_speculative
         if chunks := BitMap([chunk.index for chunk in assignment.chunks]):
             self._assign(worker, job, chunks, assignment)
-            self._packets.update_queue(job, worker.name)
+            if worker.name in job.recalled:
+                job.recalled[worker.name] -= chunks
+            self._packets.update_queue(job, worker.name, is_issued=True)
         self._return_chunks(job, BitMap(indexes) - chunks)
