@@ -105,7 +105,6 @@ async def time_query(pool, file, expected):
     chunks = ChunkPlan({str(index): [file] for index, file in enumerate(files)}).chunks
     result = await pool.execute_run(job := build_job(sum_columns), chunks, {})
     pool.end_jobs([job.id])
-    await pool._reads.idle_queue.wait_until_empty()  # Transcoding would slow the next run.
     assert not result.failures, result.failures
     assert result.partial.outputs.to_user() == expected
     return result.usage.slot_seconds - result.usage.startup_seconds
@@ -115,6 +114,7 @@ async def compare_readers(directory, roots, options):
     print("| Format | Clusters | Storage | Peer | livehist, first | livehist, edited |\n" + "| --- " * 6 + "|")
     cache = ColumnCache(1, directory / "columns", CACHE_BYTES)
     async with start_pool(directory / "scratch", roots, column_cache=cache) as pool:
+        pool._reads.schedule_transcoding = lambda *_: None  # It starts after a run, and would slow the next one.
         for file_format, cluster_count in itertools.product(options.formats, options.clusters):
             name = f"{file_format}-{cluster_count}"
             write_file(directory / "data" / name, file_format, cluster_count, options.events)
