@@ -165,6 +165,15 @@ def test_xrootd_glob(xrootd_server):
     assert list_files(xrootd_server.url, "absent/*.root") == []
 
 
+def test_concurrent_xrootd_reads_share_one_open_file(xrootd_server, monkeypatch):
+    path, url = publish_file(xrootd_server)
+    with contextlib.closing(get_backend(url).open_file(url)) as handle:
+        monkeypatch.setattr("livehist.events.backends.xrootd.MAX_ELEMENT_COUNT", 1)
+        monkeypatch.delattr("livehist.events.backends.xrootd.File")
+        contents = handle.read_ranges([(offset, 10) for offset in range(0, 1000, 10)])
+    assert b"".join(contents) == path.read_bytes()[:1000]
+
+
 def test_xrootd_read_times_out_on_a_paused_server_and_succeeds_after_a_restart(xrootd_server, monkeypatch):
     _, url = publish_file(xrootd_server)
     with open_chunk(url, register_file(url)) as chunk:

@@ -69,25 +69,32 @@ def _encode_stamp(status: Any) -> bytes:
 class XrootdFile:
     def __init__(self, url: str) -> None:
         self._url = url
-        self._idle_files: list[Any] = []
+        self._file: Any = None
         # Without `force`, the client returns the status that came with the response to the open request.
-        status = call_with_retries(lambda: self._use_file(lambda file: _call_server(url, file.stat)), url)
+        status = self._call_with_file(lambda file: _call_server(url, file.stat))
         self.size: int = status.size
         self.stamp = self.full_stamp = _encode_stamp(status)
         self.stamp_valid_from: float = status.modtime + 1.0
         # Restoring a modification time leaves a later change time. Older servers report no change time.
         self.has_weak_stamp = not 0 < (status.ctime or 0) <= status.modtime
 
-    def _use_file(self, operation: Callable[[Any], Any]) -> Any:
-        """Call `operation` with an open file. A file is reused only after a success, so a retry opens the URL again."""
+    def _call_with_file(self, operation: Callable[[Any], Any], byte_count: int = 0) -> Any:
+        """Call `operation` with the open file, which concurrent calls share. Each retry opens the URL again."""
+        untried_files = [self._file]
+
+        def attempt_operation() -> Any:
+            if (file := untried_files.pop() if untried_files else None) is None:
+                self._file, file = None, File()
+                _call_server(self._url, file.open, self._url)
+            result = operation(file)
+            self._file = file
+            return result
+
         try:
-            file = self._idle_files.pop()
-        except IndexError:
-            file = File()
-            _call_server(self._url, file.open, self._url)
-        result = operation(file)
-        self._idle_files.append(file)
-        return result
+            return call_with_retries(attempt_operation, self._url, byte_count)
+        except ReadError:
+            self._file = None
+            raise
 
     def _read_status(self, file: Any) -> Any:
         return _call_server(self._url, functools.partial(file.stat, force=True))
@@ -103,7 +110,7 @@ class XrootdFile:
     def _read_batch(self, elements: list[ByteRange]) -> list[bytes]:
         byte_count = sum(size for _, size in elements)
         operation = functools.partial(self._read_elements, elements, byte_count)
-        return list(call_with_retries(functools.partial(self._use_file, operation), self._url, byte_count))
+        return list(self._call_with_file(operation, byte_count))
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         elements_by_range = [
@@ -118,8 +125,8 @@ class XrootdFile:
 
     def close(self) -> None:
         """Close in the background, since the server may not answer."""
-        files, self._idle_files = self._idle_files, []
-        for file in files:
+        file, self._file = self._file, None
+        if file is not None:
             start_call(functools.partial(_call_server, self._url, file.close))
 
 
