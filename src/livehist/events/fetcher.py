@@ -71,6 +71,13 @@ class BlockFetcher:
         """Add `block_ranges` to the next request, which saves them a round trip."""
         self._predicted_ranges += limit_ranges(block_ranges, MAX_PREDICTED_BYTES)
 
+    def advance_prefetch(self) -> None:
+        """The daemon prefetches later chunks at each request, so send an empty one if no blocks are predicted."""
+        source = self._source
+        if self._predicted_names and not self._predicted_ranges and source.read_cached_blocks and not is_local(source):
+            with self._measure_wait():
+                source.read_cached_blocks(BlockRequest([], False, self._predicted_names))
+
     def request_blocks(self, block_ranges: Iterable[BlockRange]) -> None:
         """Read the new ones of `block_ranges` together, or have the kernel read them while the first are decoded."""
         new_ranges = [

@@ -305,6 +305,27 @@ def test_later_chunks_take_one_call_each(worker):
     assert worker.check_columns(file, ranges=[(0, 1000), (1000, 2000), (2000, 2500)]) == 1 + len(NAMES) + 2
 
 
+def test_chunk_in_decoded_baskets_starts_the_next_prefetches(worker, monkeypatch):
+    file, names_by_index = worker.add_file(write_ttree, "remote"), {}
+
+    def record_prefetch(job, chunk, *_):
+        names_by_index.setdefault(chunk.index, set()).update(worker.service.predictor.predict_names(job))
+
+    monkeypatch.setattr(worker.service, "_start_prefetch", record_prefetch)
+    worker.check_columns(file, ranges=[(0, 500), (500, 1000), (1000, 2000)])
+    assert names_by_index == {1: set(), 2: set(NAMES)}
+
+
+@pytest.mark.parametrize("write_file", [write_ttree, write_parquet])
+@pytest.mark.parametrize("stop", [100, 1000])
+def test_prefetch_limit_counts_only_the_share_of_its_chunk(worker, monkeypatch, write_file, stop):
+    monkeypatch.setattr("livehist.events.index.planning.PREFETCH_BYTES_PER_CHUNK", 4000)
+    worker.service.predictor.record_names(job := build_job("job"), frozenset(NAMES))
+    chunk = Chunk(0, 0, "data", worker.add_file(write_file, "remote"), 0, stop)
+    worker.runner.run(worker.service.prefetch_chunk(job, chunk, SERVERS))
+    assert (worker.check_columns(chunk.file, ranges=[(0, stop)]) == 0) == (stop == 100)
+
+
 def test_failed_prefetch_does_not_fail_a_later_read(worker):
     async def fail_call():
         raise UnavailableError("the link is down")

@@ -64,6 +64,7 @@ class RangeDecoder:
         self._offsets_by_collection: dict[str | int, Offsets] = {}
         if fetcher.uses_prediction:
             fetcher.predict_blocks(plan_prediction(index, prediction, spans))
+            fetcher.advance_prefetch()
 
     def fetch_branches(self, branches: list[Branch]) -> None:
         """Request the block ranges of `branches` all at once."""

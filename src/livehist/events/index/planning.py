@@ -9,7 +9,8 @@ from livehist.events.index.file_index import EMBEDDED_OFFSET, FileIndex
 from livehist.events.index.schema import Branch, Stream
 from livehist.model.files import ColumnPrediction
 
-MAX_PREFETCH_BYTES = 16 << 20
+PREFETCH_BYTES_PER_CHUNK = 16 << 20
+MAX_PREFETCH_BYTES = MAX_REQUEST_BYTES  # With the bytes of later chunks that share its blocks.
 
 
 def is_cacheable(block_range: BlockRange) -> bool:
@@ -90,4 +91,10 @@ def plan_prefetch(index: FileIndex | None, prediction: ColumnPrediction) -> list
         for block_range in block_ranges
         if block_range.stream.is_paged or not is_shared(block_range.start, start, start, stop)
     ]
-    return list(limit_ranges(filter(is_cacheable, index.find_metadata_ranges() + block_ranges), MAX_PREFETCH_BYTES))
+    later_bytes = sum(
+        block_range.byte_count * (block_range.stop - stop) // (block_range.stop - block_range.start)
+        for block_range in block_ranges
+        if block_range.start < stop < block_range.stop and not block_range.stream.is_paged
+    )
+    max_bytes = min(PREFETCH_BYTES_PER_CHUNK + later_bytes, MAX_PREFETCH_BYTES)
+    return list(limit_ranges(filter(is_cacheable, index.find_metadata_ranges() + block_ranges), max_bytes))
