@@ -188,12 +188,12 @@ class ChunkColumns:
             if branch.layout is Layout.LEAF_LIST:
                 return decode_leaf_list(branch.leaves, parts, self.read_layout)
             if branch.layout is Layout.BASKET_OBJECTS:
-                array = self._library_reader.deserialize_entries(branch, parts)
+                layout = ak.to_packed(self._library_reader.deserialize_entries(branch, parts), highlevel=False)
             else:
-                array = self._library_reader.read_branch(branch, self.start, self.stop)
-            if len(array) != self.stop - self.start:
-                raise ValueError(f"it has {len(array)} entries in the range [{self.start}, {self.stop})")
-            return ak.to_packed(array, highlevel=False)
+                layout = self._library_reader.read_branch(branch, self.start, self.stop)
+            if len(layout) != self.stop - self.start:
+                raise ValueError(f"it has {len(layout)} entries in the range [{self.start}, {self.stop})")
+            return layout
 
     def _extract_buffers(self, branch: Branch) -> ColumnBuffers:
         layout, offsets = _drop_unused_mask(self.read_layout(branch.name)), None

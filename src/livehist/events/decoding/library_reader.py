@@ -37,7 +37,7 @@ class LibraryReader:
         with self._cache.open_tree(self._file, self.read_ranges) as tree:
             return cast(ObjectDeserializer, tree).deserialize_entries(branch.path, parts)
 
-    def read_branch(self, branch: Branch, start: int, stop: int) -> ak.Array:
+    def read_branch(self, branch: Branch, start: int, stop: int) -> ak.contents.Content:
         first, end = self._index.find_cluster_span(start, stop)
         spans = self._spans if is_shared(first, end, start, stop) else SharedSpans()
         copy_entries = spans.load_span(branch.name, first, end, lambda: self._read_clusters(branch, first, end))

@@ -15,7 +15,8 @@ if TYPE_CHECKING:  # Daemons import this module.
     import awkward as ak
 
 ReadRanges = Callable[[Sequence[ByteRange]], list[Buffer]]
-CopyEntries = Callable[[int, int], "ak.Array"]  # Takes a start and a stop, relative to the decoded clusters.
+# Takes a start and a stop, relative to the decoded clusters. Returns a packed layout.
+CopyEntries = Callable[[int, int], "ak.contents.Content"]
 
 
 class UnsupportedTypeError(Exception):
@@ -77,12 +78,16 @@ class SourceFile(io.RawIOBase):
         return True
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        self._position = int(offset) + {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self.size}[whence]
+        self._position = int(offset) + (0, self._position, self.size)[whence]  # SEEK_SET, SEEK_CUR, SEEK_END
         return self._position
 
     def read(self, size: int = -1) -> bytes:
-        remaining = max(self.size - self._position, 0)
-        size = remaining if size < 0 else min(int(size), remaining)
-        content = bytes(self.read_ranges([(self._position, size)])[0]) if size else b""
+        return bytes(self.read_buffer(int(size)))
+
+    def read_buffer(self, size: int) -> Buffer:
+        """Read without a copy. pyarrow prefers this method to `read`."""
+        if not 0 <= size <= self.size - self._position:
+            size = max(self.size - self._position, 0)
+        content = self.read_ranges([(self._position, size)])[0] if size else b""
         self._position += size
         return content

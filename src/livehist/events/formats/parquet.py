@@ -76,11 +76,11 @@ def _copy_numbers(array: pyarrow.Array, field: pyarrow.Field) -> ak.contents.Con
     if types.is_integer(kind) or types.is_floating(kind):
         layout = ak.contents.NumpyArray(np.from_dlpack(array).copy())
     elif types.is_list(kind) or types.is_large_list(kind):
-        offsets = np.from_dlpack(array.offsets).astype(np.int64)
+        offsets = np.from_dlpack(array.offsets)
         values = array.values[offsets[0] : offsets[-1]]  # `flatten` would import `pyarrow.compute`, which takes 70 ms.
         if (content := _copy_numbers(values, kind.value_field)) is None:
             return None
-        layout = ak.contents.ListOffsetArray(ak.index.Index64(offsets - offsets[0]), content)
+        layout = ak.contents.ListOffsetArray(ak.index.Index64(np.subtract(offsets, offsets[0], dtype="i8")), content)
     else:
         return None
     if not field.nullable:
@@ -88,13 +88,13 @@ def _copy_numbers(array: pyarrow.Array, field: pyarrow.Field) -> ak.contents.Con
     return ak.contents.ByteMaskedArray(ak.index.Index8(np.ones(len(array), np.int8)), layout, valid_when=True)
 
 
-def _copy_rows(table: pyarrow.Table, name: str, start: int, stop: int) -> ak.Array:
+def _copy_rows(table: pyarrow.Table, name: str, start: int, stop: int) -> ak.contents.Content:
     column = table.column(index := table.column_names.index(name))[start:stop]
     array = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
     if (layout := _copy_numbers(array, table.field(index))) is not None:
-        return ak.Array(layout)
+        return layout
     # `_convert_column` copies the rows. awkward's slice then replaces a mask of bits by one of bytes.
-    return _convert_column(table[start:stop], name)[: stop - start]
+    return ak.to_packed(_convert_column(table[start:stop], name)[: stop - start], highlevel=False)
 
 
 def _locate_footer(file: SourceFile) -> ByteRange:

@@ -136,4 +136,4 @@ class ParsedRNTuple:
             array = self._field_by_name[path].array(entry_start=start, entry_stop=stop)
         finally:
             self._file.read_ranges = read_ranges
-        return lambda first, end: ak.copy(ak.to_packed(array[first:end]))
+        return lambda first, end: ak.copy(ak.to_packed(array[first:end])).layout
