@@ -1,5 +1,6 @@
 """Batched reads of one chunk's block ranges, with their byte and time counters."""
 
+import bisect
 import contextlib
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -24,7 +25,8 @@ def get_direct_source(source: Source, index: FileIndex) -> FileSource | None:
 
 def list_file_ranges(block_ranges: Iterable[BlockRange]) -> list[ByteRange]:
     """Return the distinct ranges of the blocks that are not embedded. Identical RNTuple pages may share one."""
-    return sorted({byte_range for byte_range in list_byte_ranges(block_ranges) if byte_range[0] < EMBEDDED_OFFSET})
+    ranges = sorted(dict.fromkeys(list_byte_ranges(block_ranges)))  # Unlike a set, it keeps each stream's order.
+    return ranges[: bisect.bisect_left(ranges, (EMBEDDED_OFFSET,))]
 
 
 def _are_dense(ranges: Sequence[ByteRange]) -> bool:

@@ -76,11 +76,11 @@ def _copy_numbers(array: pyarrow.Array, field: pyarrow.Field) -> ak.contents.Con
     if types.is_integer(kind) or types.is_floating(kind):
         layout = ak.contents.NumpyArray(np.from_dlpack(array).copy())
     elif types.is_list(kind) or types.is_large_list(kind):
-        offsets = np.from_dlpack(array.offsets)
+        offsets = np.from_dlpack(array.offsets).astype(np.int64)
         values = array.values[offsets[0] : offsets[-1]]  # `flatten` would import `pyarrow.compute`, which takes 70 ms.
         if (content := _copy_numbers(values, kind.value_field)) is None:
             return None
-        layout = ak.contents.ListOffsetArray(ak.index.Index64(np.subtract(offsets, offsets[0], dtype="i8")), content)
+        layout = ak.contents.ListOffsetArray(ak.index.Index64(offsets - offsets[0] if offsets[0] else offsets), content)
     else:
         return None
     if not field.nullable:

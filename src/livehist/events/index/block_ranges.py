@@ -57,7 +57,7 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, 
 
     @property
     def ranges(self) -> list[ByteRange]:
-        return list(zip(self.offsets, self.sizes, strict=True))
+        return list(struct.iter_unpack("qq8x", self.rows))
 
     @property
     def byte_count(self) -> int:

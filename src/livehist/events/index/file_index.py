@@ -122,7 +122,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
             return stops[row - 1] if row > first_row else 0
 
         split_rows = {first, end}
-        for row in (first, end - 1):
+        for row in (first, end - 1) if end - first > 1 else ():
             if is_shared(get_start(row), stops[row], start, stop):
                 split_rows |= {row, row + 1}
         checksums = self.checksums.cast("Q")
