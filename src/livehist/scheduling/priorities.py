@@ -12,6 +12,7 @@ from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
 LENGTH_CLASS_COUNT = 7  # Each spans a factor of 4 in a job's remaining time.
+MAX_USER_UPDATES_PER_SECOND = 1000  # Bounds the leader's CPU time.
 
 
 class Priorities:
@@ -34,6 +35,8 @@ class Priorities:
         self._leads[job.spec.user][_classify_length(self._estimate_length(job)) :] += slot_seconds / self._equal_share
 
     def update_priorities(self, jobs: Iterable[PlannedJob], now: float) -> None:
+        if now - self._updated_at < len(self._lengths_by_user) / MAX_USER_UPDATES_PER_SECOND:
+            return
         seconds, self._updated_at = now - self._updated_at, now
         for user, leads in list(self._leads.items()):
             if not np.maximum(leads - seconds, 0.0, out=leads)[-1]:
