@@ -107,12 +107,13 @@ class Model:
     wan_latency = WAN_LATENCY
     memory_limit_bytes = 10**10
 
-    def __init__(self, workers_per_site, seed):
+    def __init__(self, workers_per_site, seed, slot_count=1):
         self.seed = seed
+        self.slot_count = slot_count
         self.fault_rates = defaultdict(float)
         self.sites = [f"s{index}" for index in range(SITE_COUNT)]
         self.workers = {
-            name: Host(name, "worker", site, Clock(), [name], slot_count=1)
+            name: Host(name, "worker", site, Clock(), [name], slot_count=slot_count)
             for site in self.sites
             for name in (f"{site}w{index}" for index in range(workers_per_site))
         }
@@ -301,7 +302,8 @@ class VirtualClient:
                 raise AssertionError(f"the query ended as {info.status} with checksum {checksum}, expected {expected}")
         cpu_seconds = sum(model.compute_cpu_seconds(analysis, chunk) for chunk in chunks)
         max_gap = max(later - earlier for earlier, later in itertools.pairwise(times))
-        return Outcome(seconds, cpu_seconds / sum(model.speed_by_worker.values()), times[1], max_gap, info.usage)
+        speed = model.slot_count * sum(model.speed_by_worker.values())
+        return Outcome(seconds, cpu_seconds / speed, times[1], max_gap, info.usage)
 
     def _connect(self, token):
         network = SimulatedNetwork(self._world, self._world.hosts["client"], token)

@@ -36,8 +36,8 @@ SHARED_SECONDS = 30.0
 BUSY_USERS = [("combinatorics", 1), ("combinatorics", 8), ("medium", 3), ("variations", 3), ("dimuon", 8), ("scan", 4)]
 
 
-def build_model(layout):
-    model = Model(layout.workers_per_site, layout.seed)
+def build_model(layout, slot_count=1):
+    model = Model(layout.workers_per_site, layout.seed, slot_count)
     workers = list(model.workers)
     speeds = np.random.default_rng(layout.seed).uniform(*SPEED_RANGE, len(workers))
     model.speed_by_worker = dict(zip(workers, speeds.tolist(), strict=True))
@@ -110,7 +110,7 @@ CASES = {
 
 def simulate_case(arguments, name, seed):
     layout = Layout(seed, arguments.workers, round(arguments.workers * FILES_PER_WORKER))
-    model, datasets = build_model(layout), plan_datasets(layout, min_replica_count=1)
+    model, datasets = build_model(layout, arguments.slots), plan_datasets(layout, min_replica_count=1)
     files_by_dataset = {key: [model.files[index] for index in indexes] for key, indexes in datasets.items()}
     return run_scenario(model, files_by_dataset, lambda client: CASES[name](client, arguments, datasets))
 
@@ -119,6 +119,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--workers", type=int, default=60)
+    parser.add_argument("--slots", type=int, default=1, help="per worker")
     parser.add_argument("--rate", type=float, default=1.47, help="queries per second")
     parser.add_argument("--seconds", type=float, default=180, help="the interval of the arrivals")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
