@@ -129,3 +129,13 @@ libzstd decodes whole blocks of 128 KiB, so 14 to 40% of what it decodes for a l
 `ZSTD_decompressDCtx` a short destination and ignored the error. It needs the zstandard wheel's cffi build, which is 15 to 28%
 slower on flat columns. `Electron_pt` went from 1.63 to 1.27 ms, but `Muon_pt` from 4.28 to 4.76 ms, and for four of ten
 `Jet_pt` baskets the decoder stopped before the end of the data. Not kept. A zstd decoder in numba was not attempted.
+
+## Cold reads against 0b0f531
+
+docs/benchmarks.md has the table. The benchmark now prefetches the next chunk as an executor does, and times all files together, so its
+rates are not comparable with those above. The per-run medians of three narrow columns were 234, 315 and 317 MB/s, against 313, 252 and
+298: the idle machine's own variation exceeds any difference.
+
+In a profile of every column, libzstd takes about 70% of the unprofiled time, `pread` 5 to 7%, and checksums and byte swaps 4%. The rest is
+Python per column, of which `find_block_ranges` is the largest part. Sorting a chunk's byte ranges from a dict instead of a set, and
+unpacking them with `struct.iter_unpack`, takes 31 instead of 53 µs for 200 baskets; the effect on whole reads is within the noise.

@@ -57,6 +57,44 @@ livehist is still up to twice as slow where the peer needs few requests. In one 
 0.15 s of CPU time. In a new executor, two thirds of the first chunk's time are page faults, and bytes from a URL cross two sockets.
 With 2,000 row groups the warm cost is 0.66 s against 0.41 s; pyarrow calls back into Python for each column chunk.
 
+## The matrix on an idle machine
+
+The guess that the 12 slow cells came from a loaded host was wrong: an idle machine also gave 12. A timeline of the daemon's calls for
+a TTree of one cluster showed the executor waiting for 0.43 of 0.78 s, for two reasons.
+
+- The daemon advances its prefetch window at each request. The nine chunks that reuse a decoded basket made none, so a first query
+  never prefetched its second file.
+- The limit of 16 MiB per chunk admitted 14 of a file's 34 MB, although ten chunks share them.
+
+Seconds of the first query in three alternating runs, at 7a48b7d and 3498a48. The changes were measured together; each row names a
+cell that the other two changes do not affect.
+
+| Change | Cell | Before | After |
+| --- | --- | --- | --- |
+| An empty request if no blocks are predicted; the limit counts only a chunk's own share of a block | TTree, 1 cluster, HTTP at 40 ms | 1.57, 1.21, 1.27 | 1.08, 1.02, 1.08 |
+| Concurrent XRootD reads share one handle, instead of opening the URL again | TTree, 20 clusters, XRootD at 40 ms | 1.65, 1.52, 1.59 | 1.39, 1.37, 1.40 |
+| pyarrow gets column chunks without a copy; layouts are not packed twice | Parquet, 20 row groups, path | 0.65, 0.54, 0.58 | 0.54, 0.50, 0.51, close to the noise |
+| All | Geometric mean of the 39 ratios | 0.81, 0.75, 0.76 | 0.72, 0.71, 0.70 |
+
+A first design sent the empty request whenever the predicted branches changed. It added a request to chunks that make one anyway,
+and did not advance the window within a file.
+
+Seven cells still miss:
+
+| Cells | Profile |
+| --- | --- |
+| Local Parquet, 1.3 to 1.5x | In a warm process, `read_row_groups` takes 73 to 76%, and no longer than the peer's one call. With 20 row groups, copying the rows takes 10%, reading and checksums 3% and the analysis 9%. With 2,000, listing, reading and verifying blocks takes 13%. A new executor adds about 20 ms for importing pyarrow, and its page faults. |
+| Few clusters on loopback, 1.3 to 1.4x | A block of 14 MB takes 25 to 45 ms to reach the executor through the reader process and the daemon. The first file's columns are unknown, so each is fetched and then decoded. What exceeds one request of 32 MiB is not prefetched. |
+
+`iter_batches`, and one call per row group, were no faster than `read_row_groups`. With 2,000 row groups, a quarter of the executor's
+time is pyarrow's `ZSTD_createDCtx`; with 20, a fifth is its conversion of repetition levels. A page decoder in numba would avoid
+both, at an estimated 200 lines, and was not built. Sending XRootD's `stat` together with the read would save one of two round trips,
+but could miss a modification during the read.
+
+Background transcoding took most of the benchmark's duration, outside the measured time, so the benchmark now skips it.
+`ReadService._transcode_chunk` plans a shared basket for each of its chunks, so a basket that gains too little is transcoded and
+discarded once per chunk. That is not fixed.
+
 ## Not built
 
 - A remote file's whole index is transferred, once per worker: 4.8 MB for 150,000 baskets.
