@@ -25,7 +25,7 @@ def grant_chunks(machine, workers, spec, chunks, now, chunk_seconds=1.0, cost_fa
     grants = [Assignment(chunks, cost_factors=dict(cost_factors))]
     estimate = None if chunk_seconds is None else build_estimate(chunk_seconds)
     job_directive = JobDirective(spec, grants, estimate=estimate)
-    machine.packetizer.set_priorities({spec.id: priority})
+    machine.packetizer.set_priorities({spec.id: priority}, 0.0)
     machine.packetizer.apply_job_directive(spec.id, job_directive, now)
     deliver_directives(machine, workers, now)
     return machine.packetizer.jobs[spec.id]
@@ -187,10 +187,12 @@ def test_job_is_not_short_while_its_priority_rests_on_an_underestimate():
     spec, plan = build_job("a" * 10)
     job = grant_chunks(machine, [worker], spec, plan.chunks, 0.0, chunk_seconds=None, priority=1000)
     assert job.is_short
-    job.estimator.add_sample("a", 1, JobEvents("job", weight=CHUNK_WEIGHT, service_seconds=1.0))
+    worker.uplink.add_events(JobEvents("job", weight=CHUNK_WEIGHT, service_seconds=1.0))
+    worker.send_report(JobReport(worker.assigned.copy()), 0.0)
     assert not job.is_short
     assert not grant_chunks(machine, [worker], spec, [], 0.1, chunk_seconds=1.0, priority=999).is_short
-    assert grant_chunks(machine, [worker], spec, [], 0.2, chunk_seconds=1.0, priority=100).is_short
+    machine.packetizer.set_priorities({"job": 999}, 3.0)  # The other sites' samples show that this one is an outlier.
+    assert job.is_short
 
 
 def test_master_recalls_chunks_from_the_queue_of_a_worker():

@@ -29,7 +29,8 @@ class PlannedJob:
         self.estimator = Estimator()
         self.table = ChunkTable()
         self.priority = 1.0
-        self.priority_rate = 0.0  # The seconds per weight from which the leader computed `priority`.
+        # Corrects `priority` for the site's first sample, until the leader has had time to account for that.
+        self.priority_factor, self.factor_deadline = 1.0, -math.inf
         self.withheld_seconds = 0.0  # For which its packets waited for full workers, since its last events.
         self.issued_at, self.issued_seconds = -math.inf, 1.0  # Of its last packet at the site.
         self.used_seconds = 0.0  # Its slot time so far. Known only to the leader.
@@ -44,9 +45,8 @@ class PlannedJob:
 
     @property
     def is_short(self) -> bool:
-        """Whether it preempts long jobs. A priority that rests on an underestimate does not count."""
-        max_rate = constants.SLOWDOWN_FACTOR * self.priority_rate
-        return self.priority > constants.SHORT_JOB_PRIORITY and self.estimator.estimate.seconds_per_weight <= max_rate
+        """Whether it preempts long jobs."""
+        return self.priority * self.priority_factor > constants.SHORT_JOB_PRIORITY
 
     def estimate_remaining_seconds(self) -> float:
         """Return the slot time that the job still needs. That of a run grows while it exceeds its estimate."""

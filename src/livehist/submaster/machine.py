@@ -107,7 +107,7 @@ class SubmasterMachine:
             self._apply_job_directive(job_id, job_directive)
         # The lease is renewed only now that the saved chunks are gone.
         self.packetizer.lease_deadline = self.uplink.lease_deadline
-        self.packetizer.set_priorities(directive.priorities)
+        self.packetizer.set_priorities(directive.priorities, now)
         for job_id, job_directive in directive.job_directives.items():
             if job_directive.job is not None:
                 self._get_outbox(job_id)

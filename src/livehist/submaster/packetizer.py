@@ -30,12 +30,12 @@ class Packetizer(OutputCollector):
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
 
-    def set_priorities(self, priority_by_job_id: dict[str, float]) -> None:
+    def set_priorities(self, priority_by_job_id: dict[str, float], now: float) -> None:
         self._priority_by_job_id = priority_by_job_id
         for job_id, job in self.jobs.items():
-            if (priority := priority_by_job_id.get(job_id, job.priority)) != job.priority:
-                # A priority can lag behind the estimate in its own directive, which is applied later.
-                job.priority, job.priority_rate = priority, job.estimator.prior.seconds_per_weight
+            job.priority = priority_by_job_id.get(job_id, job.priority)
+            if now >= job.factor_deadline:
+                job.priority_factor = 1.0
 
     def apply_job_directive(self, job_id: str, job_directive: JobDirective, now: float) -> None:
         """Apply the master's grants, estimate and recall."""
@@ -47,7 +47,6 @@ class Packetizer(OutputCollector):
         if job_directive.estimate is not None:
             job.estimator.set_prior(job_directive.estimate)
             job.is_popular = job_directive.is_popular
-        job.priority_rate = job.priority_rate or job.estimator.prior.seconds_per_weight
         if job_directive.recalled:
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
@@ -96,6 +95,10 @@ class Packetizer(OutputCollector):
             job = self.jobs[events.job_id]
             events.add_waiting(WaitReason.WITHHELD, job.withheld_seconds)
             job.withheld_seconds = 0.0
+            if events.weight and not job.estimator.has_samples:
+                expected_seconds = events.weight * job.estimator.prior.seconds_per_weight
+                job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
+                job.factor_deadline = now + constants.PACKET_SECONDS
             job.estimator.add_sample(child.name, child.slot_count, events)
             if events.startup_error:
                 job.startup_failures.record_failure(child.name, events.startup_error, now)
