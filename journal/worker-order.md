@@ -111,4 +111,76 @@ sub-master's cost grows with the pairs of job and worker. Recalling the queues o
 `concentrate_grant` stays, since without it each of 300 jobs has two chunks at every worker (large-sites.md). Deleting it was not measured.
 
 Turns brought initial debts of up to a whole turn. The slowest trial beside a new endless query then took 1.1 to 2.2 s in six runs,
-against 0.3 s in one run before. Exempting short jobs from that debt did not remove it: one more run gave 1.65 s. The cause is open.
+against 0.3 s in one run before. Exempting short jobs from that debt did not remove it: one more run gave 1.65 s. The cause is [below](#a-new-endless-query).
+
+## Oversubscribed workers
+
+Repeating the case above showed two faults. The first burst, whose jobs are unmeasured, saturated the sub-master: p99 1,861 ms, 52% busy.
+The next two had 106 and 100 ms, but shares of 0 to 10. A worker's 16 entries fill with the jobs of the lowest priority, because those
+drain last.
+
+**Decision.** A worker with more than 16 candidate jobs gets a packet only when it needs one, from one round-robin per site, and returns
+chunks that do not start. Turns are deleted; 7fdeaa1 has them. The scheduler grew by 64 lines.
+
+Rows are cumulative, with one run of 60 s each, all 99% busy or more. Other work shared the machine, and **p99 varies by 7x between equal
+runs, so its differences here are not resolved.**
+
+| Change | Shares | Pull p99, ms |
+| --- | --- | --- |
+| Packets on demand, the round-robin, recall after 6 s, at most eight probes | 0.41 to 5.8 | 115 |
+| A packet is charged at the mean rate; the median is off by up to 25%. Optional plans fall from 2 to 0.5 per second. | 0.73 to 4.4 | 255 |
+| Only newly overdue chunks request a plan | 0.33 to 5.1 | 95 |
+| No turns; a recall does not reconsider the job at every worker; unmeasured jobs in every report | 0.48 to 1.14 | 202 |
+| **Bug fixed:** a packet that was issued again was recalled at once | 0.67 to 1.13 | 161 |
+| Those reports reverted, since they may synchronize samples; a priority counts only for its estimate | 0.72 to 1.23 | 133 |
+| Fewer priority updates: the leader's CPU was 43% instead of 53%, but 47 to 60% in later runs | 0.74 to 1.11 | 123 |
+
+In the runs that were traced, the extremes were mostly jobs from the start of the burst. They start up to 1,670 chunks on the idle site,
+and then either finish as short jobs or repay their lead. The sub-master's profile is flat. Late pulls coincide with bursts of 60 to 100
+sample batches, which the leader orders every 3.5 s for jobs that started together.
+
+With ten queries over 10 s, shares were 0.09 to 1.74 and 0.06 to 1.24 with turns, and 0.97 to 1.02 and 0.80 to 1.04 without. The
+sub-master's CPU was 67 and 43% against 64 and 59%.
+
+### A priority that rests on an underestimate
+
+**Wrong design:** in c79b98f, a job was not short while the site's estimate exceeded the leader's threefold. Virtual time showed no harm.
+With real files, one costly probe left an estimate 15x too high for good, and trials were withheld for 35 to 60 s. Six local workers at
+6 queries per second for 45 s, one run each:
+
+| Seconds | Trials: median, p95 | Scans' p95 | Mean |
+| --- | --- | --- | --- |
+| 0b0f531 | 0.71, 25 | 36 | 15.0 |
+| Before c79b98f | 1.13, 12.0 | 58 | 13.5 |
+| c79b98f | 3.3, 37.9 | 67 | 20.2 |
+| The priority is divided by the cube of the error | 0.95, 9.4 | 40 | 10.7 |
+| The same for only 2 s (chosen, 0fdb9bd) | 0.60, 5.4 | 16.6 | 7.5 |
+
+### Gaps between views
+
+`benchmarks.virtual_traffic --cases shares --workers 24` has 27 jobs. All rows precede 0fdb9bd.
+
+| Design | Longest gap of each seed, s | Shares |
+| --- | --- | --- |
+| Before | 11.1, 16.6, 19.5 | 0.65 to 1.29 |
+| Only the round-robin, with smaller packets for low priorities | 7.3, 6.4, 6.9 | 0.55 to 1.34 |
+| Only ab207ae, which counts a burst as one long job | 9.1, 7.5, 8.4, 9.8, 9.3, 14.6 | 0.71 to 1.25 |
+| Both (chosen) | 4.3, 4.0, 5.2, 9.3, 7.0, 5.8 | 0.67 to 1.34 |
+| Both, with ages counted until the site's next packet, to favour large shares | 10.3, 5.2, 8.3 | 0.64 to 1.45 |
+
+Open traffic on 30 virtual workers did not gain. Over six seeds, the mean of all queries went from 5.03 to 4.96 s, and from 7.42 to
+7.53 s at the double rate. The longest gaps went from 3 to 16 s to 4 to 10 s, and from 7 to 42 s to 10 to 34 s. **Wrong guess:** that
+these jobs were withheld. Those that were traced had only their last chunks left, of 7 to 11 s each, on a small part of a core.
+No case of `benchmarks.virtual_faults` changed by 2%.
+
+## A new endless query
+
+Turns were not the cause. An endless query over a few files has a trial's priority, so a trial that arrives just after it could not
+preempt it. The correction took one heartbeat to reach the leader, and another to return. With two one-slot workers, two runs each:
+
+| Design | Slowest trial, s |
+| --- | --- |
+| With turns | 1.29, 1.31 |
+| Without turns | 1.32, 1.30 |
+| Every slice is short while a short job waits. That also suspends the last chunks of long jobs more often. | 0.40, 0.37 |
+| Only a job's late first run yields (chosen) | 0.34, 0.40 |
