@@ -142,6 +142,25 @@ sample batches, which the leader orders every 3.5 s for jobs that started togeth
 With ten queries over 10 s, shares were 0.09 to 1.74 and 0.06 to 1.24 with turns, and 0.97 to 1.02 and 0.80 to 1.04 without. The
 sub-master's CPU was 67 and 43% against 64 and 59%.
 
+### Alternating runs
+
+Each run is the first burst of 300 queries on a new cluster. **The targets for latency and shares are missed, and the release's shares
+are better.**
+
+| Version | Load average | Pull p99, ms | Slots busy, % | Shares |
+| --- | --- | --- | --- | --- |
+| 0b0f531 | 9 to 15 | 653, 363, 85 | 99, 99, 101 | 0.86 to 1.05; 0.90 to 1.06; 0.93 to 1.18 |
+| 74347e5 | 8 to 19 | 598, 138, 78 | 100, 99, 99 | 0.73 to 2.53; 0.77 to 1.13; 0.76 to 1.13 |
+| The same with 20% jitter in `FlushSchedule`'s review interval, not committed | 6 to 13 | 419, 33, 52 | 102, 99, 99 | 0.75 to 2.83; 0.75 to 1.13; 0.77 to 2.59 |
+| 0b0f531 | 37 to 42 | 1096, 306 | 97, 99 | 0.87 to 1.09; 0.95 to 1.07 |
+| 0fdb9bd | 34 to 40 | 1752, 1623, 265 | 92, 90, 97 | 0.69 to 6.8; 0.76 to 2.7; 0.75 to 4.5 |
+
+Three consecutive bursts with 0fdb9bd, in a separate run, had 70, 108 and 175 ms, with 84, 98 and 94% of the shares within 10%.
+In a first burst the leader's priorities take about 7 s to arrive, so the 2 s correction below probably expires too early there.
+
+With one and ten queries, p99 was 10 and 17 ms for the release and 51 and 88 ms for 74347e5, one run each at a load average of 4. The ten
+shares were 0.78 to 1.20 and 0.57 to 1.19. That cause is open. 0fdb9bd had 35 and 349 ms at a load average of 31.
+
 ### A priority that rests on an underestimate
 
 **Wrong design:** in c79b98f, a job was not short while the site's estimate exceeded the leader's threefold. Virtual time showed no harm.
