@@ -46,3 +46,13 @@ together, a socket round trip on the event loop took (one run each):
 **At the limits,** a data set of 1,000,000 files and a query of 5,000,000 chunks, decoding the manifest in one call held
 the GIL for 1.6 and 2.4 s of the 3 s lease. It is now decoded by record. The first probe missed this, probably because its
 `gc` callback was Python code and so let the interpreter switch threads.
+
+## Two failovers in a row on two cores
+
+At 07f44f5, the fault test with TLS **violated P3 with a lag of 10.5 s** when all its nodes shared two cores. The leader was paused, and its
+successor was killed 2.9 s after winning. That one first answered after 1.3 s, but made its first commit of the watched query only after
+2.5 s, so the client waited for both elections.
+
+The query had 17 commits. Blobs younger than 10 s are on two masters only, and a new leader read a query's blobs one after the other, each
+missing one with a round trip. That fits the 1.2 s, but the logs do not prove it. Small blobs are now read eight at a time. Two leases of 3 s
+still leave little of the 10 s when a second leader fails before its first answer.

@@ -75,6 +75,20 @@ async def test_peer_that_wins_a_hedged_write_becomes_preferred():
 
 
 @run_with_virtual_clock
+async def test_new_leader_reads_small_blobs_from_a_peer_concurrently():
+    masters = Masters()
+    _, blobs = await masters.elect_leader("a")
+    contents = {await blobs.put("query", [content]): content for content in (bytes([index]) for index in range(16))}
+    large_name = await blobs.put("query", [LARGE_CONTENT])
+    await asyncio.sleep(1)
+    masters.stores["a"].blobs.clear()
+    masters.stores["b"].read_seconds, masters.stores["c"].read_seconds = 0.1, 1000
+    started_at = get_time()
+    assert await blobs.get_small_blobs([large_name, *contents]) == contents
+    assert get_time() - started_at < 0.5
+
+
+@run_with_virtual_clock
 async def test_stalled_local_disk_delays_only_the_first_put_and_blocks_no_get():
     masters = Masters()
     _, blobs = await masters.elect_leader("a")

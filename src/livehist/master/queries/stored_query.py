@@ -170,8 +170,9 @@ class StoredQuery:
     async def load_total(self) -> Partial:
         if self.total is None:
             total = Partial(BitMap(), Outputs())
+            contents = await self._blobs.get_small_blobs(self.state.blobs)
             for name in self.state.blobs:
-                content = await self._blobs.get(name)
+                content = contents[name] if name in contents else await self._blobs.get(name)
                 partial = await run_in_thread_if_large(len(content), Partial.decode, content)
                 total = await run_in_thread_if_large(len(content), merge_partials, [total, partial])
             if total.coverage != self.state.coverage:

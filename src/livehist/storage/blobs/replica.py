@@ -1,5 +1,6 @@
 """The blob store of one master, as the leader sees it."""
 
+import asyncio
 import math
 from collections.abc import Sequence
 
@@ -12,6 +13,7 @@ from livehist.transport.interface import Network
 
 REPLICA_ERRORS = (LivehistError, OSError)
 
+_MAX_SMALL_READS = 64  # Each needs a connection.
 _PROBE_TIMEOUT_SECONDS = 3.0
 _CALL_TIMEOUT_SECONDS = 5.0
 # No byte moves on the connection while the peer accesses its disk.
@@ -74,6 +76,7 @@ class Replica:
         self.is_listed = False
         self.available_bytes = math.inf  # as last measured, less the later writes
         self.large_write_count = 0  # in progress
+        self.small_read_permits = asyncio.Semaphore(_MAX_SMALL_READS)
         self.stored_names: set[str] = set()
         self.missing_names: set[str] = set()
         self.tombstoned_names: list[str] = []

@@ -44,7 +44,8 @@ async def read_from_any_replica(name: str, local: Replica, peers: list[Replica])
 async def _fetch_blob(peer: Replica, name: str, properties: BlobProperties, transfer_lock: asyncio.Lock) -> Buffer:
     """Only the holder of `transfer_lock` transfers a large blob, and it keeps the lock on success."""
     if properties.byte_count <= SMALL_BLOB_BYTES:
-        return await _read_verified_blob(peer, name, properties.checksum)
+        async with peer.small_read_permits:
+            return await _read_verified_blob(peer, name, properties.checksum)
     await peer.count_blobs()  # an unresponsive peer never gets the lock
     await transfer_lock.acquire()
     try:

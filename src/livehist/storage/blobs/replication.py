@@ -10,17 +10,25 @@ from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestEr
 from livehist.model.blob_messages import CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes, encode
 from livehist.storage.blobs.maintenance import BlobMaintenance
-from livehist.storage.blobs.names import SMALL_BLOB_BYTES, BlobProperties, format_blob_name, hash_content
+from livehist.storage.blobs.names import (
+    SMALL_BLOB_BYTES,
+    BlobProperties,
+    format_blob_name,
+    hash_content,
+    sum_blob_bytes,
+)
 from livehist.storage.blobs.quorum_writer import QuorumWriter
 from livehist.storage.blobs.replica import RemoteBlobStore, Replica, count_local_blobs, write_to_store
 from livehist.storage.blobs.replica_reads import read_from_any_replica
 from livehist.storage.interface import BlobStore
 from livehist.storage.metadata.fenced import FencedStore
+from livehist.tasks import map_bounded
 from livehist.transport.interface import Network, Reply, Request
 
 MAX_LARGE_WRITES_PER_PEER = 2  # More would only fill the link's queue, in which commits and views also wait.
 MAX_SMALL_WRITES = 64  # Each needs a connection to every other master.
 MAX_WRITES_PER_OWNER = 16
+MAX_READS_PER_OWNER = 8
 REQUEST_TYPES = (WriteBlob, ReadBlob, DeleteBlobs, ListBlobs, CountBlobs)
 
 
@@ -116,6 +124,11 @@ class ReplicatedBlobStore:
             return await read_from_any_replica(name, self._local, self._peers)
         finally:
             self._reader_counts -= Counter([name])
+
+    async def get_small_blobs(self, names: Collection[str]) -> dict[str, Buffer]:
+        """Read the small ones among `names` concurrently: each that only a peer has takes a round trip."""
+        small_names = [name for name in names if sum_blob_bytes([name]) <= SMALL_BLOB_BYTES]
+        return dict(zip(small_names, await map_bounded(self.get, small_names, MAX_READS_PER_OWNER), strict=True))
 
     async def maintain(
         self, fenced: FencedStore, list_referenced: Callable[[], set[str]], archived_names: Collection[str] = ()
