@@ -32,3 +32,19 @@ On 60 workers a6fb59a has a scan median of 1.7 s. The cause of the difference is
 
 To try next: idle reclaim of the page cache and the cost of page faults on these machines; fewer non-local reads from workers that are
 already saturated; and a measured transfer rate instead of the constant, which kept `medium` from moving any bytes between sites.
+
+## Two clusters of 480 workers disagreed
+
+6ef7fed was far slower than cdf9cfa: trials had a p95 of 5.4 instead of 1.6 s, and three 22 MB queries took 19 instead of 13 s.
+The cluster, the seed and the kind of live views all differed, and **neither older version ran on the second cluster. That was the mistake:**
+no machine time was left to tell a regression from slower hosts. The first traffic run was cut off, so its queries may also have
+run into the next one.
+
+| Test for a regression | Older | Newer |
+| --- | --- | --- |
+| Virtual, 480 workers, seeds 22 and 12: mean of all queries, cdf9cfa and 6ef7fed | 7.0, 6.5 s | 6.3, 6.3 s |
+| The same: trials' p95 | 1.7, 1.7 s | 1.9, 1.4 s |
+| 12 local workers, 22 MB: 0b0f531 and 6ef7fed | 3.6, 2.6, 2.3 s | 3.0, 2.2, 2.2 s |
+| 24 machines, three at once: the same versions | 11.1, 12.2, 10.2 s | 9.4, 9.4, 9.0 s |
+
+None shows one. None has both sites of 80 workers and the daemons' real CPU time either, so a regression there remains possible.
