@@ -313,3 +313,55 @@ ranked holders by the size of their discount. 49861af fixed it, and the seed is 
 
 A run of 600 s under faults on 490 machines (480 workers) was made at 6ef7fed. Its records were lost before they were checked, so
 **it shows nothing about the promises.**
+
+## 31 machines and one machine at aa02ef6
+
+A model that wrote no product code recorded and checked both runs of the long workload. Each ran once, with TLS and the default limits.
+
+| Run | Faults | Queries | Views | Chunks saved / started | Lag (s) | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 31 machines, sites of 14, 5 and 5 workers, seed 1 | 48 | 517 | 5,655 | 47,195 / 48,455 | 4.1 (4.1) | 0 |
+| One machine, sites of 14, 2 and 2, seed 5, 15 drains | 106 | 358 | 5,213 | 24,101 / 26,475 | **12.1** (17.2) | **2 of `lag`** |
+
+No view was wrong, no chunk started after its save, and every saved chunk has a logged start.
+
+### 31 machines
+
+Workers had one core; sub-masters and masters had two, on their own machines. Sites were emulated 40 ms and 1 Gbit/s apart. The
+query with the 20 MB result ended complete after 629 s.
+
+| Target | Faults |
+| --- | --- |
+| Workers | 8 kills just after a chunk's start, and 15 while sending and receiving shards, judged by the traffic. 7 of these 23 returned without state or indexes, but with their event files. 3 power losses; a pause of 12 s; a disk at 1 MiB/s for 180 s. |
+| Sub-masters | Cut off for 31 and 25 s, and in one direction for 15 s; 2 power losses; a disk at 5 MiB/s for 60 s |
+| Sites | One at 200 ms and 50 Mbit/s for 62 s; one cut off for 25 s |
+| Masters | 6 power losses, 5 of them of the leader. Another led after 3.0 to 3.5 s. |
+| All nodes | One power loss before the audit, recorded as 6 faults |
+
+The sub-masters logged 28 aborted rounds. Four attempts over unreplicated files rightly ended `incomplete`, and their queries completed
+when resumed. 18 registrations failed during faults and changed nothing. The longest wait for the next 20 MB view, with all sites
+reachable, was 10.7 s (12.7 s on one machine). No promise bounds that wait, but its target is 5 s.
+
+This run had no drains, old or full disks, or empty disks of masters and sub-masters; only the run on one machine had those. It says
+nothing about hundreds of machines.
+
+### One machine
+
+The machine also ran other jobs, at load averages of 30 to 85. The `NotFoundError` of 6ef7fed did not recur. One drain of a sub-master
+began without a leader and succeeded across three elections.
+
+**Both `lag` violations are one stall, in which only one master could vote.** Seconds are relative to the commits that lagged:
+
+| Seconds | Event |
+| --- | --- |
+| -10.9 | master-2 listens again, with an empty disk. Its fault record ends. |
+| -7.2 | It rejoins etcd as a learner. |
+| -5.8 to -0.6 | Its site is cut off. At 0.1, its log still calls it a learner. |
+| 0 to 6.1 | The disk of the leader, master-1, is full. master-0 reaches no quorum. |
+| 9.7 | master-1 leads again. |
+| 12.3 | The short query's view arrives. The leader's site is killed. |
+| 17.2 | The long query's view arrives from the next leader. |
+
+Without the 6.1 s of the full disk, the rule would count 6.2 s. P3 exempts the time in which two masters are down, so this is within the promise
+only if a master that has not caught up counts as down. The lag of 13.3 s before c8f4981 had the same cause. The rule was left as it is,
+and the run was not repeated. A master does not log its promotion, so its logs give only a lower bound for its time as a learner.
