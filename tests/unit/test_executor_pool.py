@@ -410,9 +410,10 @@ def test_cancellation_kills_the_executor_and_its_log_record_survives(node):
         while not (links := list(node.directory.glob("state/scratch/code/*/tmp/*/work/pid*"))):
             assert not task.done()
             await asyncio.sleep(0.01)
+        pid = int(os.readlink(links[0]))  # The link is deleted with the executor's scratch directory.
         task.cancel()
         await asyncio.wait([task])
-        return int(os.readlink(links[0]))
+        return pid
 
     wait_until_exited(node.runner.run(cancel_packet()))
     record = json.loads((node.directory / "state/execution.jsonl").read_text().splitlines()[-1])
