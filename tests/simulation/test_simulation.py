@@ -53,8 +53,14 @@ def test_seeds_pass_and_reach_rare_paths():
 
 @pytest.mark.parametrize(
     "seed",
-    [32510, 78376, 92236, 5429],
-    ids=["packet of an ended job", "chunks starved by repeated grants", "yielded claim", "repeated eviction"],
+    [32510, 78376, 92236, 5429, 39882],
+    ids=[
+        "packet of an ended job",
+        "chunks starved by repeated grants",
+        "yielded claim",
+        "repeated eviction",
+        "all workers change sites",
+    ],
 )
 def test_regression_seed(seed):
     assert run_seed(seed).error is None

@@ -290,6 +290,8 @@ class MasterMachine(Parent[ClusterJob]):
         ledger, availability = job.ledger, job.availability
         if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
             return
+        if not availability.local_by_site and any(site.report.busy_slot_count for site in self.children.values()):
+            availability.blocked_since = now  # Workers offer no slots while they finish their runs to change sites.
         timeout = job.spec.options.unavailable_timeout if job.may_time_out(now) else math.inf
         if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
