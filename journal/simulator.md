@@ -97,3 +97,9 @@ The sweep had 100,000 ordinary seeds, 2,500 with reduce-scatter rounds and 2,500
 A model that wrote none of these changes confirmed the third correction against the executor's code, and that all seven
 planted bugs are still caught. By reading, it found one gap that remains: a truncation that arrives while `complete_result`
 awaits derived files can release an oversized chunk that `_run_parts` still bisects. That risks recomputation, not double counting.
+
+## Workers that all change sites
+
+One of 100,000 seeds failed at aa02ef6. In seed 39882, every worker had moved to another site, and offered no slots while it finished a long
+run before its return. The leader saw no worker, and ended two queries `incomplete` although their data was available, which violates P4.
+`unavailable_timeout` no longer runs while the cluster has no slots but still has runs. A drained cluster has none, so its queries still end.
