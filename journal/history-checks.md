@@ -365,3 +365,13 @@ began without a leader and succeeded across three elections.
 Without the 6.1 s of the full disk, the rule would count 6.2 s. P3 exempts the time in which two masters are down, so this is within the promise
 only if a master that has not caught up counts as down. The lag of 13.3 s before c8f4981 had the same cause. The rule was left as it is,
 and the run was not repeated. A master does not log its promotion, so its logs give only a lower bound for its time as a learner.
+
+## 22 machines at 6c2f691
+
+A model that wrote no product code ran the long workload once, for 145 s, on sites of 7, 4 and 4 one-core workers, with two sites
+emulated 40 ms from the masters. It found **no violation** in 142 queries and 1,786 views; 11,029 chunks were saved of 11,644 started,
+and the lag was at most 0.5 s in 50 samples. The faults began 70 s into the load: 5 worker kills, one with a return without state; a
+sub-master cut off for 20 s, whose workers started chunks both during and after the partition; a power loss of the leader; and the other
+two sub-masters cut off for 20 s, of which only 8 s were under load. Two more worker kills and a power loss of all masters preceded the audit. One
+attempt rightly ended `incomplete`, while the only replica of a file was down for 16 s. No fault made all workers change sites at once,
+so the case that 6c2f691 fixes is covered by simulator seed 39882, not by this run.
