@@ -56,3 +56,7 @@ successor was killed 2.9 s after winning. That one first answered after 1.3 s, b
 The query had 17 commits. Blobs younger than 10 s are on two masters only, and a new leader read a query's blobs one after the other, each
 missing one with a round trip. That fits the 1.2 s, but the logs do not prove it. Small blobs are now read eight at a time. Two leases of 3 s
 still leave little of the 10 s when a second leader fails before its first answer.
+
+**The test still fails on two cores.** Its one run at 6c2f691 lagged 10.1 s, with a single failover. The leader was killed 3.0 s into the commit
+and delivery of a 20 MB view. The election took 3.1 s, the first small view 1.8 s more, and the large one another 2.2 s. We attribute that to the
+lack of CPU time, without a profile. Both runs without TLS passed.
