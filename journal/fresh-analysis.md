@@ -43,7 +43,10 @@ a timing, or that fills an empty histogram. The probe therefore carries over onl
 compares only the outputs on which two calls from the initial state agree. It runs once per entry and executor. It cannot
 see a trial's value that no chunk modifies, which looks like a constant. A running maximum is such a value. Refusing each
 `Max` that equals a client's number would refuse a constant floor, so that number is set to minus infinity for one call: only
-a running maximum is then overwritten with the new output.
+a running maximum is then overwritten with the new output. Probing each output once per executor let two cases through: a
+chunk without selected events returns minus infinity either way, and a refusal in one part of a split chunk was forgotten
+when the chunk ran whole. The probe now repeats until it is conclusive. `Max(constant)` alone never is, so it costs three
+calls per chunk.
 
 The probe also refused `self.luminosity *= 1000`, which coffea accepts. Whether `process` has run in the client does not
 separate the two cases, since coffea's iterative executor runs it on a copy. Probing only the attributes that are of a type that counts, or

@@ -246,6 +246,18 @@ def test_running_extremum_is_refused_after_a_trial_call(project, load, initial_v
         project.compute_outputs(analysis)
 
 
+def test_running_extremum_is_refused_if_only_a_later_chunk_has_selected_events(project):
+    body = "X[0] = max([X[0], *events.x[events.x > 25]]); return livehist.Max(X)"
+    analysis = project.load_cell(f"{PRELUDE}X = [100]\ndef process(events): {body}")
+    with pytest.raises(QueryFailedError, match="modifies or returns X"):
+        project.compute_outputs(analysis)
+
+
+def test_extremum_of_only_a_constant_is_accepted(project):
+    analysis = project.load_cell(f"{PRELUDE}X = [100]\ndef process(events): return livehist.Max(X)")
+    assert project.compute_outputs(analysis).value == 100
+
+
 @pytest.mark.parametrize("floor", ["[100]", "numpy.array([100])"])
 def test_constant_bound_of_an_extremum_is_accepted(project, floor):
     analysis = project.load_cell(f"{PRELUDE}X = {floor}\ndef process(events): return livehist.Max([*X, *events.x])")
@@ -289,6 +301,13 @@ def process(events):
     analysis(ak.Array({"x": [1] * 10}))
     assert project.compute_outputs(analysis)["sum"] == 60 + sum(range(30)) + 6
     assert capsys.readouterr().out == "called\n" * 4
+
+
+@pytest.mark.parametrize("dtype", ["int16", "U1"])
+def test_list_of_tables_that_the_analysis_extends_is_accepted(project, dtype):
+    body = "tables.append(tables[0].copy()); return len(events)"
+    analysis = project.load_cell(f"import numpy\ntables = [numpy.ones(2, {dtype!r})]\ndef process(events): {body}")
+    assert project.compute_outputs(analysis) == 30
 
 
 def test_arrays_that_share_memory_stay_linked(project):

@@ -16,7 +16,7 @@ import uproot
 import livehist
 from livehist.executor.splitting import LARGE_ARRAY_BYTES, PART_ARRAY_BYTES
 from livehist.model.chunks import SPLIT_VERSION
-from livehist.model.queries import QueryOptions
+from livehist.model.queries import FailureKind, QueryOptions
 from tests.unit.pool_fixtures import start_node
 
 EVENT_COUNT = 10  # Of each chunk of `node`.
@@ -170,6 +170,26 @@ def test_parts_keep_their_order_among_whole_chunks(node, replica):
     assert partial.splits == {1: (12, 14, 16, 18), 2: (22, 24, 26, 28)}
     outputs = partial.outputs.to_user()
     assert outputs["entries"] == [-key for key in outputs["keys"]] == list(range(40))
+
+
+def test_different_outputs_of_a_split_and_a_whole_chunk_are_reported_as_a_user_error(node):
+    def analysis(events):
+        return [len(allocate_per_event(events))] if events.x[0] < EVENT_COUNT else 1
+
+    [failure] = node.run_analysis(analysis, split_version=SPLIT_VERSION).failures
+    assert failure.kind is FailureKind.USER and "type differs between chunks" in failure.message
+
+
+def test_running_extremum_of_a_trial_call_is_refused_in_a_split_chunk(node):
+    highest = [100]
+
+    def analysis(events):
+        allocate_per_event(events)
+        highest[0] = max(highest[0], *events.x)
+        return livehist.Max(highest[0])
+
+    [failure] = node.run_analysis(analysis, split_version=SPLIT_VERSION).failures
+    assert "had entries at submission" in failure.message
 
 
 def test_large_outputs_permit_larger_arrays(node):

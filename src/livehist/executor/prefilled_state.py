@@ -5,13 +5,12 @@ timings. Such state is refused only if the outputs change when it is carried ove
 processor's constructor may have set an attribute, so that is also accepted unless its new value depends on the events.
 """
 
-import io
 import math
 import numbers
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
-from contextlib import redirect_stderr, redirect_stdout, suppress
+from contextlib import suppress
 from types import FunctionType
 from typing import Any
 
@@ -23,6 +22,7 @@ from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.object_graph import get_attribute_dict
 from livehist.executor.snapshot import Origin, Snapshot
+from livehist.executor.splitting import discard_printed_text
 from livehist.executor.state_records import Record
 from livehist.outputs.extrema import Extremum, Max
 from livehist.shipping.aliases import SCALAR_TYPES
@@ -36,12 +36,17 @@ _CONFIRMATION_COUNT = 5  # A rounded timing can differ in one probe by chance.
 # A record, and the key of one of its entries or `_ALL_ENTRIES`.
 _Entry = tuple[Record, Any]
 _ALL_ENTRIES = object()
+_KeysByRecord = dict[Record, set[Any]]
+_ExtremumKey = tuple[tuple[Any, ...], bool]  # The path of a `Max` or `Min` in the outputs, and whether it is a `Max`.
 
 
-def _is_timestamp(value: Any) -> Any:
+def _is_timestamp(value: float | np.ndarray) -> Any:
     """A global such as `{"start": time.time()}` differs from every import, but holds nothing from a trial call."""
-    is_numeric = issubclass(type(value), int | float | np.ndarray)
-    return is_numeric and abs(value - int(time.time())) < _MAX_TIMESTAMP_AGE_SECONDS
+    return abs(value - int(time.time())) < _MAX_TIMESTAMP_AGE_SECONDS
+
+
+def _is_scalar_timestamp(value: Any) -> bool:
+    return issubclass(type(value), int | float) and bool(_is_timestamp(value))
 
 
 def _has_entries(value: Any, depth: int = 0) -> bool:
@@ -53,7 +58,7 @@ def _has_entries(value: Any, depth: int = 0) -> bool:
     if isinstance(value, bool | str | bytes) or callable(value) or depth > _MAX_DEPTH:
         return False
     if isinstance(value, numbers.Number):
-        return bool(value) and not _is_timestamp(value)
+        return bool(value) and not _is_scalar_timestamp(value)
     if isinstance(value, np.ndarray) and value.dtype == np.float64:
         return bool(value[~_is_timestamp(value)].any())
     if isinstance(value, (np.ndarray, *records.BUFFER_TYPES)):
@@ -68,7 +73,7 @@ def _has_grown(record: Record, snapshot: Snapshot) -> bool:
     if isinstance(record, records.CollectionRecord):
         old_counts, new_counts = (Counter(map(_get_kind, items)) for items in (record.saved, record.read_contents()))
         grown_types = new_counts - old_counts
-        return any(_get_kind(item) in grown_types and _is_timestamp(item) is not True for item in record.saved)
+        return any(_get_kind(item) in grown_types and not _is_scalar_timestamp(item) for item in record.saved)
     if not isinstance(record, records.DictRecord) or id(record.owner) in snapshot.attribute_dict_ids:
         return False
     new_types = {_get_kind(value) for key, value in record.read_contents().items() if key not in record.saved}
@@ -87,19 +92,19 @@ def _is_prefilled(old: Any, new: Any) -> bool:
     return _has_entries(old) and not is_unchanged
 
 
-def _find_number(record: Record, number: float | None) -> list[Any]:
+def _find_number(record: Record, number: float | None) -> set[Any]:
     """Return the keys or indexes at which the owner of `record` now has `number`, or a `Max` or `Min` of it."""
     if type(record) is records.ArrayRecord and record.saved.dtype.kind in "iuf":
-        return list(map(tuple, np.argwhere(record.get_array() == number)))
+        return set(map(tuple, np.argwhere(record.get_array() == number)))
     if not isinstance(record, records.MappingRecord) and not isinstance(record.owner, list):
-        return []
+        return set()
     contents = record.read_contents()
     items = contents.items() if isinstance(contents, dict) else enumerate(contents)
     values = ((key, item.value if isinstance(item, Extremum) else item) for key, item in items)
-    return [key for key, value in values if isinstance(value, int | float | np.number) and value == number]
+    return {key for key, value in values if isinstance(value, int | float | np.number) and value == number}
 
 
-def _clear_extremum(record: Record, keys: list[Any], is_maximum: bool) -> float:
+def _clear_extremum(record: Record, keys: set[Any], is_maximum: bool) -> float:
     """Write at `keys`, and return, the limit that any number replaces."""
     contents, limit = record.read_contents(), -math.inf if is_maximum else math.inf
     if isinstance(contents, np.ndarray) and contents.dtype.kind != "f":
@@ -159,8 +164,7 @@ def _compute_leaf_digests(outputs: Any) -> dict[tuple[Any, ...], bytes]:
     return {path: compute_digest(value if is_leaf else len(value)) for path, value, is_leaf in nodes}
 
 
-def _read_extrema(outputs: Any, depth: int = 0) -> dict[tuple[tuple[Any, ...], bool], float | None]:
-    """Return the value of each `Max` and `Min` in `outputs`, by its path and whether it is a `Max`."""
+def _read_extrema(outputs: Any, depth: int = 0) -> dict[_ExtremumKey, float | None]:
     if isinstance(outputs, Extremum):
         return {((), isinstance(outputs, Max)): outputs.value}
     if not isinstance(outputs, Mapping | tuple):  # Lists are concatenated, so their items are not merged.
@@ -209,7 +213,7 @@ def _describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0
 class PrefilledStateGuard:
     def __init__(self, loader: AnalysisLoader) -> None:
         self._loader = loader
-        self._checked_extrema: set[object] = set()
+        self._accepted_extrema: set[_ExtremumKey] = set()
         self._accepted_entries: set[_Entry] = set()
         self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
 
@@ -223,7 +227,7 @@ class PrefilledStateGuard:
         outputs = self._check_extrema(run_chunk, reset_state, run_chunk())
         self._check_returned_containers(outputs)
         if name_by_entry := self._find_entries():
-            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+            with discard_printed_text():
                 if self._accept_settings(name_by_entry, outputs, half_calls):
                     reset_state()
                     outputs = run_chunk()
@@ -254,39 +258,54 @@ class PrefilledStateGuard:
     def _check_extrema(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any) -> Any:
         """Refuse a `Max` or `Min` whose value the client left in a variable that a more extreme value would replace.
 
-        Such a value affects the result only if no chunk exceeds it, so one chunk per output is checked.
+        Such a value affects the result only if no chunk exceeds it, so one conclusive probe per output suffices.
         """
         for output_key, number in _read_extrema(outputs).items():
-            if output_key in self._checked_extrema or not number or not math.isfinite(number):
+            if output_key in self._accepted_extrema or not number or not math.isfinite(number):
                 continue
-            self._checked_extrema.add(output_key)
-            if not (keys_by_record := self._find_client_number(number)):
-                continue
-            names: set[str] = set()
-            limits = []
-            self._loader.restore_records(kept_records=())
-            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
-                with suppress(Exception):  # A constant, unlike a running extremum, may have to be finite.
-                    for record, keys in keys_by_record.items():
-                        keys[:] = set(keys).intersection(_find_number(record, number))
-                        limits.append(_clear_extremum(record, keys, is_maximum=output_key[1]))
-                    new_number = _read_extrema(run_chunk())[output_key]
-                    if new_number != number and new_number not in limits:
-                        for record, keys in keys_by_record.items():
-                            replaced_keys = set(keys).intersection(_find_number(record, new_number))
-                            names |= self._list_names([(record, _get_entry_key(record, key)) for key in replaced_keys])
-                reset_state()
-                outputs = run_chunk()
+            names: set[str] | None = set()
+            if keys_by_record := self._find_client_number(number):
+                with discard_printed_text():
+                    names = self._probe_extremum(run_chunk, output_key, number, keys_by_record)
+                    reset_state()
+                    outputs = run_chunk()
             if names and _read_extrema(outputs).get(output_key) == number:
                 raise _build_refusal(names)
+            if names is not None:
+                self._accepted_extrema.add(output_key)
         return outputs
 
-    def _find_client_number(self, number: float) -> dict[Record, list[Any]]:
+    def _probe_extremum(
+        self, run_chunk: Callable[[], Any], output_key: _ExtremumKey, number: float, keys_by_record: _KeysByRecord
+    ) -> set[str] | None:
+        """Run the chunk with a limit instead of `number`, and name the variables that then hold the new output.
+
+        Returns None if the output is the limit itself, as it also is for a running extremum and an empty selection.
+        """
+        self._loader.restore_records(kept_records=())
+        limits = []
+        try:
+            for record, keys in keys_by_record.items():
+                keys &= _find_number(record, number)
+                limits.append(_clear_extremum(record, keys, is_maximum=output_key[1]))
+            new_number = _read_extrema(run_chunk())[output_key]
+        except Exception:  # A constant, unlike a running extremum, may have to be finite.
+            return set()
+        if new_number in limits:
+            return None
+        return {
+            _describe_entry(record, _get_entry_key(record, key), self._loader.snapshot)
+            for record, keys in keys_by_record.items()
+            if new_number != number
+            for key in keys & _find_number(record, new_number)
+        }
+
+    def _find_client_number(self, number: float) -> _KeysByRecord:
         snapshot, keys_by_record = self._loader.snapshot, {}
         for record, origin in snapshot.origins.items():
             keys = _find_number(record, number)
             if not origin.is_pickled:
-                keys = [key for key in keys if (id(record.owner), key) in snapshot.client_bindings]
+                keys = {key for key in keys if (id(record.owner), key) in snapshot.client_bindings}
             if keys:
                 keys_by_record[record] = keys
         return keys_by_record
@@ -308,11 +327,11 @@ class PrefilledStateGuard:
             if _has_grown(record, snapshot) and (
                 snapshot.origins[record] is Origin.CLIENT or _has_entries(record.saved)
             ):
-                raise _build_refusal(self._list_names([(record, _ALL_ENTRIES)]))
+                raise _build_refusal({_describe_entry(record, _ALL_ENTRIES, snapshot)})
             for key, item in record.saved.items() if isinstance(record, records.DictRecord) else ():
                 is_unchanged = dict.get(value, key) is item and id(item) not in changed_ids
                 if is_unchanged and isinstance(item, numbers.Number | np.ndarray | list | set) and _has_entries(item):
-                    raise _build_refusal(self._list_names([(record, key)]))
+                    raise _build_refusal({_describe_entry(record, key, snapshot)})
 
     def _find_entries(self) -> dict[_Entry, str]:
         """Return the name of each prefilled entry that the last call has modified, unless it has been accepted."""
@@ -328,9 +347,6 @@ class PrefilledStateGuard:
         names = {entry: _describe_entry(*entry, snapshot) for entry in entries - self._accepted_entries}
         self._accepted_entries.update(entry for entry, name in names.items() if name in self._accepted_names)
         return {entry: name for entry, name in names.items() if name not in self._accepted_names}
-
-    def _list_names(self, entries: list[_Entry]) -> set[str]:
-        return {_describe_entry(record, key, self._loader.snapshot) for record, key in entries}
 
     def _probe_state(
         self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any, names: set[str]

@@ -10,16 +10,17 @@ from livehist.errors import OutputError
 from livehist.model.chunks import Chunk
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.chunk_moments import build_chunk_moments
+from livehist.outputs.encoding.partial_codec import Splits
 from livehist.outputs.nodes.parts import assign_part_index
-from livehist.outputs.partial import Partial, merge_partials
+from livehist.outputs.partial import Partial
 
 
 class RunSum:
     def __init__(self, datasets: Collection[str]) -> None:
         self._datasets = datasets  # All those of the query.
-        self.coverage = BitMap()  # Without the split chunks.
+        self.coverage = BitMap()
         self._outputs, self._moments = OutputAccumulator(), OutputAccumulator()
-        self._split_chunks: Partial | None = None
+        self._splits: Splits = {}
 
     def add_chunk(self, chunk: Chunk, value: Any) -> None:
         self._outputs.add_user(value, chunk.rank)
@@ -29,15 +30,18 @@ class RunSum:
                 self._moments.add_user(moments, chunk.rank)
 
     def add_split_chunk(self, partial: Partial) -> None:
-        self._split_chunks = merge_partials(filter(None, [self._split_chunks, partial]))
+        self._outputs.add_outputs(partial.outputs)
+        self.coverage |= partial.coverage
+        self._splits |= partial.splits
+        with suppress(OutputError):
+            self._moments.add_outputs(partial.moments)
 
     def finish_partial(self, part_index: int | None) -> Partial:
         """`part_index` says that the only added chunk was that part of a split chunk."""
         outputs = self._outputs.finish_outputs()
         if part_index:
             assign_part_index(outputs.root, part_index)
-        partial = Partial(self.coverage, outputs, moments=self._moments.finish_outputs())
-        return merge_partials(filter(None, [self._split_chunks, partial]))
+        return Partial(self.coverage, outputs, self._splits, self._moments.finish_outputs())
 
 
 def append_part(total: Partial | None, part: Chunk, value: Any, datasets: Collection[str]) -> Partial:

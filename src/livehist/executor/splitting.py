@@ -12,7 +12,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import redirect_stderr, redirect_stdout
+from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -63,6 +63,13 @@ def call_unmonitored(analysis: Callable[[Any], Any], events: Any) -> Any:
     return analysis(events)
 
 
+@contextmanager
+def discard_printed_text() -> Iterator[None]:
+    """For the additional calls of an analysis, which would repeat its messages."""
+    with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+        yield
+
+
 def _find_call_site() -> CallSite | None:
     """Return where the analysis allocates the current array, or None if it is exempt or in another thread."""
     site: list[tuple[str, int]] = []
@@ -85,11 +92,7 @@ class _Probe:
 
     def call_analysis(self, analysis: Callable[[Any], Any], events: Any) -> None:
         try:
-            with (
-                redirect_stdout(io.StringIO()),
-                redirect_stderr(io.StringIO()),
-                intercept_allocations(1, self._record_allocation),
-            ):
+            with discard_printed_text(), intercept_allocations(1, self._record_allocation):
                 value = call_unmonitored(analysis, events)
             self.output_bytes = convert_value(value, 0).get_size()
         except MemoryError:

@@ -68,6 +68,9 @@ class OutputAccumulator:
         for buffer, bins in repeated:
             buffer.add_bins(bins)
 
+    def add_outputs(self, outputs: Outputs) -> None:
+        self._outputs.merge(outputs)
+
     def finish_outputs(self) -> Outputs:
         _flush_buffers(self._buffers)
         return self._outputs

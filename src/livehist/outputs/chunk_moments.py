@@ -88,5 +88,5 @@ def _describe_axes(outputs: Outputs) -> dict[tuple[str | int, ...], list[dict[st
 def _translate_bin(item: str | int, output_axis: dict[str, Any], own_axis: dict[str, Any]) -> Any:
     if isinstance(item, str) or output_axis == own_axis:
         return item
-    categories = own_axis.get("categories", [])
-    return categories.index(label) if categories and (label := output_axis["categories"][item]) in categories else None
+    categories, label = own_axis.get("categories", []), dict(enumerate(output_axis.get("categories", []))).get(item)
+    return categories.index(label) if label in categories else None
