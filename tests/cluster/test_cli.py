@@ -98,6 +98,15 @@ def test_start_up_imports_no_analysis_library():
     assert not {"numpy", "numba", "awkward", "uproot", "hist", "aiohttp"} & set(modules)
 
 
+def test_metadata_label_that_python_would_read_as_a_number_stays_text(client):
+    labels = {"release": "10_6_26", "masses": "500_100", "tag": "007"}
+    numbers = {".5": 0.5, "+2.": 2.0, "-.1e3": -100.0, "0.": 0.0, "12": 12}
+    items = [*labels.items(), *zip(numbers, numbers, strict=True)]
+    run_command("dataset", "register", "labels", "dy/*0.root", *(f"--metadata={key}={text}" for key, text in items))
+    assert client.get_dataset("labels").metadata == labels | numbers
+    client.delete_dataset("labels")
+
+
 def test_dataset_commands(client, tmp_path):
     (tmp_path / "files.txt").write_bytes(b"\xef\xbb\xbf# two\r\ndy/events_000000.root\r\n\r\ndy/events_000003.root\r\n")
     output = run_command(

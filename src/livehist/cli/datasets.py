@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -35,6 +36,8 @@ def _parse_metadata_item(item: str) -> tuple[str, Any]:
     key, separator, text = (part.strip() for part in item.partition("="))
     if not separator or not key:
         raise InvalidRequestError(f"--metadata needs KEY=VALUE, not {item!r}")
+    if re.fullmatch(r"0\d+|[\d.+-]+_[\d._eE+-]+", text):  # `float` would accept labels such as 007 and 10_6_26.
+        return key, text
     for parse in (json.loads, float):
         with contextlib.suppress(ValueError):
             return key, parse(text.lower() if text in ("True", "False") else text)
