@@ -237,7 +237,7 @@ async def test_new_leader_requires_every_site_and_remembered_root():
 
 @run_with_virtual_clock
 async def test_manifests_load_on_demand_through_a_cache_smaller_than_they_are(monkeypatch):
-    monkeypatch.setattr(catalog_module, "MANIFEST_CACHE_BYTES", 1000)
+    monkeypatch.setattr("livehist.catalog.manifest_store.MANIFEST_CACHE_BYTES", 1000)
     cluster = SimulatedCluster()
     await cluster.start_leader()
     expected = {f"size{size}": [build_record(f"{index:03}.root") for index in range(size)] for size in (15, 20, 500)}

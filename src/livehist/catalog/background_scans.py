@@ -7,9 +7,10 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from livehist.catalog.catalog import Catalog, CatalogEntry
+from livehist.catalog.catalog import Catalog
 from livehist.catalog.friends import list_with_friends
 from livehist.catalog.manifests import list_read_problems, list_replicas
+from livehist.catalog.names import CatalogEntry
 from livehist.errors import LivehistError
 from livehist.events.identity import awaits_hashing
 from livehist.events.index.file_index import INTERPRETATION_VERSION

@@ -5,22 +5,21 @@ import contextlib
 import functools
 import itertools
 import math
-import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any
 from weakref import WeakValueDictionary
 
-from cachetools import LRUCache, TTLCache
+from cachetools import TTLCache
 from msgspec.structs import replace
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites, SiteLocation
-from livehist.catalog.friends import find_files_with_friends, list_with_friends
-from livehist.catalog.manifest_codec import LoadedManifest, build_loaded_manifest, decode_manifest
+from livehist.catalog.friends import find_files_with_friends
+from livehist.catalog.manifest_store import ManifestStore
 from livehist.catalog.manifests import (
     MAX_FILE_COUNT,
     assign_public_names,
-    find_vanished_directories,
+    find_missing_directories,
     inherit_revisions,
     raise_problems,
     truncate_problems,
@@ -44,7 +43,6 @@ from livehist.errors import (
     RegistrationError,
     UnavailableError,
 )
-from livehist.events.identity import awaits_hashing
 from livehist.events.index.file_index import INTERPRETATION_VERSION
 from livehist.file_service.patterns import normalize_pattern
 from livehist.model.catalog_messages import AwaitScan, ScanDepth
@@ -96,8 +94,6 @@ MAX_VERIFICATION_PROBLEMS = 1000
 MAX_UNREGISTERED_COUNT = 10_000
 ROOTS_PER_COMMIT = 50
 USAGE_CACHE_SECONDS = 5.0  # Every commit of a query needs its user's usage.
-# Counts encoded bytes; a decoded manifest takes about five times as many.
-MANIFEST_CACHE_BYTES = 96 << 20
 # A submission that has looked up a manifest gets this long to pin it before a replacement lets it be collected.
 SUPERSEDED_RETENTION_SECONDS = 120.0
 
@@ -150,7 +146,7 @@ class Catalog:
         self._requests = requests
         self._known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
-        self._manifests = LRUCache[str, LoadedManifest](MANIFEST_CACHE_BYTES, lambda loaded: len(loaded.content))
+        self._manifests = ManifestStore(blobs)
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
@@ -161,8 +157,7 @@ class Catalog:
             if entry.format_version == 1:
                 with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
                     await self._migrate_entry(entry)
-                continue
-            if entry.format_version != 2:
+            elif entry.format_version != 2:
                 check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)
@@ -181,7 +176,7 @@ class Catalog:
                 return Reply(Datasets([self.get_dataset(name, user)]))
             case GetManifest(blob):
                 # Decoding proves that the blob is a manifest, and not another user's code or result.
-                return Reply(payload=[(await self._load_manifest(blob)).content])
+                return Reply(payload=[(await self._manifests.load_manifest(blob)).content])
             case DeleteDataset() as message:
                 handler = functools.partial(self._delete_dataset, message.name, user)
                 return Reply(await self._requests.execute_once(user, message, handler))
@@ -217,7 +212,7 @@ class Catalog:
         return current is not None and current.patterns_blob == entry.patterns_blob
 
     async def get_manifest(self, blob: str) -> Manifest:
-        return (await self._load_manifest(blob)).manifest
+        return (await self._manifests.load_manifest(blob)).manifest
 
     async def add_dataset(
         self,
@@ -249,7 +244,7 @@ class Catalog:
         """Store the blobs of a new entry. They are not collected inside the context."""
         patterns_blob = await self._blobs.put("catalog", [encode(patterns)])
         try:
-            async with self._store_manifest(name, owner, files) as info:
+            async with self._manifests.store_manifest(name, owner, files) as info:
                 info = replace(info, metadata=dict(metadata))
                 yield CatalogEntry(info, patterns_blob, allow_duplicates=False, index_version=INTERPRETATION_VERSION)
         finally:
@@ -260,7 +255,7 @@ class Catalog:
         """Inside the context, no other task changes an entry that has one of `names`."""
         async with contextlib.AsyncExitStack() as locks:
             for name in sorted(names):
-                await locks.enter_async_context(self._get_lock(DATASET_PREFIX + name))
+                await locks.enter_async_context(self._locks.setdefault(name, asyncio.Lock()))
             yield
 
     async def update_dataset(
@@ -271,32 +266,13 @@ class Catalog:
             if self.is_current(entry):
                 previous = self._entries[entry.key].info
                 table_blob = await self.url_indexes.store_table(url_cache, files)
-                async with self._store_manifest(previous.name, previous.owner, files) as info:
+                async with self._manifests.store_manifest(previous.name, previous.owner, files) as info:
                     info = replace(
                         previous, manifest_blob=info.manifest_blob, unhashed_file_count=info.unhashed_file_count
                     )
                     await self._commit_entry(
                         replace(entry, info=info, index_table_blob=table_blob, index_version=index_version)
                     )
-
-    @contextlib.asynccontextmanager
-    async def _store_manifest(
-        self, name: str, owner: str, files: Sequence[FileRecord], blob_owner: str = "catalog"
-    ) -> AsyncIterator[DatasetInfo]:
-        """The manifest's blob is not collected inside the context."""
-        manifest = await run_gil_bound(lambda: Manifest(sorted(files, key=lambda file: file.name)))
-        content = await run_gil_bound(encode, manifest)
-        loaded = await run_gil_bound(build_loaded_manifest, manifest, content)
-        counts = len(files), sum(file.entry_count for file in files), sum(file.size for file in files)
-        unhashed_count = await run_gil_bound(
-            lambda: sum(awaits_hashing(file.revisions) for file in list_with_friends(files))
-        )
-        blob = await self._blobs.put(blob_owner, [content])
-        try:
-            self._cache_manifest(blob, loaded)
-            yield DatasetInfo(name, owner, blob, *counts, time.time(), unhashed_file_count=unhashed_count)
-        finally:
-            self._blobs.release(blob)
 
     async def _commit_entry(self, entry: CatalogEntry, commit: Commit | None = None) -> None:
         writes = {entry.key: encode(entry)}
@@ -398,21 +374,6 @@ class Catalog:
             await commit({entry.key: encode(entry)})
             self._entries[entry.key] = entry
 
-    def _get_lock(self, key: str) -> asyncio.Lock:
-        return self._locks.setdefault(key, asyncio.Lock())
-
-    async def _load_manifest(self, blob: str) -> LoadedManifest:
-        async with self._get_lock(f"manifests/{blob}"):
-            if (loaded := self._manifests.get(blob)) is None:
-                content = await self._blobs.get(blob)
-                loaded = await run_gil_bound(decode_manifest, blob, content)
-                self._cache_manifest(blob, loaded)
-            return loaded
-
-    def _cache_manifest(self, blob: str, loaded: LoadedManifest) -> None:
-        if len(loaded.content) <= self._manifests.maxsize:
-            self._manifests[blob] = loaded
-
     async def _forget_root(self, root: str, user: str, commit: Commit) -> None:
         if user != ADMIN_USER:
             raise AuthenticationError("only the administrator may forget a storage root")
@@ -471,7 +432,7 @@ class Catalog:
             )
             files = await run_gil_bound(inherit_revisions, previous_files, files)
             if not allow_missing:
-                raise_problems(await run_gil_bound(find_vanished_directories, previous_files, files, scan.list_roots()))
+                raise_problems(await run_gil_bound(find_missing_directories, previous_files, files, scan.list_roots()))
             async with self.lock_names([name]):
                 if expected is not None and not self.is_current(expected):
                     raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
@@ -512,7 +473,7 @@ class Catalog:
                     patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache, needs_all_replicas=False
                 )
                 self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
-        async with self._store_manifest(name, user, files, FILE_LIST_OWNER) as info:
+        async with self._manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as info:
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         self._blob_bytes_by_user.pop(user, None)
         return Datasets([info])

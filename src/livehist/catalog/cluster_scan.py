@@ -30,7 +30,7 @@ from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
-from livehist.tasks import run_all, run_gil_bound
+from livehist.tasks import get_time, run_all, run_gil_bound
 from livehist.transport.interface import Network
 
 # Long enough for a node to restart, or for the sites to find a new leader.
@@ -107,7 +107,7 @@ class ClusterScan:
         patterns: Sequence[FilePattern],
         known_roots: Collection[str],
         allow_duplicates: bool,
-        url_cache: UrlCache | None = None,
+        url_cache: UrlCache,
         depth: ScanDepth = ScanDepth.HEADER,
         needs_all_replicas: bool = True,
     ) -> list[FileRecord]:
@@ -155,8 +155,7 @@ class ClusterScan:
 
     async def _locate_roots(self, required_roots: Collection[str], require_all_sites: bool) -> list[str]:
         """Assign each storage root to a site. Return a message for each site and root that stays unreachable."""
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + UNREACHABLE_TIMEOUT
+        deadline = get_time() + UNREACHABLE_TIMEOUT
         while True:
             sites = sorted(
                 (site, item and item.omit_derived_roots(required_roots)) for site, item in self._get_sites().items()
@@ -177,7 +176,7 @@ class ClusterScan:
                 problems.append("no site is reachable")
             elif not require_all_sites:
                 return []
-            if not problems or loop.time() >= deadline:
+            if not problems or get_time() >= deadline:
                 return problems
             await asyncio.sleep(RETRY_INTERVAL)
 
@@ -217,13 +216,13 @@ class ClusterScan:
         return listings
 
     async def _add_matches(
-        self, listings: dict[str, Listing], derived: list[tuple[int, str]], roots: list[str]
+        self, listings: dict[str, Listing], variants: list[tuple[int, str]], roots: list[str]
     ) -> None:
-        """Extend `listings` with the matches of `derived`: (index of the user's pattern, pattern derived from it)."""
-        if not derived:
+        """Extend `listings` with the matches of `variants`: (index of the user's pattern, pattern derived from it)."""
+        if not variants:
             return
-        for root, listing in (await self._list_files([pattern for _, pattern in derived], roots)).items():
-            matches = [(derived[index][0], name) for index, name in listing.matches]
+        for root, listing in (await self._list_files([pattern for _, pattern in variants], roots)).items():
+            matches = [(variants[index][0], name) for index, name in listing.matches]
             listings.setdefault(root, replace(listing, matches=[])).matches.extend(matches)
 
     def _group_by_site(self, roots: Collection[str]) -> dict[str, list[str]]:
@@ -284,7 +283,6 @@ class ClusterScan:
 
     async def _call_site(self, site: str, message: ScanSite, payload: bytes) -> Buffer:
         """Repeat the call for `UNREACHABLE_TIMEOUT` after its first failure."""
-        loop = asyncio.get_running_loop()
         deadline = None
         while True:
             problem = f"site {site} is unreachable"
@@ -294,7 +292,7 @@ class ClusterScan:
                     return await call_with_probes(self._network, location.address, message, payload, _PROBE)
                 except UnavailableError as error:
                     problem = f"cannot scan site {site}: {error}"
-            deadline = deadline or loop.time() + UNREACHABLE_TIMEOUT
-            if loop.time() >= deadline:
+            deadline = deadline or get_time() + UNREACHABLE_TIMEOUT
+            if get_time() >= deadline:
                 raise RegistrationError(problem)
             await asyncio.sleep(RETRY_INTERVAL)

@@ -51,9 +51,7 @@ def _pair_by_keys(
 ) -> list[FileRecord]:
     """Return the friend's file for each main file, or none unless both sides have the same distinct keys."""
     keys, file_by_key = list_keys(main), dict(zip(list_keys(friend), friend.files, strict=True))
-    return (
-        [file_by_key[key] for key in keys] if len(file_by_key) == len(keys) and file_by_key.keys() == set(keys) else []
-    )
+    return [file_by_key[key] for key in keys] if Counter(keys) == Counter(file_by_key.keys()) else []
 
 
 def _list_misalignments(main: ListedFiles, name: str, friend_files: Sequence[FileRecord]) -> list[str]:

@@ -157,7 +157,7 @@ def list_replicas(file: FileRecord) -> list[tuple[str, str]]:
     return [(EXTERNAL_ROOT, replica) if is_url(replica) else (replica, file.name) for replica in file.replicas]
 
 
-def find_vanished_directories(
+def find_missing_directories(
     previous_files: Sequence[FileRecord], files: Sequence[FileRecord], scanned_roots: Collection[str]
 ) -> list[str]:
     """Return a message for each directory that held a file that `files` lacks, and now holds none of `files`.

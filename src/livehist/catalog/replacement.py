@@ -46,8 +46,8 @@ def check_replacement(name: str, kind: DerivedKind, old_files: list[SourceFile],
         return new is not None and (new.is_whole or BitMap.deserialize(old.entries) <= BitMap.deserialize(new.entries))
 
     if uncovered := [file.name for file in old_files if not is_covered(file)]:
-        remedy = "choose another output_directory" if kind == "files" else "pass replace=True, choose another name"
+        suggestion = "choose another output_directory" if kind == "files" else "pass replace=True, choose another name"
         raise OutputError(
             f"an output would replace the data set {name!r}, which was made from events that this query does not "
-            f"cover, in {len(uncovered):,} files such as {uncovered[0]}; {remedy}, or delete that data set"
+            f"cover, in {len(uncovered):,} files such as {uncovered[0]}; {suggestion}, or delete that data set"
         )

@@ -72,10 +72,10 @@ async def handle_site_request(request: Request, network: Network, servers_by_roo
         case ScanSite("list", roots):
             listings = await run_all(_list_root(network, root, get_servers(root), request.payload) for root in roots)
             return Reply(payload=[encode(dict(zip(roots, listings, strict=True)))])
-        case ScanSite("describe", roots, hashing):
+        case ScanSite("describe", roots, depth):
             files = decode(request.payload, dict[str, list[FileRequest]])
             results = await run_all(
-                _describe_root(network, DescribeFiles(root, hashing), get_servers(root), files[root]) for root in roots
+                _describe_root(network, DescribeFiles(root, depth), get_servers(root), files[root]) for root in roots
             )
             return Reply(payload=[encode(dict(zip(roots, results, strict=True)))])
     raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")

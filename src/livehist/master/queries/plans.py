@@ -7,7 +7,7 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
-from livehist.catalog.manifest_codec import decode_manifest
+from livehist.catalog.manifest_store import decode_manifest
 from livehist.errors import LivehistError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import Manifest
