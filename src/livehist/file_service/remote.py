@@ -11,6 +11,7 @@ from livehist.model.codec import Buffer, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
+from livehist.tasks import run_with_background
 from livehist.transport.interface import Network
 
 READ_TIMEOUT = 20.0
@@ -20,7 +21,7 @@ PROBE_TIMEOUT = 10.0
 DERIVED_PROBE_TIMEOUT = 3.0  # A derived file has a second copy in its site, so the failover is cheap.
 
 
-async def _read(
+async def _request_read(
     network: Network, address: str, message: ReadRanges | ReadIndex | ReadBlocks, payload: Buffer
 ) -> Buffer:
     try:
@@ -39,19 +40,19 @@ async def read_remote_ranges(
     network: Network, address: str, root: str, file: FileRecord, ranges: Sequence[tuple[int, int]]
 ) -> Buffer:
     """Return the concatenation of the (offset, size) `ranges` of `file` under the storage root named `root`."""
-    return await _read(network, address, ReadRanges(root, file), encode(ranges))
+    return await _request_read(network, address, ReadRanges(root, file), encode(ranges))
 
 
 async def read_remote_blocks(
     network: Network, address: str, root: str, file: FileRecord, block_ranges: list[BlockRange]
 ) -> list[Buffer]:
-    return unpack_buffers(await _read(network, address, ReadBlocks(root, file), encode(block_ranges)))
+    return unpack_buffers(await _request_read(network, address, ReadBlocks(root, file), encode(block_ranges)))
 
 
 async def read_remote_index(
     network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction
 ) -> list[Buffer]:
-    return unpack_buffers(await _read(network, address, ReadIndex(root, file, prediction), b""))
+    return unpack_buffers(await _request_read(network, address, ReadIndex(root, file, prediction), b""))
 
 
 async def call_with_probes(
@@ -70,17 +71,8 @@ async def call_with_probes(
             await asyncio.sleep(PROBE_INTERVAL)
             await network.call(address, probe, timeout=probe_timeout)
 
-    call = asyncio.create_task(network.call(address, message, [payload], timeout=timeout))
-    probes = asyncio.create_task(send_probes())
-    try:
-        await asyncio.wait([call, probes], return_when=asyncio.FIRST_COMPLETED)
-        if not call.done():
-            probes.result()
-        return call.result().payload
-    finally:
-        call.cancel()
-        probes.cancel()
-        await asyncio.gather(call, probes, return_exceptions=True)
+    call = network.call(address, message, [payload], timeout=timeout)
+    return (await run_with_background(call, send_probes())).payload
 
 
 async def fetch_url_index(

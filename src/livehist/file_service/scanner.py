@@ -111,12 +111,9 @@ def _describe_file(task: DescribeTask) -> TaskResult:
         task = _resolve_refresh(task, location)
     if task.root is None:
         return _describe_url(task)
-    index_directory = task.root.index_directory
-    indexer = (
-        _reuse_stored_index(IndexStore(location, task.tree, index_directory))
-        if is_derived_root(task.root.name)
-        else None
-    )
+    index_directory, indexer = task.root.index_directory, None
+    if is_derived_root(task.root.name):
+        indexer = _reuse_stored_index(IndexStore(location, task.tree, index_directory))
     return TaskResult(file=scan_file(location, task.name, task.tree, index_directory, task.depth, indexer)[0])
 
 

@@ -12,6 +12,7 @@ from msgspec import Struct
 from livehist.file_service.fork_client import ForkClient
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
 from livehist.model.files import FileRecord, StorageRoot, is_url
+from livehist.system.channel import poll_socket
 
 SCANNER_IDLE_TIMEOUT = 0.5
 LIST_TIMEOUT = 1800.0
@@ -145,8 +146,4 @@ class ScannerPool:
 
 
 def _is_connected(writer: asyncio.StreamWriter) -> bool:
-    if writer.is_closing():
-        return False
-    poller = select.poll()
-    poller.register(writer.get_extra_info("socket"), select.POLLHUP)
-    return not poller.poll(0)
+    return not writer.is_closing() and not poll_socket(writer.get_extra_info("socket"), select.POLLHUP)

@@ -182,11 +182,8 @@ class FileService:
             self._column_cache.load_range(file, block_range) if block_range.checksums or is_local(source) else None
             for block_range in block_ranges
         ]
-        stored = iter(
-            source.read_blocks(
-                [block_range for block_range, entry in zip(block_ranges, cached, strict=True) if entry is None]
-            )
-        )
+        missing_ranges = [block_range for block_range, entry in zip(block_ranges, cached, strict=True) if entry is None]
+        stored = iter(source.read_blocks(missing_ranges))
         return [next(stored) if entry is None else entry for entry in cached]
 
     def _read_index(self, source: FileSource, file: FileRecord, prediction: ColumnPrediction) -> list[Buffer]:

@@ -20,9 +20,16 @@ T = TypeVar("T")
 
 MAX_MESSAGE_BYTES = 64 << 20
 _MAX_EVENT_LOOP_BYTES = 1 << 20  # A thread transfers more.
-_SEND_THREAD_TIMEOUT_MILLISECONDS = 20
+_SEND_THREAD_TIMEOUT_SECONDS = 0.02
 _SEND_BUFFER_BYTES = 1 << 20
 _LENGTHS = struct.Struct("<IQ")
+
+
+def poll_socket(connection: socket.socket, event_mask: int, timeout: float = 0.0) -> bool:
+    """Return whether an event of `event_mask`, an error or a hang-up occurs within `timeout` seconds."""
+    poller = select.poll()
+    poller.register(connection, event_mask)
+    return bool(poller.poll(timeout * 1000))
 
 
 def _build_frame(message: object, payload: Sequence[Buffer]) -> list[Buffer]:
@@ -65,9 +72,7 @@ def _send_available(connection: socket.socket, parts: deque[memoryview]) -> None
 def _send_and_close(connection: socket.socket, parts: deque[memoryview]) -> None:
     """Return early if the peer does not read, so that suspended executors do not occupy threads."""
     with connection:
-        poller = select.poll()
-        poller.register(connection, select.POLLOUT)
-        while parts and poller.poll(_SEND_THREAD_TIMEOUT_MILLISECONDS):
+        while parts and poll_socket(connection, select.POLLOUT, _SEND_THREAD_TIMEOUT_SECONDS):
             _send_available(connection, parts)
 
 
@@ -88,9 +93,7 @@ class BlockingChannel:
         return message, _receive_exactly(self.socket, payload_size)
 
     def wait_until_readable(self, timeout: float) -> bool:
-        poller = select.poll()
-        poller.register(self.socket, select.POLLIN)
-        return bool(poller.poll(timeout * 1000))
+        return poll_socket(self.socket, select.POLLIN, timeout)
 
 
 class AsyncChannel:
@@ -134,11 +137,7 @@ class AsyncChannel:
         return next(iter(socket.recv_fds(self.socket, 1, 1)[1]), None)
 
     def is_connected(self) -> bool:
-        if self.socket.fileno() < 0:
-            return False
-        poller = select.poll()
-        poller.register(self.socket, select.POLLHUP)
-        return not poller.poll(0)
+        return self.socket.fileno() >= 0 and not poll_socket(self.socket, select.POLLHUP)
 
     def is_idle(self) -> bool:
         """Return whether the peer is connected and has sent nothing."""
