@@ -3,7 +3,7 @@
 import contextlib
 import shutil
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -12,13 +12,9 @@ from msgspec.structs import replace
 
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
 from livehist.catalog.derived import PartGroup, build_dataset_name, group_products, group_small_parts, list_group_files
-from livehist.catalog.file_lists import DatasetSpec, parse_dataset
-from livehist.catalog.friend_pairing import ListedFiles
-from livehist.catalog.friends import attach_files
 from livehist.catalog.replacement import SourceFile, check_replacement, list_source_files
 from livehist.catalog.selections import FilesByDataset
 from livehist.errors import InvalidRequestError, NotFoundError, OutputError, QueryFailedError, UnavailableError
-from livehist.local.files import Patterns, describe_datasets
 from livehist.model.derived import PartsByTarget, Target, assign_paths, list_part_files
 from livehist.model.files import FileRecord, Manifest, StorageRoot
 from livehist.model.queries import Job
@@ -95,24 +91,6 @@ def _export_dataset(files: Sequence[FileRecord], sources: list[SourceFile], root
 
 def _read_manifest(directory: Path) -> _Manifest:
     return msgspec.json.decode((directory / _MANIFEST_NAME).read_bytes(), type=_Manifest)
-
-
-def attach_existing_friends(
-    datasets: Mapping[str, DatasetSpec],
-    files_by_dataset: FilesByDataset,
-    friends: Mapping[str, Patterns],
-    tree: str,
-    root: str | None,
-    index_directory: str,
-) -> FilesByDataset:
-    if len(files_by_dataset) != 1:
-        raise InvalidRequestError(f"friends with patterns need one data set, not {len(files_by_dataset)}")
-    ((dataset, files),) = files_by_dataset.items()
-    specifications = {name: parse_dataset(name, patterns, tree) for name, patterns in friends.items()}
-    for name, friend_files in describe_datasets(specifications, root, index_directory, allow_duplicates=True).items():
-        friend = ListedFiles(specifications[name].patterns, friend_files)
-        files = attach_files(ListedFiles(datasets[dataset].patterns, files), name, friend)
-    return {dataset: files}
 
 
 def load_friend(name: str, owner: str, derived_directory: Path) -> ComputedFriend:

@@ -8,7 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, parse_fileset
+from livehist.catalog.friend_pairing import ListedFiles
+from livehist.catalog.friends import attach_files
 from livehist.catalog.manifests import assign_trees, combine_replicas, list_uncompared_files
+from livehist.catalog.selections import FilesByDataset
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import expand_url, list_files, scan_file
 from livehist.events.identity import awaits_hashing
@@ -96,7 +99,7 @@ def _describe_files(trees: Mapping[str, str], root: str | None, index_directory:
 
 def describe_datasets(
     datasets: Mapping[str, DatasetSpec], root: str | None, index_directory: str, allow_duplicates: bool
-) -> dict[str, list[FileRecord]]:
+) -> FilesByDataset:
     """Return each data set's files. A logical name is relative to `root` or, without one, the path as given."""
     files_by_dataset = {}
     for dataset, specification in datasets.items():
@@ -106,3 +109,21 @@ def describe_datasets(
             raise RegistrationError(str(error)) from error
         files_by_dataset[dataset] = combine_replicas(descriptions, allow_duplicates)
     return files_by_dataset
+
+
+def attach_existing_friends(
+    datasets: Mapping[str, DatasetSpec],
+    files_by_dataset: FilesByDataset,
+    friends: Mapping[str, Patterns],
+    tree: str,
+    root: str | None,
+    index_directory: str,
+) -> FilesByDataset:
+    if len(files_by_dataset) != 1:
+        raise InvalidRequestError(f"friends with patterns need one data set, not {len(files_by_dataset)}")
+    ((dataset, files),) = files_by_dataset.items()
+    specifications = {name: parse_dataset(name, patterns, tree) for name, patterns in friends.items()}
+    for name, friend_files in describe_datasets(specifications, root, index_directory, allow_duplicates=True).items():
+        friend = ListedFiles(specifications[name].patterns, friend_files)
+        files = attach_files(ListedFiles(datasets[dataset].patterns, files), name, friend)
+    return {dataset: files}

@@ -34,13 +34,15 @@ from livehist.environment.store import EnvironmentStore
 from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
 from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.file_service.derived_store import DirectoryStore
-from livehist.local.derived import (
-    DEFAULT_DERIVED_DIRECTORY,
+from livehist.local.derived import DEFAULT_DERIVED_DIRECTORY, export_datasets, load_friend
+from livehist.local.files import (
+    Patterns,
     attach_existing_friends,
-    export_datasets,
-    load_friend,
+    describe_datasets,
+    index_file,
+    locate_file,
+    parse_paths,
 )
-from livehist.local.files import Patterns, describe_datasets, index_file, locate_file, parse_paths
 from livehist.local.splits import assign_splits
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, SPLIT_VERSION, Chunk, ChunkPlan
 from livehist.model.derived import PartsByTarget
@@ -72,7 +74,7 @@ class _LocalPool:
     def __init__(self) -> None:
         self._directory = tempfile.TemporaryDirectory(prefix="livehist-", ignore_cleanup_errors=True)
         self.index_directory = str(Path(self._directory.name) / "index")
-        self.artifacts_by_run: dict[int, Mapping[str, bytes]] = {}
+        self._artifacts_by_job: dict[str, Mapping[str, bytes]] = {}
         self._resolver = Resolver(package_index=None)
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, name="livehist-local", daemon=True).start()
@@ -99,14 +101,13 @@ class _LocalPool:
     def resolve_lock(self, requirements: RequirementsArgument) -> Lock:
         return self._run_coroutine(self._resolver.resolve_lock(load_requirements(requirements), LOCAL_NAME))
 
-    def prepare_environment(self, job: Job) -> None:
+    def start_job(self, job: Job, artifacts: Mapping[str, bytes], splits: Splits) -> None:
+        self._artifacts_by_job[job.id] = artifacts
+        self._loop.call_soon_threadsafe(self._pool.set_splits, job.id, splits)
         self._run_coroutine(self._pool.prepare_environment(job))
 
     def execute_run(self, spec: RunSpec) -> RunResult:
         return self._run_coroutine(self._pool.execute_located_run(spec))
-
-    def set_splits(self, job_id: str, splits: Splits) -> None:
-        self._loop.call_soon_threadsafe(self._pool.set_splits, job_id, splits)
 
     def export_datasets(
         self, job: Job, inputs: FilesByDataset, parts_by_target: PartsByTarget, derived_directory: Path
@@ -117,6 +118,7 @@ class _LocalPool:
         export_datasets(job, inputs, parts_by_target, combine_group, self._store.root, derived_directory)
 
     def end_job(self, job: Job) -> None:
+        self._artifacts_by_job.pop(job.id, None)
         self._loop.call_soon_threadsafe(self._pool.end_jobs, [job.id])
         if names := self._run_coroutine(self._store.list_files(job.query_id)):
             self._run_coroutine(self._store.delete_files(names))
@@ -129,7 +131,7 @@ class _LocalPool:
             future.cancel()  # After Ctrl-C, this kills the executor.
 
     async def _fetch_artifacts(self, digests: list[str]) -> Mapping[str, bytes]:
-        return next(artifacts for artifacts in list(self.artifacts_by_run.values()) if artifacts.keys() >= set(digests))
+        return next(item for item in list(self._artifacts_by_job.values()) if item.keys() >= set(digests))
 
     def _close(self, owner_pid: int) -> None:
         if os.getpid() == owner_pid:
@@ -149,9 +151,9 @@ def _get_local_pool(_pid: int) -> _LocalPool:
 class _LocalRun:
     def __init__(self, pool: _LocalPool, job: Job, plan: ChunkPlan, root: str | None) -> None:
         self.partial = Partial(BitMap(), Outputs())
-        self.usage = Usage()
+        self._usage = Usage()
         self.missing_chunks_by_reason: dict[str, BitMap] = {}
-        self._pool, self._job, self._root = pool, job, root
+        self._pool, self._job, self._plan, self._root = pool, job, plan, root
         self._pending = {chunk.index: chunk for chunk in sorted(plan.chunks, key=lambda chunk: chunk.rank)}
         self._indexed_files: set[FileRecord] = set()
         self._attempt_counts = [0] * len(plan.chunks)
@@ -159,6 +161,27 @@ class _LocalRun:
     def process_chunks(self) -> None:
         while chunks := list(itertools.islice(self._pending.values(), _PACKET_CHUNK_COUNT)):
             self._add_result(self._pool.execute_run(RunSpec(self._job, chunks, list(map(self._prepare_file, chunks)))))
+
+    def build_result(self, name: str, submitted_at: float) -> View:
+        info = QueryInfo(
+            id=LOCAL_NAME,
+            user=LOCAL_NAME,
+            name=name,
+            datasets=[],
+            options=self._job.options,
+            submitted_at=submitted_at,
+            committed_at=time.time(),
+            total_event_count=self._plan.total_event_count,
+            status=Status.INCOMPLETE if self.missing_chunks_by_reason else Status.COMPLETE,
+            sequence=1,
+            event_count=self._plan.count_events(self.partial.coverage),
+            usage=self._usage,
+            requirements=self._job.code.requirements,
+        )
+        view = self.partial.build_view(info, self._plan, self.missing_chunks_by_reason)
+        if view.missing:
+            raise IncompleteResultError(view)
+        return view
 
     def _prepare_file(self, chunk: Chunk) -> FileLocation | None:
         location = locate_file(chunk.file.replicas[0], self._root)
@@ -171,7 +194,7 @@ class _LocalRun:
         if result.partial is None and not result.failures:
             raise UnavailableError(result.printed_text.strip())
         sys.stdout.write(result.printed_text)
-        self.usage.add(result.usage)
+        self._usage.add(result.usage)
         if result.partial is not None:
             try:
                 self.partial.merge(result.partial)
@@ -231,10 +254,9 @@ def run_local(
     Each derived data set becomes a subdirectory of `derived_directory`, where `friends` are also looked up by name.
     """
     submitted_at = time.time()
-    event_limit = None if max_events is None else int(max_events)
     options = QueryOptions(
         DEFAULT_CHUNK_SIZE if chunk_size is None else int(chunk_size),
-        event_limit,
+        None if max_events is None else int(max_events),
         fraction and float(fraction),
         chunk_timeout=chunk_timeout,
         sample=sample and float(sample),
@@ -265,32 +287,12 @@ def run_local(
     job_id = uuid.uuid4().hex
     job = Job(job_id, job_id, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
     run = _LocalRun(pool, job, plan, location)
-    pool.set_splits(job.id, assign_splits(plan, splits or ()))
-    pool.artifacts_by_run[id(run)] = artifacts
+    splits_by_chunk = assign_splits(plan, splits or ())
     try:
-        pool.prepare_environment(job)
+        pool.start_job(job, artifacts, splits_by_chunk)
         run.process_chunks()
         if not run.missing_chunks_by_reason:
             pool.export_datasets(job, files_by_dataset, run.partial.derived, derived_path)
     finally:
-        del pool.artifacts_by_run[id(run)]
         pool.end_job(job)
-    info = QueryInfo(
-        id=LOCAL_NAME,
-        user=LOCAL_NAME,
-        name=getattr(analysis, "__name__", type(analysis).__name__),
-        datasets=[],
-        options=options,
-        submitted_at=submitted_at,
-        committed_at=time.time(),
-        total_event_count=plan.total_event_count,
-        status=Status.INCOMPLETE if run.missing_chunks_by_reason else Status.COMPLETE,
-        sequence=1,
-        event_count=plan.count_events(run.partial.coverage),
-        usage=run.usage,
-        requirements=code.requirements,
-    )
-    view = run.partial.build_view(info, plan, run.missing_chunks_by_reason)
-    if view.missing:
-        raise IncompleteResultError(view)
-    return view
+    return run.build_result(getattr(analysis, "__name__", type(analysis).__name__), submitted_at)

@@ -19,7 +19,7 @@ from pyroaring import BitMap
 from livehist.errors import InvalidRequestError
 from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_entries, list_ranges, slice_entries
 from livehist.model.files import FileRecord
-from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, compute_positions, sample_chunks
+from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks
 
 DEFAULT_CHUNK_SIZE = 100_000
 MAX_CHUNK_COUNT = 5_000_000
@@ -99,15 +99,15 @@ def _check_chunk_count(chunk_count: int, chunk_size: int) -> None:
         raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
 
 
-def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int) -> NDArray[np.int64]:
-    """Return a row (position in `files`, start, stop) for each chunk, in sequential order."""
+def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int) -> Integers:
+    """Return a row (index in `files`, start, stop) for each chunk, in sequential order."""
 
-    def iter_rows(position: int) -> Iterator[tuple[int, int, int]]:
-        for start, stop in split_file(files[position], chunk_size):
-            if stop >= event_counts[position]:
-                yield position, start, event_counts[position]
+    def iter_rows(file_index: int) -> Iterator[tuple[int, int, int]]:
+        for start, stop in split_file(files[file_index], chunk_size):
+            if stop >= event_counts[file_index]:
+                yield file_index, start, event_counts[file_index]
                 return
-            yield position, start, stop
+            yield file_index, start, stop
 
     rows = np.zeros((len(files), 3), np.int64)
     rows[:, 0], rows[:, 2] = np.arange(len(files)), event_counts
@@ -119,12 +119,12 @@ def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk
     return rows[np.argsort(rows[:, 0], kind="stable")]
 
 
-def _apply_selections(rows: NDArray[np.int64], files: Sequence[FileRecord]) -> NDArray[np.int64]:
+def _apply_selections(rows: Integers, files: Sequence[FileRecord]) -> Integers:
     """Append each chunk's event count to its row. Narrow chunks to their selected entries, and drop the empty ones."""
     rows = np.column_stack([rows, rows[:, 2] - rows[:, 1]])
-    for position in [position for position, file in enumerate(files) if file.entries]:
-        entries = list_entries(files[position].entries, 0, MAX_ENTRY_COUNT)
-        file_rows = rows[slice(*(bisect.bisect_left(rows[:, 0], value) for value in (position, position + 1)))]
+    for file_index in [index for index, file in enumerate(files) if file.entries]:
+        entries = list_entries(files[file_index].entries, 0, MAX_ENTRY_COUNT)
+        file_rows = rows[slice(*(bisect.bisect_left(rows[:, 0], value) for value in (file_index, file_index + 1)))]
         first, end = entries.searchsorted(file_rows[:, 1:3]).T
         file_rows[:, 1:] = np.column_stack([entries.take(first, mode="clip"), entries[end - 1] + 1, end - first])
     return rows[np.flatnonzero(rows[:, 3])]
@@ -176,26 +176,14 @@ class ChunkPlan:
         rows_by_dataset = [np.empty((0, 4), np.int64)]
         for name in self._dataset_names:
             files, counts = _select_files(files_by_dataset[name], max_events, fraction)
-            self.dataset_sizes[name] = sum(map(_count_selected_events, files_by_dataset[name]))
             if sample is None or not files:
                 rows = _split_files(files, counts, chunk_size)
             else:
                 size = min(chunk_size, math.ceil(sum(counts) / MIN_SAMPLE_CHUNK_COUNT))
                 rows = sample_chunks(_split_files(files, counts, size), sample)
             rows = _apply_selections(rows, files)
-            files_without_entries = [file for file in files_by_dataset[name] if not file.entry_count]
-            if files_without_entries and empty_files:
-                selected_fraction = rows[:, 3].sum() / self.dataset_sizes[name] if len(rows) else 1.0
-                added_files = _sample_files(files_without_entries, selected_fraction)
-                added_rows = np.outer(len(files) + np.arange(len(added_files)), [1, 0, 0, 0])
-                rows, files = np.concatenate([rows, added_rows]), files + added_files
-            elif files_without_entries:
-                self._datasets_with_omissions.add(name)
-            rows[:, 0] += len(self._files)
-            rows_by_dataset.append(rows)
+            rows_by_dataset.append(self._add_dataset(name, files_by_dataset[name], files, rows, empty_files))
             _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)
-            self._files += files
-            self._datasets += [name] * len(files)
         rows, file_hashes = np.concatenate(rows_by_dataset), _hash_names(self._files)
         if version == 1:
             self._ranks, has_moments = np.argsort(file_hashes[rows[:, 0]], kind="stable"), np.zeros(len(rows), bool)
@@ -219,21 +207,22 @@ class ChunkPlan:
 
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
         selection = np.asarray(indexes.to_array())
-        positions, starts, stops = self._rows[selection, :3].T.tolist()
-        datasets, files = list(map(self._datasets.__getitem__, positions)), map(self._files.__getitem__, positions)
+        file_indexes, starts, stops = self._rows[selection, :3].T.tolist()
+        datasets = list(map(self._datasets.__getitem__, file_indexes))
+        files = map(self._files.__getitem__, file_indexes)
         if self._needs_narrowing:
             files = map(_narrow_file, files, starts, stops)
         ranks, flags = self._ranks[selection].tolist(), self._has_moments[selection].tolist()
         omissions = map(self._datasets_with_omissions.__contains__, datasets)
         return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions))
 
-    def list_event_counts(self, coverage: BitMap) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    def list_event_counts(self, coverage: BitMap) -> tuple[Integers, Integers]:
         """Return the event count of each chunk of `coverage`, and of each of them that has moments."""
         selection = np.asarray(coverage.to_array())
         event_counts = self._rows[selection, 3]
         return event_counts, event_counts[self._has_moments[selection]]
 
-    def compute_event_counts(self) -> NDArray[np.int64]:
+    def compute_event_counts(self) -> Integers:
         """Return the event count of each chunk, by index."""
         return self._rows[:, 3].copy()
 
@@ -246,16 +235,34 @@ class ChunkPlan:
         ranges: list[tuple[str, str, int, int]] = []
         selection = np.asarray(coverage.to_array())
         rows = self._rows[selection[np.argsort(self._ranks[selection])], :3]
-        for position, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
-            dataset, file = self._datasets[position], self._files[position]
+        for file_index, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
+            dataset, file = self._datasets[file_index], self._files[file_index]
             for start, stop in list_ranges(file.entries, chunk_start, chunk_stop):
                 is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, file.name)
                 ranges.append((dataset, file.name, ranges.pop()[2] if is_adjacent else start, stop))
         return ranges
 
+    def _add_dataset(
+        self, name: str, all_files: Sequence[FileRecord], files: list[FileRecord], rows: Integers, empty_files: bool
+    ) -> Integers:
+        """Append the selected `files`. Return their `rows` with the plan's file indexes, and any empty chunks."""
+        self.dataset_sizes[name] = sum(map(_count_selected_events, all_files))
+        files_without_entries = [file for file in all_files if not file.entry_count]
+        if files_without_entries and empty_files:
+            selected_fraction = rows[:, 3].sum() / self.dataset_sizes[name] if len(rows) else 1.0
+            added_files = _sample_files(files_without_entries, selected_fraction)
+            added_rows = np.outer(len(files) + np.arange(len(added_files)), [1, 0, 0, 0])
+            rows, files = np.concatenate([rows, added_rows]), files + added_files
+        elif files_without_entries:
+            self._datasets_with_omissions.add(name)
+        rows[:, 0] += len(self._files)
+        self._files += files
+        self._datasets += [name] * len(files)
+        return rows
+
     def _group_chunks(self, keys_of_files: Sequence[tuple[str, ...]]) -> dict[str, BitMap]:
         indexes_by_key = defaultdict(list)
-        for index, position in enumerate(self._rows[:, 0].tolist()):
-            for key in keys_of_files[position]:
+        for index, file_index in enumerate(self._rows[:, 0].tolist()):
+            for key in keys_of_files[file_index]:
                 indexes_by_key[key].append(index)
         return {key: BitMap(indexes) for key, indexes in indexes_by_key.items()}
