@@ -29,10 +29,8 @@ def _scale_heights(values: np.ndarray, scale: Scale) -> tuple[np.ndarray, float,
     if not is_drawn.any():
         return heights, 0.0, 1.0
     drawn = values[is_drawn]
-    bottom, top = (
-        drawn.min() / 2 if scale.is_logarithmic else 0.0,
-        drawn.max() / max(scale.covered_fraction, _MIN_PEAK_HEIGHT),
-    )
+    bottom = drawn.min() / 2 if scale.is_logarithmic else 0.0
+    top = drawn.max() / max(scale.covered_fraction, _MIN_PEAK_HEIGHT)
     transform = np.log if scale.is_logarithmic else np.positive
     heights[is_drawn] = (transform(drawn) - transform(bottom)) / (transform(top) - transform(bottom))
     return heights, bottom, top

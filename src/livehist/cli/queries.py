@@ -20,10 +20,6 @@ MAX_SHOWN_TIME = 2.5e11  # `datetime` ends with the year 9999.
 query_app = typer.Typer(no_args_is_help=True, help="List, attach to, control, share and delete queries.")
 
 
-def _print_status(info: "QueryInfo") -> None:
-    print_line(f"Query {info.id} is {info.status}: {info.event_count:,} of {info.total_event_count:,} events")
-
-
 @query_app.command("list")
 @pass_client
 def list_queries(client: "Client", limit: Annotated[int, Option(min=1, help="Queries to list.")] = 20) -> None:
@@ -69,21 +65,21 @@ def attach_query(
 @pass_client
 def stop_query(client: "Client", query_id: str) -> None:
     """End a query, and keep what is saved as its result."""
-    _print_status(client.get_query(query_id).stop())
+    print_line(client.get_query(query_id).stop().format_status())
 
 
 @query_app.command("cancel")
 @pass_client
 def cancel_query(client: "Client", query_id: str) -> None:
     """End a query without a result."""
-    _print_status(client.get_query(query_id).cancel())
+    print_line(client.get_query(query_id).cancel().format_status())
 
 
 @query_app.command("resume")
 @pass_client
 def resume_query(client: "Client", query_id: str) -> None:
     """Process the ranges that a stopped or incomplete query lacks."""
-    _print_status(client.get_query(query_id).resume())
+    print_line(client.get_query(query_id).resume().format_status())
 
 
 @query_app.command("delete")
@@ -145,7 +141,7 @@ def print_timeline(client: "Client", query_id: str) -> None:
     query = client.get_query(query_id)
     info = query.get_info()
     usage = info.usage
-    _print_status(info)
+    print_line(info.format_status())
     print_table([">Seconds", "Event"], [(f"{seconds:.3f}", event) for seconds, event in query.get_timeline()])
     print_line(f"\nChunks: {usage.chunk_count:,} executed, {usage.speculative_chunk_count:,} of them speculative")
     print_line(

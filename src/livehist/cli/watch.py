@@ -17,6 +17,7 @@ from livehist.errors import IncompleteResultError, InvalidRequestError, Livehist
 from livehist.export.files import SUFFIXES, export_view
 from livehist.model.queries import Status
 from livehist.model.view import View
+from livehist.outputs.conversion.values import index_histogram_list
 
 EXIT_STATUS_INTERRUPTED = 130
 MAX_SUMMARY_ROWS = 20
@@ -64,10 +65,6 @@ def _watch_query(query: Query, display: LiveDisplay) -> None:
 
 
 def _summarize_outputs(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[str, object]]:
-    from livehist.outputs.conversion.values import (
-        index_histogram_list,  # It loads numpy, which other commands do not need.
-    )
-
     if isinstance(value := index_histogram_list(value), Mapping):
         for key, item in value.items():
             yield from _summarize_outputs(item, (*path, key))
@@ -93,7 +90,7 @@ def print_summary(view: View) -> None:
     if view.status is Status.INCOMPLETE:
         _print_rows(["Data set", "Missing file", ">Start", ">Stop", "Reason"], view.missing)
     seconds = view.info.committed_at - view.info.submitted_at
-    summary = f"Query {view.info.id} is {view.status}: {view.event_count:,} of {view.total_event_count:,} events"
+    summary = view.info.format_status()
     if view.status is Status.COMPLETE:
         print_line(f"{summary} in {format_duration(seconds)}", "green")
     else:
@@ -137,9 +134,7 @@ def follow_query(
 ) -> None:
     """Show `query` until it ends and write its result. An incomplete result is written, then raised as an error."""
     print_line(f"Query {query.id}")
-    with contextlib.ExitStack() as stack:
-        if serve_web:
-            stack.enter_context(_serve_page(client, query))
+    with _serve_page(client, query) if serve_web else contextlib.nullcontext():
         _watch_query(query, LiveDisplay(query, plot_key, log_scale))
         try:
             view = query.result()

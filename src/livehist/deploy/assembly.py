@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import psutil
 
-from livehist.catalog.catalog import ADMIN_USER
+from livehist.catalog.names import ADMIN_USER
 from livehist.client.settings import get_settings_path
 from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.deploy.metadata_store import open_metadata_store

@@ -75,7 +75,7 @@ class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
     result_memory_bytes: PositiveInt = 256 << 20
     package_index: str | None = None
     tls: TlsFiles | None = None
-    routes: dict[str, str] = msgspec.field(default_factory=dict)
+    routes: dict[str, str] = {}
 
     def __post_init__(self) -> None:
         if self.format_version != CONFIG_FORMAT_VERSION:
@@ -130,10 +130,10 @@ class MasterConfig(NodeConfig, kw_only=True, tag="master"):
 
 
 class SiteNodeConfig(NodeConfig, kw_only=True):
-    storage_roots: list[StorageRoot] = msgspec.field(default_factory=list)
+    storage_roots: list[StorageRoot] = []
     scan_process_count: PositiveInt | None = None
     derived_directory: str | None = None
-    hidden_paths: list[str] = msgspec.field(default_factory=list)
+    hidden_paths: list[str] = []
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -174,11 +174,11 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     # Lets every user's analysis run on a kernel that cannot confine it. Off, since it could read the node's key; turn
     # it on only if all users are trusted like the administrator. See journal/review.md.
     allow_unconfined_executors: bool = False
-    column_cache_bytes: Annotated[int, msgspec.Meta(ge=0)] = 10 << 30
+    column_cache_bytes: Annotated[int, Meta(ge=0)] = 10 << 30
     environment_cache_bytes: PositiveInt = DEFAULT_ENVIRONMENT_CACHE_BYTES
     execution_log: str | None = None
     preload_coffea: bool = True
-    readable_paths: list[str] = msgspec.field(default_factory=list)
+    readable_paths: list[str] = []
 
     def __post_init__(self) -> None:
         super().__post_init__()

@@ -13,6 +13,7 @@ from livehist.deploy.config import Role
 from livehist.errors import LivehistError
 
 _RESERVED_DESCRIPTOR_COUNT = 16384
+_LOG_TAIL_BYTES = 4000
 
 
 def get_node_state_directory(state_directory: Path, role: Role, name: str) -> str:
@@ -28,9 +29,9 @@ def list_private_directories(state_directory: Path) -> list[str]:
     return [get_node_state_directory(state_directory, role, "") for role in get_args(Role)]
 
 
-def read_log_tail(path: Path, byte_count: int = 4000) -> str:
+def read_log_tail(path: Path) -> str:
     with path.open("rb") as file:
-        file.seek(max(0, path.stat().st_size - byte_count))
+        file.seek(max(0, path.stat().st_size - _LOG_TAIL_BYTES))
         return file.read().decode(errors="replace")
 
 

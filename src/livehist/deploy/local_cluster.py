@@ -12,6 +12,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, get_args
 
+from livehist.catalog.names import ADMIN_USER
 from livehist.client.settings import read_settings
 from livehist.deploy.config import NAME_PATTERN, NodeConfig, Role, resolve_location
 from livehist.deploy.config_directory import ConfigDirectory
@@ -76,10 +77,9 @@ class LocalCluster:
             wan_mbit_s = DEFAULT_WAN_MBIT_S if len(sites) > 1 else 0
         self._slots_per_worker = slots_per_worker
         self._node_settings = node_settings or {}
-        self._uses_tls = tls
         self._is_closed = False
         with contextlib.ExitStack() as resources:
-            self._open_resources(state_directory, resources)
+            self._open_resources(state_directory, tls, resources)
             self.execution_log_directory = self.state_directory / "execution_logs" if execution_log else None
             self._wan.call_method("create_links", [*sites, CONTROL_SITE], wan_rtt_ms, wan_mbit_s)
             self._start_nodes(master_count, workers)
@@ -115,15 +115,18 @@ class LocalCluster:
         return list(self._group.nodes)
 
     def get_node(self, name: str) -> Node:
-        return self._group.get_node(name)
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise NotFoundError(f"no node is named {name!r}; the nodes are {', '.join(node.name for node in self.nodes)}")
 
-    def connect(self, user: str = "admin") -> "Client":
+    def connect(self, user: str = ADMIN_USER) -> "Client":
         """Return a new client of `user`. It is closed together with the cluster."""
         from livehist.client.client import connect  # A process that only hosts the cluster does not need it.
 
         self._check_open()
         token = self.token
-        if user != "admin":
+        if user != ADMIN_USER:
             with closing(connect(self.url, token, self.ca_file)) as admin_client:
                 token = admin_client.create_token(user)
         return self._resources.enter_context(closing(connect(self.url, token, self.ca_file)))
@@ -181,7 +184,7 @@ class LocalCluster:
         atexit.unregister(self.close)
         self._resources.close()
 
-    def _open_resources(self, state_directory: Location | None, resources: contextlib.ExitStack) -> None:
+    def _open_resources(self, state_directory: Location | None, tls: bool, resources: contextlib.ExitStack) -> None:
         if state_directory is None:
             state_directory = tempfile.mkdtemp(prefix="livehist-")
             resources.callback(shutil.rmtree, state_directory, ignore_errors=True)
@@ -194,7 +197,7 @@ class LocalCluster:
         self._wan = resources.enter_context(closing(ServiceProcess("livehist.testing.wan", log_directory / "wan.log")))
         self._group = resources.enter_context(closing(NodeGroup(log_directory)))
         self._planner = LocalPlanner(
-            self._location_by_site, self.state_directory, self._config_directory, ports, self._wan, self._uses_tls
+            self._location_by_site, self.state_directory, self._config_directory, ports, self._wan, tls
         )
 
     def _start_nodes(self, master_count: int, workers: Sequence[tuple[str, str | None]]) -> None:

@@ -43,18 +43,18 @@ async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -
     if config.etcd:
         member = _create_etcd_member(config.name, config.etcd, path)
         resources.push_async_callback((member_store := member.create_store()).close)
-        run_renewals = functools.partial(run_renewals_in_thread, member.create_store)
+        run_renewals = functools.partial(_run_renewals_in_thread, member.create_store)
         return OpenedStore(member_store, [member.run], run_renewals, member.can_vote)
     if config.external_etcd:
         create_store = functools.partial(_create_external_store, config.external_etcd, path)
         resources.push_async_callback((external_store := create_store()).close)
         await external_store.open(config.master_addresses)
-        return OpenedStore(external_store, [], functools.partial(run_renewals_in_thread, create_store))
+        return OpenedStore(external_store, [], functools.partial(_run_renewals_in_thread, create_store))
     resources.push_async_callback((sqlite_store := SqliteStore(path)).close)
     return OpenedStore(sqlite_store, [])
 
 
-async def run_renewals_in_thread(
+async def _run_renewals_in_thread(
     create_store: Callable[[], "EtcdStore | ExternalEtcdStore"], send_renewals: SendRenewals
 ) -> str:
     """Give the lease its own event loop and connections, so that users' work cannot delay its renewal."""

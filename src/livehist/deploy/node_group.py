@@ -11,7 +11,7 @@ from livehist.client.settings import ClientSettings, parse_url
 from livehist.deploy.config import Role, load_config
 from livehist.deploy.files import read_log_tail
 from livehist.deploy.service_process import ServiceProcess
-from livehist.errors import LivehistError, NotFoundError, UnavailableError
+from livehist.errors import LivehistError, UnavailableError
 from livehist.model.client_messages import ClusterStatus, GetClusterStatus, SiteStatus
 from livehist.transport.addresses import split_address
 from livehist.transport.blocking import BlockingCaller
@@ -41,12 +41,6 @@ class NodeGroup:
         self.nodes: list[Node] = []
         self._log_directory = log_directory
         self._launcher = ServiceProcess("livehist.deploy.launcher", log_directory / "launcher.log")
-
-    def get_node(self, name: str) -> Node:
-        for node in self.nodes:
-            if node.name == name:
-                return node
-        raise NotFoundError(f"no node is named {name!r}; the nodes are {', '.join(node.name for node in self.nodes)}")
 
     def start_node(self, config_path: Path) -> Node:
         config = load_config(config_path)

@@ -94,4 +94,4 @@ def _build_systemd_unit(topology: Topology, config: NodeConfig) -> str:
 
 def _quote_systemd_argument(argument: str) -> str:
     escapes = {"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%"}
-    return '"' + "".join(escapes.get(character, character) for character in argument) + '"'
+    return '"' + argument.translate(str.maketrans(escapes)) + '"'

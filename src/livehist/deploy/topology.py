@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
-from msgspec import Meta, field
+from msgspec import Meta
 from msgspec.structs import replace
 
 from livehist.deploy.config import (
@@ -53,8 +53,8 @@ class SiteSpec(ConfigTable, kw_only=True):
     submaster: Host
     workers: list[Host | WorkerSpec]
     slot_count: PositiveInt | None = None
-    shared_roots: list[StorageRoot] = field(default_factory=list)
-    local_roots: dict[Name, str] = field(default_factory=dict)
+    shared_roots: list[StorageRoot] = []
+    local_roots: dict[Name, str] = {}
     package_index: str | None = None
 
     def list_workers(self) -> list[WorkerSpec]:

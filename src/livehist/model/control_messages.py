@@ -175,7 +175,7 @@ class Contribution(Struct, array_like=True):
 
 
 class FlushOrder(Struct, frozen=True, array_like=True):
-    """What the leader of `term` wants a site to flush. It is repeated in every job directive.
+    """What the leader of `term` orders a site to flush. It is repeated in every job directive.
 
     When `epoch` increases, the site sends one batch with all its workers' outputs; when `sample` does, with those of a
     few. While the job `is_draining`, no chunk waits to start, and the site flushes as soon as its own have ended.

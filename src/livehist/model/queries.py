@@ -66,18 +66,11 @@ class QueryOptions(Struct, frozen=True):
     split_version: int = 0  # Clients send `SPLIT_VERSION`, unless the user has chosen `chunk_size`.
 
     def __post_init__(self) -> None:
-        for name in (
-            "chunk_size",
-            "max_events",
-            "fraction",
-            "sample",
-            "chunk_timeout",
-            "view_interval",
-            "flush_interval",
-        ):
+        fractions = "fraction", "sample"
+        for name in ("chunk_size", "max_events", *fractions, "chunk_timeout", "view_interval", "flush_interval"):
             if (value := getattr(self, name)) is not None and not value > 0:
                 raise InvalidRequestError(f"{name} must be positive, not {value}")
-        for name in ("fraction", "sample"):
+        for name in fractions:
             if (value := getattr(self, name)) is not None and value > 1:
                 raise InvalidRequestError(f"{name} must be at most 1, not {value}")
         if self.output_directory is not None:
@@ -189,6 +182,9 @@ class QueryInfo(Struct, frozen=True):
         names = [self.id, self.name, self.source, self.user, self.status, *(item.name for item in self.datasets)]
         return all(map("\n".join(names).lower().__contains__, search.lower().split()))
 
+    def format_status(self) -> str:
+        return f"Query {self.id} is {self.status}: {self.event_count:,} of {self.total_event_count:,} events"
+
     def _repr_html_(self) -> str:
         properties = {
             "Name": self.name,
@@ -196,7 +192,7 @@ class QueryInfo(Struct, frozen=True):
             "User": self.user,
             "Status": self.status,
             "Error": self.error,
+            "Data sets": ", ".join(dataset.name for dataset in self.datasets),
+            "Events": f"{self.event_count:,} of {self.total_event_count:,}",
         }
-        properties["Data sets"] = ", ".join(dataset.name for dataset in self.datasets)
-        properties["Events"] = f"{self.event_count:,} of {self.total_event_count:,}"
         return format_properties("Query", self.id, properties)

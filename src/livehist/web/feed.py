@@ -10,7 +10,7 @@ from livehist.errors import InvalidRequestError, LivehistError
 from livehist.web.protocol import Command, Publish, Topic, decode_command, encode_message
 
 POLL_INTERVAL_SECONDS = 1.0
-SILENCE_TIMEOUT_SECONDS = 3.5
+OUTAGE_TIMEOUT_SECONDS = 3.5
 
 Action = Callable[[], object]
 
@@ -77,7 +77,7 @@ class Feed(ABC):
         """A poll waits for a leader for minutes. The heartbeat says so at once, and is empty otherwise."""
         while not self._closed.is_set():
             seconds = time.monotonic() - self._polled_at
-            outage = f"The cluster has not answered for {seconds:.0f} s." * (seconds > SILENCE_TIMEOUT_SECONDS)
+            outage = f"The cluster has not answered for {seconds:.0f} s." * (seconds > OUTAGE_TIMEOUT_SECONDS)
             self._publish_message("heartbeat", outage, allow_repeat=True)
             self._closed.wait(POLL_INTERVAL_SECONDS)
 

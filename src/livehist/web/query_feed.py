@@ -3,7 +3,7 @@
 import time
 from typing import Any
 
-from livehist.catalog.catalog import ADMIN_USER
+from livehist.catalog.names import ADMIN_USER
 from livehist.client.client import Client
 from livehist.model.queries import Status
 from livehist.model.view import View
@@ -50,11 +50,8 @@ class QueryFeed(ViewFeed):
 
     def _poll_cluster(self) -> None:
         super()._poll_cluster()
-        if (
-            (view := self._view)
-            and not view.status.is_final
-            and time.monotonic() > self._diagnosed_at + POLL_INTERVAL_SECONDS
-        ):
+        view = self._view
+        if view and not view.status.is_final and time.monotonic() > self._diagnosed_at + POLL_INTERVAL_SECONDS:
             self._diagnosed_at = time.monotonic()
             self._run_in_background("status request", lambda: self._publish_diagnostics(view))
 

@@ -14,6 +14,7 @@ from yarl import URL
 
 from livehist.client.client import Client
 from livehist.errors import InvalidRequestError
+from livehist.tasks import cancel_tasks
 from livehist.web.assets import bundle_script, read_asset
 from livehist.web.cluster_feed import ClusterFeed
 from livehist.web.feed import Feed
@@ -130,9 +131,7 @@ class WebServer:
         finally:
             self.page_count -= 1
             feed.close()
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+            await cancel_tasks(tasks)
         return websocket
 
 

@@ -93,9 +93,8 @@ class ViewFeed(Feed):
         description, catalog = self._description, self._catalog
         while not self._closed.is_set():
             selections = _list_selections(self._resolve_slices(catalog))
-            if (
-                described := self._get_query().get_described_view(after_sequence, POLL_INTERVAL_SECONDS, selections)
-            ) is None:
+            described = self._get_query().get_described_view(after_sequence, POLL_INTERVAL_SECONDS, selections)
+            if described is None:
                 return
             view, after_sequence = described.view, -1
             if view.status == Status.CANCELLED:

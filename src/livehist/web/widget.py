@@ -69,9 +69,9 @@ class QueryWidget(anywidget.AnyWidget):
         self.observe(lambda _: self._image_requested.set(), "settings")
         self._feed.set_overlay(compare.id if compare else None)
         self._feed.start()
-        query.client.call_before_close(self._detach)
+        query.client.call_before_close(self._close_feed)
         if self._shell is not None:
-            self._shell.events.register("post_run_cell", self._catch_up)
+            self._shell.events.register("post_run_cell", self._show_last_view)
             threading.Thread(target=self._update_images, name="livehist-image", daemon=True).start()
 
     def __repr__(self) -> str:
@@ -100,7 +100,7 @@ class QueryWidget(anywidget.AnyWidget):
             if not had_plots or json.loads(text)["summary"]["is_final"]:
                 self._image_requested.set()
 
-    def _catch_up(self, _: object = None) -> None:
+    def _show_last_view(self, _: object = None) -> None:
         """Show the view that the user's code has seen, since the notebook may end or be saved right after this cell."""
         if self._is_live and self._query.last_info.status.is_final:
             is_behind = not self.view or json.loads(self.view)["summary"]["sequence"] < self._query.last_info.sequence
@@ -108,7 +108,7 @@ class QueryWidget(anywidget.AnyWidget):
                 self._feed.publish_last_view()
             self._update_image()
 
-    def _detach(self) -> None:
+    def _close_feed(self) -> None:
         if self._is_live:
             self._is_live = False
             self._feed.publish_last_view()

@@ -44,11 +44,8 @@ function buildWorkerTable(workers, isKnown) {
       createReachabilityBadge(item.is_reachable, isKnown),
       formatCount(item.slot_count),
     ]);
-  return createTable(
-    ["Worker", "Site", "Status", "Slots"],
-    rows,
-    rows.map(([name]) => name),
-  );
+  const keys = rows.map(([name]) => name);
+  return createTable(["Worker", "Site", "Status", "Slots"], rows, keys);
 }
 
 function buildQueryTable(queries) {
@@ -69,11 +66,8 @@ function buildQueryTable(queries) {
     ...(hasExpiry ? [formatTime(query.expires_at)] : []),
   ]);
   const headers = ["Query", "ID", "Data sets", "Source", "User", "Status", "Submitted", "Events", "Covered"];
-  return createTable(
-    hasExpiry ? [...headers, "Expires"] : headers,
-    rows,
-    queries.map((query) => query.id),
-  );
+  const keys = queries.map((query) => query.id);
+  return createTable(hasExpiry ? [...headers, "Expires"] : headers, rows, keys);
 }
 
 export class ClusterPage {

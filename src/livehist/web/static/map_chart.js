@@ -4,7 +4,7 @@ import { createElement } from "./dom.js";
 import { formatBin, formatValue } from "./format.js";
 import { drawAnnotations, drawPanels, drawVerticalAxis } from "./frame.js";
 import { selectContents } from "./layers.js";
-import { computeExtent, createScale, findBin, getEdges, getFullDomain, listTicks } from "./scales.js";
+import { computeExtent, createScale, findBin, getEdges, getFullDomain, listTicks, listWidths } from "./scales.js";
 
 const COLOR_BAR_SPACE = 84;
 const PIXELS_PER_POINT = 2;
@@ -30,18 +30,12 @@ function paintImage(box, locateColumn, locateRow, getPixel) {
       { length: Math.max(1, (stop - start) * PIXELS_PER_POINT) },
       (_, index) => start + (index + 0.5) / PIXELS_PER_POINT,
     );
-  const [columns, rows] = [
-    listCenters(box.left, box.right).map(locateColumn),
-    listCenters(box.top, box.bottom).map(locateRow),
-  ];
+  const columns = listCenters(box.left, box.right).map(locateColumn);
+  const rows = listCenters(box.top, box.bottom).map(locateRow);
   const image = new ImageData(columns.length, rows.length);
   const pixels = new Uint32Array(image.data.buffer);
-  rows.forEach((row, index) =>
-    pixels.set(
-      columns.map((column) => getPixel(column, row)),
-      index * columns.length,
-    ),
-  );
+  const listPixels = (row) => columns.map((column) => getPixel(column, row));
+  rows.forEach((row, index) => pixels.set(listPixels(row), index * columns.length));
   const canvas = createElement("canvas", { width: columns.length, height: rows.length });
   canvas.getContext("2d").putImageData(image, 0, 0);
   return { type: "image", box, png: canvas.toDataURL().split(",")[1] };
@@ -50,7 +44,6 @@ function paintImage(box, locateColumn, locateRow, getPixel) {
 /** In the slice's values, the y index varies fastest. */
 export function buildMapScene(size, slice, earlierSlice, style, listCaptions) {
   const [xEdges, yEdges] = [slice.x, slice.y].map(getEdges);
-  const listWidths = (edges) => edges.slice(1).map((edge, index) => edge - edges[index]);
   const binAreas =
     style.isPerWidth && listWidths(xEdges).flatMap((width) => listWidths(yEdges).map((height) => width * height));
   const [{ values, flow }] = selectContents(slice, style, binAreas);

@@ -107,10 +107,8 @@ export class QueryPage {
   }
 
   #saveFile({ name, content }) {
-    downloadFile(
-      name,
-      Uint8Array.from(atob(content), (character) => character.charCodeAt(0)),
-    );
+    const bytes = Uint8Array.from(atob(content), (character) => character.charCodeAt(0));
+    downloadFile(name, bytes);
   }
 
   #downloadRanges() {

@@ -11,6 +11,10 @@ export function getEdges({ edges, size }) {
   return edges.map((edge) => Math.min(Math.max(edge, lower - width), upper + width));
 }
 
+export function listWidths(edges) {
+  return edges.slice(1).map((edge, index) => edge - edges[index]);
+}
+
 /** Return the index of the bin that contains `coordinate`, or a negative number. */
 export function findBin(edges, coordinate) {
   return edges.findIndex((edge) => edge > coordinate) - 1;
@@ -45,11 +49,8 @@ function listTickValues([lower, upper], isLog, maxCount) {
   }
   const minStep = (upper - lower) / maxCount;
   const steps = [1, 2, 5, 10].map((mantissa) => mantissa * 10 ** Math.floor(Math.log10(minStep)));
-  return listMultiples(
-    lower,
-    upper,
-    steps.find((step) => step >= minStep),
-  );
+  const step = steps.find((candidate) => candidate >= minStep);
+  return listMultiples(lower, upper, step);
 }
 
 /** Return at most about `maxCount` [value, label] pairs. */

@@ -3,7 +3,7 @@
 import { formatBin, formatValue } from "./format.js";
 import { drawAnnotations, drawPanels } from "./frame.js";
 import { assignMarks, buildLayers, selectContents } from "./layers.js";
-import { computeExtent, findBin, getEdges, getFullDomain } from "./scales.js";
+import { computeExtent, findBin, getEdges, getFullDomain, listWidths } from "./scales.js";
 import { TEXT_COLOR, createPath, listCorners } from "./scene.js";
 
 const STYLE_BY_MARK = {
@@ -26,19 +26,8 @@ function createLegendEntry({ label, color, mark }, isHidden) {
   const drawSymbol = (x, y) => {
     const style = STYLE_BY_MARK[mark](color);
     const square = listCorners({ left: x - 6, right: x + 6, top: y - 5, bottom: y + 5 });
-    return createPath(
-      [
-        mark === "points"
-          ? listCirclePoints(x, y)
-          : style.fill
-            ? square
-            : [
-                [x - 6, y],
-                [x + 6, y],
-              ],
-      ],
-      style,
-    );
+    const line = [x - 6, x + 6].map((end) => [end, y]);
+    return createPath([mark === "points" ? listCirclePoints(x, y) : style.fill ? square : line], style);
   };
   return { label, isHidden, drawSymbol };
 }
@@ -59,14 +48,10 @@ function drawLayer({ values, errors, mark, color }, edges, indexes, { box, x, y 
     [center, bottom],
   ]);
   const errorBars = createPath(barLines, { stroke: color, clip: box });
-  if (mark === "points")
-    return [
-      errorBars,
-      createPath(
-        bins.map((bin) => listCirclePoints(bin.center, bin.level)),
-        style,
-      ),
-    ];
+  if (mark === "points") {
+    const circles = bins.map((bin) => listCirclePoints(bin.center, bin.level));
+    return [errorBars, createPath(circles, style)];
+  }
   const lines = [];
   bins.forEach(({ index, left, right, level }, position) => {
     if (bins[position - 1]?.index !== index - 1) lines.push([]);
@@ -132,7 +117,7 @@ function describeBin(axis, allSeries, earlierSeries, index) {
 
 export function buildStepScene(size, slice, earlierSlice, style, listCaptions) {
   const edges = getEdges(slice.x);
-  const binWidths = edges.slice(1).map((edge, index) => edge - edges[index]);
+  const binWidths = listWidths(edges);
   const getSeries = (item) => (item ? assignMarks(selectContents(item, style, binWidths), style) : []);
   const allSeries = getSeries(slice);
   const matchColor = (series) => (allSeries.find(({ label }) => label === series.label) ?? series).color;
