@@ -4,7 +4,7 @@ import array
 import copy
 import functools
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -12,17 +12,15 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import OutputError
-from livehist.events.backends.interface import ByteRange
 from livehist.events.columns import ChunkColumns
 from livehist.events.composed_columns import OpenFriend
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.reader import EventReader
-from livehist.events.sources import ReadCachedBlocks
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
 from livehist.executor.row_files import encode_table
 from livehist.executor.row_tables import Table, build_table, concatenate_tables, read_table
-from livehist.executor.sources import ReadChannel
+from livehist.executor.sources import MemorySource, ReadChannel
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.derived import BLOCK_BYTES, Encoding, Target, split_blocks
@@ -35,25 +33,6 @@ from livehist.outputs.nodes.mapping import prefix_error
 _VISITED_CLASSES = (Rows, EntryList, dict)
 
 _written_trees: set[tuple[Target, str]] = set()  # By this executor.
-
-
-class _MemorySource:
-    """Implements `Source`."""
-
-    read_cached_blocks: ReadCachedBlocks | None = None
-
-    def __init__(self, content: Buffer, index: Buffer | None = None) -> None:
-        self._content = memoryview(content)
-        self._index = index
-
-    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
-        return [self._content[offset : offset + size] for offset, size in ranges]
-
-    def read_index(self) -> Buffer | None:
-        return self._index
-
-    def close(self) -> None:
-        """It has no handle."""
 
 
 class DerivedOutputs:
@@ -103,7 +82,7 @@ class DerivedOutputs:
         for position, part in enumerate(self._chunk.file.friends):
             source = open_part(position)
             if part.file.entry_count:  # It may be at another site, so it is read whole, not column by column.
-                source = _MemorySource(source.read_ranges([(0, part.file.size)])[0], source.read_index())
+                source = MemorySource(source.read_ranges([(0, part.file.size)])[0], source.read_index())
             tables.append(read_table(reader.open_chunk(source, part.file, 0, part.file.entry_count)))
         self._store_table(target, encoding, concatenate_tables(tables))
 
@@ -142,7 +121,7 @@ class DerivedOutputs:
     def _store_table(self, target: Target, encoding: Encoding, table: Table) -> None:
         """The executor builds the index, because no process outside its sandbox may parse its file."""
         content = encode_table(table, encoding)
-        read_ranges = _MemorySource(content).read_ranges
+        read_ranges = MemorySource(content).read_ranges
         index = build_index(SourceFile(read_ranges, len(content), target.name), encoding.tree, b"")
         index = replace(index, untyped_names=table.list_untyped_names())
         label = "part.parquet" if encoding.format == "parquet" else "part.root"

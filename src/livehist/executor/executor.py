@@ -35,7 +35,6 @@ from livehist.executor.protocol import (
     RunReport,
     RunSpec,
     SharedStatus,
-    TemplateSettings,
     TrimHeap,
     list_imported_libraries,
 )
@@ -82,14 +81,14 @@ def _measure_merge(usage: Usage) -> Iterator[None]:
 class Executor:
     def __init__(
         self,
-        settings: TemplateSettings,
+        node_name: str,
         assignment: AssignCode,
         status: SharedStatus,
         read_channel: BlockingChannel,
         library_objects: LibraryObjects,
         log_descriptor: int | None,
     ) -> None:
-        self._settings = settings
+        self._node_name = node_name
         code_directory = Path(assignment.code_directory)
         self._files_directory = code_directory / FILES_DIRECTORY
         self._status = status
@@ -100,7 +99,7 @@ class Executor:
         work_path = Path(assignment.scratch_directory, "work")
         self._working_directory = WorkingDirectory(work_path, self._files_directory, environment)
         self._loader = AnalysisLoader(code_directory, self._working_directory, library_objects)
-        self._environment_guard = WithheldInputGuard(environment, self._working_directory, self._loader.artifact)
+        self._input_guard = WithheldInputGuard(environment, self._working_directory, self._loader.artifact)
         self._state_guard = PrefilledStateGuard(self._loader)
         self._read_channel = ReadChannel(read_channel)
         self._sources: RunSources
@@ -259,12 +258,12 @@ class Executor:
         def reset_state() -> None:
             if output_directory is not None:
                 self._working_directory.clear_subdirectory(output_directory)
-            with self._environment_guard.check_reads():
+            with self._input_guard.check_reads():
                 self._loader.reset_state(compute_seed(part))
 
         def run_chunk() -> Any:
             events = columns.build_events(_build_metadata(job, part))
-            with self._environment_guard.check_reads():
+            with self._input_guard.check_reads():
                 return next(monitors, call_unmonitored)(self._loader.analysis, events)
 
         def iter_half_calls() -> Iterator[Callable[[], Any]]:
@@ -298,7 +297,7 @@ class Executor:
             return
         record = {
             "time": time.time(),
-            "node": self._settings.node_name,
+            "node": self._node_name,
             "job_id": job.id,
             "query_id": job.query_id,
             "dataset": chunk.dataset,

@@ -57,14 +57,12 @@ class FunctionCaches:
         """Restore or empty the caches. Those in `snapshot` are the analysis's."""
         for function, results in list(self._results_by_function.items()):
             max_result_count = min(function.cache_info().maxsize or MAX_SAVED_RESULT_COUNT, MAX_SAVED_RESULT_COUNT)
-            is_reusable = (
-                snapshot is self._snapshot and results.is_reusable and results.result_count <= max_result_count
-            )
+            results.is_reusable &= snapshot is self._snapshot and results.result_count <= max_result_count
             results.snapshot.restore_state(results.snapshot.list_changed_records())
             if results.chunk_miss_count > MAX_MISS_COUNT_PER_CHUNK:
                 function.cache_clear()
                 results.snapshot = snapshot.create_child()
-            elif is_reusable and results.snapshot.problem is None:
+            elif results.is_reusable and results.snapshot.problem is None:
                 results.chunk_miss_count = 0
             else:
                 function.cache_clear()

@@ -79,24 +79,25 @@ _CTYPES_NUMBER_TYPES = (
     *(ctypes.c_int8, ctypes.c_int16, ctypes.c_int32, ctypes.c_int64, ctypes.c_float, ctypes.c_double),
     *(ctypes.c_uint8, ctypes.c_uint16, ctypes.c_uint32, ctypes.c_uint64, ctypes.c_longdouble),
 )
-_RECORD_TYPES: tuple[tuple[Any, type[records.Record]], ...] = (
-    (dict, records.DictRecord),
-    (set, records.SetRecord),
-    (records.COLLECTION_TYPES, records.CollectionRecord),
-    (records.BUFFER_TYPES, records.BufferRecord),
-    (_CTYPES_NUMBER_TYPES, records.CtypesNumberRecord),
-    (np.ndarray, records.ArrayRecord),
-    (boost_histogram.Histogram, records.HistogramRecord),
-    (GENERATOR_TYPES, records.GeneratorRecord),
-)
+_RECORD_CLASS_BY_TYPE: dict[Any, type[records.Record]] = {
+    dict: records.DictRecord,
+    set: records.SetRecord,
+    records.COLLECTION_TYPES: records.CollectionRecord,
+    records.BUFFER_TYPES: records.BufferRecord,
+    _CTYPES_NUMBER_TYPES: records.CtypesNumberRecord,
+    np.ndarray: records.ArrayRecord,
+    boost_histogram.Histogram: records.HistogramRecord,
+    GENERATOR_TYPES: records.GeneratorRecord,
+}
 _BUILTIN_SLOT_NAMES = {
     types.FunctionType: ("__defaults__", "__kwdefaults__", "__dict__"),
     types.CellType: ("cell_contents",),
 }
+_RECORDED_TYPES = (*_BUILTIN_SLOT_NAMES, *_RECORD_CLASS_BY_TYPE)
 # Extension types whose whole state `iter_records` and `iter_referents` cover.
-_TRANSPARENT_TYPES = (*_IMMUTABLE_TYPES, *_BUILTIN_SLOT_NAMES, CachedFunction, threading.local, np.random.Generator)
+_TRANSPARENT_TYPES = (*_IMMUTABLE_TYPES, *_RECORDED_TYPES, CachedFunction, threading.local, np.random.Generator)
 _PICKLING_METHODS = ("__getstate__", "__reduce__", "__reduce_ex__")
-EXTENSION_CHILD_TYPES = (type, types.FunctionType, *dict(_RECORD_TYPES))
+EXTENSION_CHILD_TYPES = (type, types.FunctionType, *_RECORD_CLASS_BY_TYPE)
 
 
 class LibraryObjects:
@@ -167,9 +168,7 @@ def get_attribute_dict(value: object) -> dict[str, Any] | None:
 @functools.lru_cache(maxsize=4096)
 def _is_extension_type(value_type: Any) -> bool:
     """Return whether instances have state that is not in attributes, and that only a pickle shows."""
-    if issubclass(value_type, (types.ModuleType, type, *_TRANSPARENT_TYPES, *dict(_RECORD_TYPES))) or is_stateless(
-        value_type
-    ):
+    if issubclass(value_type, (types.ModuleType, type, *_TRANSPARENT_TYPES)) or is_stateless(value_type):
         return False
     offsets = (value_type.__dictoffset__, value_type.__weakrefoffset__)
     pointer_count = len(_get_slot_descriptors(value_type)) + sum(offset > 0 for offset in offsets)
@@ -181,7 +180,7 @@ def is_extension_object(value: Any) -> bool:
     value_type: Any = type(value)
     if _is_extension_type(value_type):
         return True
-    if issubclass(value_type, (*_TRANSPARENT_TYPES, *dict(_RECORD_TYPES))):
+    if issubclass(value_type, _TRANSPARENT_TYPES):
         return False
     defines_pickling = any(getattr(value_type, name) is not getattr(object, name) for name in _PICKLING_METHODS)
     return defines_pickling and any(map(_is_extension_type, map(type, (get_attribute_dict(value) or {}).values())))
@@ -192,7 +191,7 @@ def iter_records(value: Any) -> Iterator[records.Record]:
     value_type: Any = type(value)
     if descriptors := _get_slot_descriptors(value_type):
         yield records.SlotRecord(value, descriptors)
-    record_type = next((item for base, item in _RECORD_TYPES if issubclass(value_type, base)), None)
+    record_type = next((item for base, item in _RECORD_CLASS_BY_TYPE.items() if issubclass(value_type, base)), None)
     if record_type is not None and (record_type is not records.ArrayRecord or value.flags.writeable):
         yield record_type(value)
 

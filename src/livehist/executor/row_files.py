@@ -103,10 +103,9 @@ def _check_root_dtypes(columns: Columns) -> None:
 def _write_root(file: _MemoryFile, table: Table, encoding: Encoding) -> None:
     _check_root_dtypes(table.columns)
     codec = None if encoding.compression == "none" else _create_codec(encoding)
+    write_tree = _write_ttree if encoding.format == "ttree" else _write_rntuple
     with uproot.recreate(file, compression=codec) as directory:
-        (_write_ttree if encoding.format == "ttree" else _write_rntuple)(
-            directory, encoding.tree, _assign_root_names(table)
-        )
+        write_tree(directory, encoding.tree, _assign_root_names(table))
 
 
 def _write_parquet(file: _MemoryFile, table: Table, encoding: Encoding) -> None:
@@ -130,10 +129,9 @@ def encode_table(table: Table, encoding: Encoding) -> memoryview:
     """Return the content of a file with the columns of `table`. The type `unknown` is stored as float64."""
     file, columns = _MemoryFile(), dict(table.columns)
     columns |= {name: ak.transform(_fill_unknown_type, columns[name]) for name in table.list_untyped_names()}
+    write_file = _write_parquet if encoding.format == "parquet" else _write_root
     try:
-        (_write_parquet if encoding.format == "parquet" else _write_root)(
-            file, Table(columns, table.counters), encoding
-        )
+        write_file(file, Table(columns, table.counters), encoding)
     except (TypeError, ValueError, KeyError, NotImplementedError) as error:
         types = {str(column.type.content): name for name, column in columns.items()}
         examples = ", ".join(f"{name}: {column_type}" for column_type, name in types.items())

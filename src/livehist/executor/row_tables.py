@@ -82,9 +82,8 @@ class _Flattener(NamedTuple):
     ) -> Iterator[tuple[str, Content, str | None]]:
         """Yield the name, values and counter of each branch of the column `name`."""
         collection = layout.purelist_parameter("collection_name") if layout.fields else None
-        if collection is None and any(
-            layout[field].purelist_parameter("__doc__") is not None for field in layout.fields
-        ):
+        descriptions = (layout[field].purelist_parameter("__doc__") for field in layout.fields)
+        if collection is None and any(description is not None for description in descriptions):
             collection = name  # A selection of fields, or `ak.zip`, drops the name but keeps coffea's descriptions.
         if collection in self.collections:
             # The schema computes the fields of its own collections again. Global indexes, whose names end in G, are

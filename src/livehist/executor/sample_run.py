@@ -4,27 +4,25 @@ The first calls of a function fill caches and rewrite its bytecode. In an execut
 of the template. See journal/executor-start.md.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import awkward as ak
 import hist
 import numpy as np
 
-from livehist.events.backends.interface import ByteRange
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index.store import encode_record
 from livehist.events.reader import EventReader
-from livehist.events.sources import ReadCachedBlocks
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.row_files import encode_table
 from livehist.executor.row_tables import Table
 from livehist.executor.run_sum import RunSum
 from livehist.executor.snapshot import Origin, Snapshot
+from livehist.executor.sources import MemorySource
 from livehist.executor.state_records import create_process_records
 from livehist.model.chunks import Chunk
-from livehist.model.codec import Buffer
 from livehist.model.derived import Encoding
 from livehist.model.files import FileRecord
 from livehist.system.access_rules import Rules
@@ -33,49 +31,36 @@ _EVENT_COUNT = 3_000
 _SPECIALIZING_RUN_COUNT = 5  # Per format and analysis. Python 3.11 specializes a function after eight calls.
 
 
-class _SampleFile:
-    """Implements `Source`."""
-
-    read_cached_blocks: ReadCachedBlocks | None = None
-
-    def __init__(self, encoding: Encoding) -> None:
-        values = np.linspace(0, 1, _EVENT_COUNT, dtype=np.float32)
-        columns = {"weight": ak.Array(values), "pt": ak.unflatten(values, np.arange(_EVENT_COUNT) % 3)}
-        self._content = encode_table(Table(columns, {"pt": "npt"}), encoding)
-        self.record = FileRecord("sample", encoding.tree, len(self._content), _EVENT_COUNT, b"", (0, _EVENT_COUNT))
-        file = SourceFile(self.read_ranges, self.record.size, self.record.name)
-        self._index = encode_record(build_index(file, encoding.tree, b""))
-
-    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
-        return [self._content[offset : offset + size] for offset, size in ranges]
-
-    def read_index(self) -> Buffer:
-        return self._index
-
-    def close(self) -> None:
-        """It has no handle."""
+def _create_sample_file(encoding: Encoding) -> tuple[MemorySource, FileRecord]:
+    values = np.linspace(0, 1, _EVENT_COUNT, dtype=np.float32)
+    columns = {"weight": ak.Array(values), "pt": ak.unflatten(values, np.arange(_EVENT_COUNT) % 3)}
+    content = encode_table(Table(columns, {"pt": "npt"}), encoding)
+    file = FileRecord("sample", encoding.tree, len(content), _EVENT_COUNT, b"", (0, _EVENT_COUNT))
+    index = build_index(SourceFile(MemorySource(content).read_ranges, file.size, file.name), encoding.tree, b"")
+    return MemorySource(content, encode_record(index)), file
 
 
 class SampleRun:
     def __init__(self, library_objects: LibraryObjects) -> None:
         self._library_objects = library_objects
-        self._files = [_SampleFile(Encoding("rntuple")), _SampleFile(Encoding("ttree"))]
+        self._files = [_create_sample_file(Encoding("rntuple")), _create_sample_file(Encoding("ttree"))]
 
     def specialize_code(self) -> None:
         self._library_objects.add_modules()
-        for file in self._files * _SPECIALIZING_RUN_COUNT:
-            self._run_analysis(_combine_particles, file, chunk_count=2)
-            self._run_analysis(_scan_columns, file, chunk_count=2)
+        for source, file in self._files * _SPECIALIZING_RUN_COUNT:
+            self._run_analysis(_combine_particles, source, file, chunk_count=2)
+            self._run_analysis(_scan_columns, source, file, chunk_count=2)
 
     def run_scan(self) -> None:
-        self._run_analysis(_scan_columns, self._files[-1], chunk_count=1)
+        self._run_analysis(_scan_columns, *self._files[-1], chunk_count=1)
 
-    def _run_analysis(self, analysis: Callable[[Any], object], source: _SampleFile, chunk_count: int) -> None:
+    def _run_analysis(
+        self, analysis: Callable[[Any], object], source: MemorySource, file: FileRecord, chunk_count: int
+    ) -> None:
         Rules([], [], [])
         snapshot, reader, total = Snapshot(self._library_objects), EventReader(), RunSum(())
         snapshot.add_values([lambda: analysis, {"list": []}], Origin.CLIENT)
         snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
-        file = source.record
         for index in range(chunk_count):
             events = reader.open_chunk(source, file, 0, _EVENT_COUNT).build_events({})
             total.add_chunk(Chunk(index, index, "sample", file, 0, _EVENT_COUNT, has_moments=True), analysis(events))

@@ -10,15 +10,7 @@ from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.index.block_ranges import MAX_RANGE_COUNT, MAX_REQUEST_BYTES, BlockRequest, split_content
 from livehist.events.sources import FileSource, ReadCachedBlocks, Source
-from livehist.executor.protocol import (
-    FileLocation,
-    FileRequest,
-    ReadRemote,
-    ReadReply,
-    RunSpec,
-    SealFile,
-    SharedStatus,
-)
+from livehist.executor.protocol import FileLocation, FileRequest, ReadRemote, ReadReply, RunSpec, SealFile, SharedStatus
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
@@ -91,6 +83,25 @@ class DeferredChannel(ReadChannel):
             request = replace(request, part_start=self._part_start)
         self._requests.append(request)
         return []
+
+
+class MemorySource:
+    """Implements `Source`."""
+
+    read_cached_blocks: ReadCachedBlocks | None = None
+
+    def __init__(self, content: Buffer, index: Buffer | None = None) -> None:
+        self._content = memoryview(content)
+        self._index = index
+
+    def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        return [self._content[offset : offset + size] for offset, size in ranges]
+
+    def read_index(self) -> Buffer | None:
+        return self._index
+
+    def close(self) -> None:
+        """It has no handle."""
 
 
 class DaemonSource:

@@ -165,7 +165,7 @@ class Template:
             self._confine_executor(assignment)
             self._send_shared_memory_directory(run_channel)
             Executor(
-                self._settings, assignment, status, read_channel, self._library_objects, self._log_descriptor
+                self._settings.node_name, assignment, status, read_channel, self._library_objects, self._log_descriptor
             ).serve_runs(run_channel)
         except BaseException:
             traceback.print_exc()

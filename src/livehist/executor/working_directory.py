@@ -120,9 +120,8 @@ class WorkingDirectory:
         for name in prefix.split("/")[:-1]:
             names, path = self._withheld_names_by_prefix.get(parent, []), parent + name
             parent = f"{path}/"
-            if name in names or (
-                f"{name}/" in names and (parent == prefix or parent not in self._withheld_names_by_prefix)
-            ):
+            is_last_known_level = parent == prefix or parent not in self._withheld_names_by_prefix
+            if name in names or (f"{name}/" in names and is_last_known_level):
                 return path
         return None
 

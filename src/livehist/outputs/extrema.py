@@ -9,16 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.errors import OutputError
+from livehist.outputs.conversion.columns import is_awkward_array
 from livehist.outputs.limits import MAX_TOP_COUNT
-
-
-def _is_awkward(array: Any) -> bool:
-    return "awkward" in sys.modules and isinstance(array, sys.modules["awkward"].Array)
 
 
 def _flatten_numbers(values: Any, parameter_name: str) -> NDArray[Any]:
     """Return the numbers of a scalar or of an array of any depth, without those that are None or masked."""
-    if _is_awkward(values):
+    if is_awkward_array(values):
         if values.fields:
             raise OutputError(f"{parameter_name} must hold numbers, not records with the fields {values.fields!s:.100}")
         values = sys.modules["awkward"].flatten(values, axis=None).to_numpy()
@@ -93,8 +90,8 @@ class TopK:
         key = records[key] if isinstance(key, str) else key
         if not hasattr(key, "__len__") or len(key) != len(records):
             raise OutputError(f"`key` of TopK must be a field name or an array of length {len(records)}")
-        is_optional = key.layout.is_option if _is_awkward(key) else np.ma.isMaskedArray(key)
-        if is_optional or (key.ndim if _is_awkward(key) else np.ndim(key)) > 1:
+        is_optional = key.layout.is_option if is_awkward_array(key) else np.ma.isMaskedArray(key)
+        if is_optional or (key.ndim if is_awkward_array(key) else np.ndim(key)) > 1:
             records, key = _align_awkward(records, key)
         keys = _flatten_numbers(key, "`key` of TopK")
         indexes = _find_top_indexes(keys, self.count, self.largest)

@@ -25,10 +25,9 @@ class OverlapError(LivehistError):
     """Merging two partials would count a chunk twice."""
 
 
-def are_disjoint(left: "BitMap | Partial", right: "BitMap | Partial") -> bool:
+def are_disjoint(left: BitMap, right: BitMap) -> bool:
     """The rule on which exactly-once counting rests: two partials merge only if they share no chunk."""
-    left_coverage, right_coverage = (side.coverage if isinstance(side, Partial) else side for side in (left, right))
-    return not left_coverage.intersect(right_coverage)
+    return not left.intersect(right)
 
 
 @dataclass(slots=True, eq=False)

@@ -5,7 +5,8 @@ from typing import Any
 
 from livehist.errors import OutputError
 from livehist.model.client_messages import OutputSelection
-from livehist.outputs.conversion.values import build_value, convert_value
+from livehist.outputs.conversion.results import build_value
+from livehist.outputs.conversion.values import convert_value
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
 from livehist.outputs.nodes.base import NoneNode
 from livehist.outputs.nodes.mapping import AnyNode, check_nodes, format_path, merge_nodes, prefix_error

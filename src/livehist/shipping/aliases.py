@@ -5,7 +5,6 @@ import enum
 import gc
 import itertools
 import logging
-import sys
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from types import FrameType, FunctionType, ModuleType, SimpleNamespace
@@ -13,6 +12,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
+
+from livehist.outputs.user_instances import is_histogram_class
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 _CONTAINER_TYPES = (bytearray, deque, dict, list, np.ndarray, set, SimpleNamespace)
@@ -28,14 +29,9 @@ class _Extent(NamedTuple):
     owner: Any
 
 
-def _is_histogram(value: object) -> bool:
-    library = sys.modules.get("boost_histogram")
-    return library is not None and issubclass(type(value), library.Histogram)
-
-
 def _iter_extents(objects: Iterable[Any]) -> Iterator[_Extent]:
     for owner in objects:
-        array = owner._hist.view(True) if _is_histogram(owner) else owner
+        array = owner._hist.view(True) if is_histogram_class(type(owner)) else owner
         if issubclass(type(array), np.ndarray) and array.size and not array.dtype.hasobject:
             yield _Extent(*byte_bounds(array), array, owner)
 
@@ -55,7 +51,7 @@ def _iter_overlapping_groups(objects: Iterable[Any]) -> Iterator[list[_Extent]]:
 
 def _rebuild_view(base: Any, array_type: Any, layout: dict[str, Any], is_writable: bool) -> Any:
     """Stored queries refer to this function by its name."""
-    buffer = base._hist.view(True).T if _is_histogram(base) else base
+    buffer = base._hist.view(True).T if is_histogram_class(type(base)) else base
     view = np.ndarray(buffer=buffer, **layout).view(array_type)
     view.flags.writeable = is_writable
     return view
@@ -104,7 +100,7 @@ class AliasFinder:
             id(item): item
             for item in objects
             if isinstance(item, _CONTAINER_TYPES)
-            or _is_histogram(item)
+            or is_histogram_class(type(item))
             or (type(item).__module__ in module_names and not isinstance(item, enum.Enum | type))
         }
         self._buffers = [extent.owner for extent in _iter_extents(self._objects.values())]

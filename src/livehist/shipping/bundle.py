@@ -17,7 +17,7 @@ from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
 from livehist.shipping.library_settings import add_library_settings
-from livehist.shipping.local_modules import get_module_name, list_imports
+from livehist.shipping.local_modules import get_module_name, iter_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
 from livehist.shipping.pickling import AnalysisPickler
 from livehist.shipping.query_environment import (
@@ -102,7 +102,7 @@ def _pickle_analysis(analysis: Callable[..., Any]) -> tuple[AnalysisPickler, byt
 def _list_module_names(pickler: AnalysisPickler) -> tuple[str, ...]:
     names = set(pickler.module_names)
     for function in pickler.functions:
-        names.update(list_imports(function.__code__, function.__globals__.get("__package__")))
+        names.update(iter_imports(function.__code__, function.__globals__.get("__package__")))
     return tuple(sorted(names))
 
 

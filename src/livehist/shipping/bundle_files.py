@@ -19,9 +19,8 @@ from livehist.shipping.local_modules import ModuleCollector, list_import_roots
 
 MAX_BUNDLE_BYTES = 256 << 20
 MAX_BUNDLE_FILE_COUNT = 5000
-MAX_BYTES_WITH_BINARY_FILES = (
-    128 << 20
-)  # Beyond this, the binary files of a package are more likely events than tables.
+# Beyond this, the binary files of a package are more likely events than tables.
+MAX_BYTES_WITH_BINARY_FILES = 128 << 20
 # A second write within the resolution of a file system's timestamps would leave them unchanged.
 MIN_CACHED_AGE_SECONDS = 3.0
 MIN_COMPILED_SOURCE_BYTES = 8 << 10  # Each executor would take about 5 ms to compile that.
@@ -78,7 +77,7 @@ def _get_module_files(names: Iterable[str]) -> dict[str, object]:
     return {name: getattr(sys.modules.get(name), "__file__", None) for name in names}
 
 
-def _list_destinations(path: Path, import_roots: Iterable[Path]) -> Iterator[Path]:
+def _iter_destinations(path: Path, import_roots: Iterable[Path]) -> Iterator[Path]:
     """Yield the relative paths under which an analysis may look for `path`."""
     absolute_path = Path(os.path.abspath(path))
     for directory in (Path.cwd(), *import_roots):
@@ -93,7 +92,7 @@ def _add_data_files(collector: ModuleCollector, files: Iterable[str]) -> dict[st
     import_roots = list_import_roots(collector.paths)
     for given_path in (Path(file).expanduser() for file in files):
         members = list(collector.iter_directory_files(given_path)) if given_path.is_dir() else [given_path]
-        for destination in _list_destinations(given_path, import_roots):
+        for destination in _iter_destinations(given_path, import_roots):
             for member in members:
                 relative_path = (destination / member.relative_to(given_path)).as_posix()
                 if not (other := paths.setdefault(relative_path, member)).samefile(member):
@@ -117,12 +116,10 @@ def _compile_module(relative_path: str, source: bytes) -> dict[str, bytes]:
     except (SyntaxError, ValueError):
         return {}  # The executor reports the error if the analysis imports this file.
     path = PurePosixPath(relative_path)
+    bytecode_path = path.parent / f"__pycache__/{path.stem}.{sys.implementation.cache_tag}.pyc"
     header = importlib.util.MAGIC_NUMBER + _CHECKED_HASH_FLAGS + importlib.util.source_hash(source)
     # Later versions of the format depend on reference counts, so equal sources could have different digests.
-    return {
-        str(path.parent / f"__pycache__/{path.stem}.{sys.implementation.cache_tag}.pyc"): header
-        + marshal.dumps(code, 2)
-    }
+    return {str(bytecode_path): header + marshal.dumps(code, 2)}
 
 
 def _read_files(request: FileRequest) -> BundleFiles:

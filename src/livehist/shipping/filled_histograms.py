@@ -1,16 +1,15 @@
 """A guard against histograms that the client filled before it submitted the analysis that returns them."""
 
-import sys
 from collections.abc import Callable, Mapping
 from typing import Any
 
 from livehist.errors import OutputError
 from livehist.outputs.limits import MAX_NESTING_DEPTH
+from livehist.outputs.user_instances import is_histogram_class
 
 
 def is_filled_histogram(value: Any) -> bool:
-    library = sys.modules.get("boost_histogram")
-    return library is not None and isinstance(value, library.Histogram) and not value.empty(flow=True)
+    return is_histogram_class(type(value)) and not value.empty(flow=True)
 
 
 class AnalysisWithFilledHistograms:

@@ -48,7 +48,7 @@ def _list_instructions(code: CodeType) -> list[tuple[str, int]]:
     return instructions
 
 
-def list_imports(outer_code: CodeType, package: str | None) -> Iterator[str]:
+def iter_imports(outer_code: CodeType, package: str | None) -> Iterator[str]:
     """Yield each absolute name that an import statement in `outer_code`, at any depth, might load as a module."""
     for code in iter_code_objects(outer_code):
         instructions = _list_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else []
@@ -73,7 +73,7 @@ def _analyze_source(source: bytes, package: str) -> tuple[list[str], frozenset[s
     unread -= {argument for opname, argument in instructions if opname == "LOAD_NAME"}
     unread -= {argument >> 1 for opname, argument in instructions if opname == "LOAD_GLOBAL"}
     read_names = frozenset(name for index, name in enumerate(code.co_names) if index not in unread)
-    return list(list_imports(code, package)), read_names
+    return list(iter_imports(code, package)), read_names
 
 
 def get_module_name(relative_path: str) -> str:

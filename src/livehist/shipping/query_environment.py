@@ -82,9 +82,8 @@ def list_withheld_paths(shipped_paths: Mapping[str, Path], code: Collection[byte
         names = {name for name in entries if prefix + name not in shipped} - {b"__pycache__/"}
         withheld.setdefault(prefix, set()).update(names)
         for name in sorted(name for name in names if name.endswith(b"/")):
-            if len(listings) - len(directories) < MAX_LISTED_DIRECTORY_COUNT and any(
-                name[:-1] in text for text in code
-            ):
+            is_within_limit = len(listings) - len(directories) < MAX_LISTED_DIRECTORY_COUNT
+            if is_within_limit and any(name[:-1] in text for text in code):
                 members = _list_entries(subdirectory := os.path.join(directory, name), MAX_LISTED_ENTRY_COUNT + 1)
                 listings += [(prefix + name, subdirectory, members)] if len(members) <= MAX_LISTED_ENTRY_COUNT else []
     return {prefix: sorted(names) for prefix, names in sorted(withheld.items())}

@@ -63,7 +63,7 @@ class _Failure(NamedTuple):
     package: str  # Of the function that raised.
 
 
-def _is_literal(value: Any) -> bool:
+def _is_scalar_literal(value: Any) -> bool:
     return type(value) in (bool, int, str) or (type(value) is float and math.isfinite(value))
 
 
@@ -96,7 +96,7 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
         with suppress(Exception):  # The analysis may never import it.
             importlib.import_module(name)
             for variable, value in iter_variables(name):
-                if _is_literal(literal := client_values.get(variable)) and is_different(variable, value):
+                if _is_scalar_literal(literal := client_values.get(variable)) and is_different(variable, value):
                     variable.set_value(literal)
                     comparison.constants.add(variable)
     for name in sorted(request.required_names):

@@ -29,7 +29,7 @@ def _list_function_parts(function: FunctionType) -> list[Any]:
     return [function.__module__, function.__code__, closure]
 
 
-def list_definition_parts(value: Any) -> Sequence[Any] | None:
+def _list_definition_parts(value: Any) -> Sequence[Any] | None:
     """Return what determines a function, class or decorated function, or None for any other object."""
     if isinstance(value, FunctionType):
         return _list_function_parts(value)
@@ -37,7 +37,7 @@ def list_definition_parts(value: Any) -> Sequence[Any] | None:
         return [value.__module__, value.__qualname__, value.__bases__, is_importable(value)]
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
         wrapped = value.__wrapped__
-        return [type(value), list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
+        return [type(value), _list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
     return None
 
 
@@ -56,7 +56,7 @@ def list_members(owner: Any) -> dict[str, Any]:
     return members
 
 
-def list_parts(value: Any) -> Sequence[Any]:
+def _list_parts(value: Any) -> Sequence[Any]:
     if type(value) in (list, tuple):
         return [repr(value)] if _NUMBER_TYPES.issuperset(map(type, value)) else list(value)
     if type(value) in (dict, MappingProxyType):
@@ -76,7 +76,7 @@ def list_parts(value: Any) -> Sequence[Any]:
             return [value.dtype.str, value.shape, xxhash.xxh3_128_digest(value.ravel().data)]
     if callable(value) and is_importable(value):
         return [value.__module__, value.__qualname__]
-    if (parts := list_definition_parts(value)) is not None:
+    if (parts := _list_definition_parts(value)) is not None:
         return [parts, list_members(value)]
     if isinstance(reduction := value.__reduce_ex__(4), str):
         return [reduction]
@@ -86,7 +86,7 @@ def list_parts(value: Any) -> Sequence[Any]:
 @functools.lru_cache(maxsize=8192)
 def _compute_code_digest(code: CodeType, directories: tuple[str, ...]) -> bytes:
     """Code is immutable, and is most of what a submission hashes."""
-    return compute_digest(list_parts(code), directories)
+    return compute_digest(_list_parts(code), directories)
 
 
 @functools.lru_cache(maxsize=8192)
@@ -124,7 +124,7 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
                 hasher.update(b"".join(sorted(hash_value(member, depth + 1) for member in item)))
             elif depth < MAX_DEPTH and not isinstance(item, ignored_types):
                 try:
-                    parts = [_compute_code_digest(item, prefixes)] if type(item) is CodeType else list_parts(item)
+                    parts = [_compute_code_digest(item, prefixes)] if type(item) is CodeType else _list_parts(item)
                 except Exception:  # An extension type that cannot be pickled shows only its `repr`.
                     parts = [_ADDRESS.sub("", remove_directories(repr(item)))]
                 for part in parts:
@@ -132,4 +132,4 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
             digest_by_id[id(item)] = item, hasher.digest()
         return digest_by_id[id(item)][1]
 
-    return hash_value(list_definition_parts(value) or value, 0)
+    return hash_value(_list_definition_parts(value) or value, 0)

@@ -62,7 +62,6 @@ class SegmentedArray(ExactArray):
         if isinstance(array, SegmentedArray):
             pack_addends([array])
             return array
-
         return cls(array.length, {index: (tiles.pack(8 * array.length),) for index, tiles in _iter_tiles(array)})
 
     def to_dense(self) -> ExactArray:
@@ -222,7 +221,7 @@ class _RowLocator:
     def list_segment_indexes(self) -> range:
         if not len(self._offsets) or not self._span:
             return range(0)
-        return _list_indexes(self._offsets[-1] + self._span)[self._offsets[0] // SEGMENT_LENGTH :]
+        return range(self._offsets[0] // SEGMENT_LENGTH, (self._offsets[-1] + self._span - 1) // SEGMENT_LENGTH + 1)
 
     def iter_blocks(self, start: int, stop: int) -> Iterator[tuple[Offsets, slice]]:
         """Yield row indexes, with the columns at which those rows are between the offsets `start` and `stop`."""
@@ -247,10 +246,6 @@ def _is_identity(targets: Offsets, rows: Rows, length: int) -> bool:
         return False
     offsets = np.arange(len(targets)) * rows.length
     return np.array_equal(targets, offsets) and np.array_equal(rows.offsets, offsets)
-
-
-def _list_indexes(length: int) -> range:
-    return range(-(-length // SEGMENT_LENGTH))
 
 
 def _iter_tiles(array: ExactArray) -> Iterator[tuple[int, Tiles]]:

@@ -22,6 +22,10 @@ class ColumnData(NamedTuple):
     number_flags: FlagsByField
 
 
+def is_awkward_array(value: Any) -> bool:
+    return "awkward" in sys.modules and isinstance(value, sys.modules["awkward"].Array)
+
+
 def _iter_numeric_forms(form: dict[str, Any], field: str = _ROOT_FIELD) -> Iterator[tuple[str, dict[str, Any], str]]:
     """Yield the path, the form and the buffer's name of each numeric leaf of an awkward `form`."""
     if form["class"] == "NumpyArray":
@@ -43,7 +47,8 @@ def convert_column(array: Any) -> ColumnData:
         kind = "numbers" if is_numeric else {"U": "strings", "S": "bytes"}.get(array.dtype.kind, array.dtype)
         flags = {_ROOT_FIELD: classify_numbers(np.asarray(np.ma.filled(array, 0)))} if is_numeric else {}
         return ColumnData(f"numpy {kind} of shape {array.shape[1:]}", array, flags)
-    if (awkward := sys.modules.get("awkward")) and isinstance(array, awkward.Array):
+    if is_awkward_array(array):
+        awkward = sys.modules["awkward"]
         form, length, buffers = awkward.to_buffers(awkward.to_packed(awkward.materialize(array)))
         form, flags = form.to_dict(), {}
         for field, _, name in _iter_numeric_forms(form):

@@ -18,9 +18,9 @@ from livehist.outputs.arrays.moments import convert_from_moments, convert_to_mom
 from livehist.outputs.arrays.segment import SEGMENT_LENGTH
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.fills.scatter import add_row_group
-from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage, list_strides
+from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage
 from livehist.outputs.kernels.calls import CONTIGUOUS, Offsets, Rows, find_filled_rows
-from livehist.outputs.nodes.axes import Axis, Category, combine_offsets, list_axis_offsets
+from livehist.outputs.nodes.axes import Axis, Category, combine_offsets, list_axis_offsets, list_strides
 from livehist.outputs.nodes.base import check_size, iter_orders
 from livehist.outputs.nodes.histogram import STORAGE_BY_NAME, HistogramNode, RowKey, UserHistogramNode
 

@@ -18,15 +18,11 @@ import numpy as np
 from livehist.errors import OutputError
 from livehist.model.user_classes import has_own_addition
 from livehist.outputs.limits import MAX_NESTING_DEPTH
-from livehist.outputs.user_instances import (
-    add_instances,
-    get_state,
-    is_histogram_class,
-    restore_instance,
-)
+from livehist.outputs.user_instances import add_instances, get_state, is_histogram_class, restore_instance
 
 SCALAR_CLASSES = {type(None), bool, int, float, str, bytes}
 
+RANKS_KEY = -1  # The other keys of a group are leaf indexes.
 MAX_TRACE_COUNT = 8
 MAX_NUMBER_COUNT = 1000
 MAX_SKELETON_BYTES = 8 << 20
@@ -174,12 +170,12 @@ def split_state(value_class: type, state: Any, codec: SkeletonCodec) -> tuple[by
     return None
 
 
-def join_state(skeleton: bytes, sums: Mapping[int, Any], codec: SkeletonCodec) -> Any:
+def join_state(decoded_skeleton: Any, sums: Mapping[int, Any]) -> Any:
     """Invert `split_state`. Each of `sums` gets the dtype of its summands."""
-    placeholders = list_leaves(state := codec.decode(skeleton))
+    placeholders = list_leaves(decoded_skeleton)
 
     def restore_dtype(index: int) -> Any:
         _, dtype, *_ = placeholders[index]
         return np.asarray(sums[index]).astype(dtype, copy=False)[()] if dtype else sums[index]
 
-    return _replace_leaves(state, {index: restore_dtype(index) for index in sums})
+    return _replace_leaves(decoded_skeleton, {index: restore_dtype(index) for index in sums})

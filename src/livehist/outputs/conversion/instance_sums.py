@@ -64,10 +64,10 @@ def sum_groups(groups: Sequence[InstanceGroup]) -> Any:
     sequence = sorted((position, index) for index, group in enumerate(groups) for position in group.positions)
     spans = list(enumerate(group_index for group_index, _ in itertools.groupby(index for _, index in sequence)))
 
-    def add_runs(sum_run_by_group: Mapping[int, int], copies_states: bool) -> Any:
+    def add_spans(sum_span_by_group: Mapping[int, int], copies_states: bool) -> Any:
         def create_operand(span_index: int, group_index: int) -> Any:
             class_name, _, sums, build_state = groups[group_index]
-            if span_index != sum_run_by_group[group_index]:
+            if span_index != sum_span_by_group[group_index]:
                 state = build_state({key: _create_zero(summand) for key, summand in sums.items()})
             else:
                 state = copy.deepcopy(build_state(sums)) if copies_states else build_state(sums)
@@ -78,9 +78,9 @@ def sum_groups(groups: Sequence[InstanceGroup]) -> Any:
     first_span_by_group = {group_index: span_index for span_index, group_index in reversed(spans)}
     last_span_by_group = {group_index: span_index for span_index, group_index in spans}
     is_interleaved = first_span_by_group != last_span_by_group
-    total = add_runs(first_span_by_group, copies_states=is_interleaved)  # An addition may modify its operands.
+    total = add_spans(first_span_by_group, copies_states=is_interleaved)  # An addition may modify its operands.
     if is_interleaved:
-        arrays, other_arrays = _list_arrays(total), _list_arrays(add_runs(last_span_by_group, copies_states=False))
+        arrays, other_arrays = _list_arrays(total), _list_arrays(add_spans(last_span_by_group, copies_states=False))
         if len(arrays) != len(other_arrays) or not all(map(_are_equal_within_rounding, arrays, other_arrays)):
             raise OutputError(
                 f"the addition of {type(total).__name__} sums its values only if the other attributes are equal, so "

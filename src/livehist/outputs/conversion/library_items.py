@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from livehist.errors import OutputError
-from livehist.outputs.conversion.columns import build_column, convert_column
+from livehist.outputs.conversion.columns import build_column, convert_column, is_awkward_array
 
 
 def _serialize_frame(frame: Any) -> bytes:
@@ -22,7 +22,7 @@ def split_library_item(value: Any) -> tuple[Any, ...] | None:
     """Return the arguments of `restore_library_item`, or None if `value` has another type."""
     if isinstance(value, np.ma.MaskedArray):
         return "masked", np.asarray(value.filled()), np.ma.getmaskarray(value)
-    if (awkward := sys.modules.get("awkward")) and isinstance(value, awkward.Array):
+    if is_awkward_array(value):
         return "awkward", *convert_column(value)[:2]
     if (pandas := sys.modules.get("pandas")) and isinstance(value, pandas.DataFrame):
         return "DataFrame", _serialize_frame(value)

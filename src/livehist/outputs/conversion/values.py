@@ -1,10 +1,8 @@
-"""Conversion between the values that an analysis returns and nodes. Libraries are imported only on demand."""
+"""Converts the values that an analysis returns to nodes. Libraries are imported only on demand."""
 
 import functools
-import importlib
 import itertools
 import sys
-from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, cast
@@ -17,44 +15,23 @@ from livehist.errors import OutputError
 from livehist.model.user_classes import has_own_addition
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.column import Column
-from livehist.outputs.conversion.columns import build_column, convert_column
-from livehist.outputs.conversion.instance_groups import SCALAR_CLASSES, SkeletonCodec, join_state, split_state
-from livehist.outputs.conversion.instance_sums import InstanceGroup, sum_groups
-from livehist.outputs.conversion.library_items import restore_library_item, split_library_item
-from livehist.outputs.conversion.rankings import build_top_k, convert_top_k
-from livehist.outputs.encoding.plain import decode_plain, encode_plain
+from livehist.outputs.conversion.columns import convert_column
+from livehist.outputs.conversion.instance_groups import RANKS_KEY, SCALAR_CLASSES, SkeletonCodec, split_state
+from livehist.outputs.conversion.known_classes import get_class_name
+from livehist.outputs.conversion.library_items import split_library_item
+from livehist.outputs.conversion.rankings import convert_top_k
+from livehist.outputs.conversion.results import decode_skeleton
+from livehist.outputs.encoding.plain import encode_plain
 from livehist.outputs.encoding.plain_classes import has_named_class
 from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
-from livehist.outputs.nodes.base import (
-    ArrayNode,
-    Fragment,
-    NoneNode,
-    NumberNode,
-    SequenceNode,
-    check_size,
-    iter_orders,
-)
-from livehist.outputs.nodes.histogram import HistogramNode
+from livehist.outputs.nodes.base import ArrayNode, Fragment, NoneNode, NumberNode, SequenceNode, check_size, iter_orders
 from livehist.outputs.nodes.key_table import DUPLICATE_KEY_MESSAGE, MIN_TABLE_LENGTH, KeyTable, Numbers
 from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, encode_lookup_key, format_path, prefix_error
-from livehist.outputs.nodes.ranking import ExtremumNode, TopKNode
+from livehist.outputs.nodes.ranking import ExtremumNode
 from livehist.outputs.nodes.sets import SetNode
 from livehist.outputs.user_instances import get_state
 
-# The only classes that a node can name, as a container or as a default factory.
-_CLASS_NAMES_BY_MODULE = {
-    "builtins": ("int", "float", "bool", "list", "tuple", "set", "frozenset", "dict"),
-    "collections": ("defaultdict", "OrderedDict", "Counter"),
-    "numpy": ("int32", "int64", "float32", "float64"),
-    "livehist.outputs.column": ("Column",),
-    "livehist.model.derived_values": ("SelectedEntries", "StoredRows"),
-    "livehist.outputs.extrema": ("Min", "Max"),
-    "coffea.processor.accumulator": tuple(
-        f"{prefix}_accumulator" for prefix in ("value", "list", "set", "dict", "defaultdict", "column")
-    ),
-}
-_MODULE_BY_CLASS_NAME = {name: module for module, names in _CLASS_NAMES_BY_MODULE.items() for name in names}
 _LIST_CLASS_NAMES = ("list", "tuple", "list_accumulator")
 
 _Converter = Callable[[Any, int, int], AnyNode]  # Takes the value, the chunk's rank and the nesting depth.
@@ -65,17 +42,6 @@ class BooleanUnion:
     """A numpy or awkward `array` of booleans that is merged by logical OR instead of being counted."""
 
     array: Any
-
-
-def _get_class_name(value_class: Any) -> Any:
-    """Return the name of a known class, and an empty string for anything else."""
-    name = getattr(value_class, "__name__", "")
-    return name if name in _MODULE_BY_CLASS_NAME and _MODULE_BY_CLASS_NAME[name] == value_class.__module__ else ""
-
-
-def _load_class(name: str) -> Any:
-    module_name = _MODULE_BY_CLASS_NAME.get(name)
-    return module_name and getattr(importlib.import_module(module_name), name)
 
 
 def _convert_integer(value: Any, rank: int) -> NumberNode:
@@ -119,7 +85,7 @@ def _convert_union(union: BooleanUnion, rank: int) -> ArrayNode:
 
 
 def _convert_set(value: Any, rank: int) -> SetNode:
-    return SetNode.from_values(_get_class_name(type(value)), list(value))
+    return SetNode.from_values(get_class_name(type(value)), list(value))
 
 
 def _convert_plain_items(container: Any, items: Any, rank: int) -> SequenceNode:
@@ -131,12 +97,12 @@ def _convert_column(column: Any, rank: int) -> SequenceNode:
     item_type, contents, flags = convert_column(column.value)
     data = encode_plain(contents, split_library_item)
     return SequenceNode(
-        _get_class_name(type(column)), item_type, [Fragment(rank, data)], len(column.value), len(data), flags
+        get_class_name(type(column)), item_type, [Fragment(rank, data)], len(column.value), len(data), flags
     )
 
 
 def _find_leaf_converter(value_class: type) -> Callable[[Any, int], AnyNode] | None:
-    name = _get_class_name(value_class)
+    name = get_class_name(value_class)
     if value_class is type(None):
         return lambda value, rank: NoneNode()
     if issubclass(value_class, int | np.integer | np.bool_) and not issubclass(value_class, np.timedelta64):
@@ -205,11 +171,11 @@ def _convert_counter(container: Any, mapping: Any, rank: int, depth: int) -> Dic
 
 
 def _convert_mapping(mapping: Any, rank: int, depth: int, convert_child: _Converter | None = None) -> DictNode:
-    container = _get_class_name(type(mapping)) or "dict"
+    container = get_class_name(type(mapping)) or "dict"
     items = [("value", mapping.value)] if container == "value_accumulator" else mapping.items()
     node = None if convert_child or len(items) < MIN_TABLE_LENGTH else _convert_counter(container, mapping, rank, depth)
     node = node or _convert_items(container, items, convert_child or convert_value, rank, depth)
-    node.factory = _get_class_name(getattr(mapping, "default_factory", None))
+    node.factory = get_class_name(getattr(mapping, "default_factory", None))
     return node
 
 
@@ -231,7 +197,7 @@ def index_histogram_list(value: Any) -> Any:
 
 
 def _convert_list(items: Any, rank: int, depth: int) -> AnyNode:
-    container = _get_class_name(type(items))
+    container = get_class_name(type(items))
     try:
         return _convert_plain_items(container, items, rank)
     except OutputError:  # Searching every list for histograms first would double the time for plain ones.
@@ -252,14 +218,7 @@ def _encode_skeleton(value: Any) -> bytes:
     return msgspec.msgpack.encode(_convert_constant(value, 0, 0), enc_hook=encode_field)
 
 
-def _decode_skeleton(skeleton: bytes) -> Any:
-    node = msgspec.msgpack.decode(skeleton, type=DictNode, dec_hook=lambda _, data: Fragment(0, data))
-    node.validate(0)
-    return build_value(node)
-
-
-_SKELETON_CODEC = SkeletonCodec(_encode_skeleton, _decode_skeleton)
-_RANKS_KEY = -1  # The other keys of a group are leaf indexes.
+_SKELETON_CODEC = SkeletonCodec(_encode_skeleton, decode_skeleton)
 
 
 def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
@@ -268,7 +227,7 @@ def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
         if (group := split_state(type(instance), state := get_state(instance), _SKELETON_CODEC)) is None:
             return _convert_items("instances", [((module_name, name, rank), state)], _convert_constant, rank, depth)
         skeleton, summands = group
-        items = [((module_name, name, skeleton, 0), {**summands, _RANKS_KEY: {rank}})]
+        items = [((module_name, name, skeleton, 0), {**summands, RANKS_KEY: {rank}})]
         return _convert_items("instances", items, convert_value, rank, depth)
     except OutputError as error:
         reason = str(error).replace(format_path(((module_name, name, rank), 1)), "attribute ")
@@ -283,7 +242,7 @@ def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
         return _convert_mapping(value, rank, depth, _convert_constant)
     if value_class in (list, tuple) and not SCALAR_CLASSES.issuperset(map(type, value)):
         return _convert_items(value_class.__name__, enumerate(value), _convert_constant, rank, depth)
-    if isinstance(value, type) and (name := _get_class_name(value)):
+    if isinstance(value, type) and (name := get_class_name(value)):
         return _convert_plain_items("class", [name], rank)
     if value_class.__module__ == "numpy" and isinstance(value, np.generic):
         return _convert_plain_items("numpy_scalar", [np.asarray(value)], rank)
@@ -301,7 +260,7 @@ def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
 
 @functools.lru_cache(maxsize=256)
 def _find_converter(value_class: type) -> _Converter | None:
-    name = _get_class_name(value_class)
+    name = get_class_name(value_class)
     if hasattr(value_class, "__dask_graph__"):
         raise OutputError(
             f"{value_class.__module__}.{value_class.__name__} is a lazy dask collection, and has no contents yet; "
@@ -328,96 +287,3 @@ def convert_value(value: Any, rank: int, depth: int = 0) -> AnyNode:
             "or dicts of these"
         )
     return converter(value, rank, depth)
-
-
-def _build_item(entry: Entry) -> tuple[Any, Any]:
-    key = decode_plain(entry.key)
-    try:
-        return key, build_value(entry.node)
-    except OutputError as error:
-        raise prefix_error(error, (key,)) from None
-
-
-def _build_counter(node: DictNode, table: KeyTable) -> dict[Any, Any]:
-    keys, values = table.list_dict_items([(entry.order, *_build_item(entry)) for entry in node.list_entries()])
-    items = dict(zip(keys, values, strict=True))
-    if len(items) < len(keys):
-        counts = Counter(keys)
-        repeated_keys = [key for key in keys if counts[key] > 1]
-        entries = node.extract_entries(repeated_keys).entries
-        items.update(_build_item(entries[encode_lookup_key(key)]) for key in repeated_keys)
-    return items
-
-
-def _build_instance_group(key: tuple[Any, ...], value: Any) -> InstanceGroup:
-    part_index, rank = divmod(key[-1], 1 << 32)  # See `assign_part_index`.
-    if not isinstance(skeleton := key[2], bytes):
-        return InstanceGroup(key[:2], [(rank, part_index)], {}, lambda _: value)
-    positions = [(rank, part_index) for rank in value.pop(_RANKS_KEY)]
-    return InstanceGroup(key[:2], positions, value, lambda sums: join_state(skeleton, sums, _SKELETON_CODEC))
-
-
-def _build_dict(node: DictNode) -> Any:
-    items = _build_counter(node, node.table) if node.table else dict(map(_build_item, node.list_entries()))
-    if node.container == "instances":
-        return sum_groups([_build_instance_group(key, value) for key, value in items.items()])
-    container_class = _load_class(node.container)
-    if node.container == "list_accumulator":
-        return container_class(items.values())
-    if node.container in ("list", "tuple"):  # None keeps the indexes of a selection.
-        return container_class(map(items.get, range(max(items, default=-1) + 1)))
-    if node.container == "value_accumulator":
-        return container_class(_load_class(node.factory) or type(items["value"]), items["value"])
-    if node.container in ("defaultdict", "defaultdict_accumulator"):
-        return container_class(_load_class(node.factory), items)
-    return container_class(items)
-
-
-def _build_sequence(node: SequenceNode) -> Any:
-    parts = [
-        decode_plain(fragment.data, restore_library_item)
-        for fragment in sorted(node.fragments, key=lambda fragment: fragment.rank)
-    ]
-    match node.container:
-        case "constant":
-            return parts[0][0]
-        case "class":
-            return _load_class(parts[0][0])
-        case "axis":
-            from livehist.outputs.conversion.histograms import restore_axis
-
-            return restore_axis(*parts[0])
-        case "numpy_scalar":
-            return parts[0][0][()]
-        case "awkward_array":
-            return build_column(node.item_type, parts)
-    contents = build_column(node.item_type, parts) if node.is_column else itertools.chain.from_iterable(parts)
-    return _load_class(node.container)(contents)
-
-
-def build_value(node: AnyNode) -> Any:
-    """Return the rounded user value of `node`, which shares no memory with it."""
-    match node:
-        case NoneNode():
-            return None
-        case NumberNode():
-            return node.total.numerator if node.is_integer else node.total.to_float()
-        case ArrayNode():
-            array = (node.total.to_integers() if node.is_integer else node.total.to_floats()).reshape(node.shape)
-            array = array != 0 if node.is_union else array
-            is_awkward = node.is_awkward and not array.dtype.hasobject
-            return importlib.import_module("awkward").Array(array) if is_awkward else array
-        case SetNode():
-            return _load_class(node.container)(node.list_values())
-        case SequenceNode():
-            return _build_sequence(node)
-        case HistogramNode():
-            from livehist.outputs.conversion.histograms import build_accumulator, build_histogram
-
-            return build_accumulator(node) if node.container == "accumulator" else build_histogram(node)
-        case ExtremumNode():
-            return _load_class(node.container)(node.value)
-        case TopKNode():
-            return build_top_k(node)
-        case DictNode():
-            return _build_dict(node)

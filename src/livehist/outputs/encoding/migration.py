@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from livehist.model.view import MOMENT_SUMS_KEY
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
-from livehist.outputs.nodes.base import NoneNode, SequenceNode
+from livehist.outputs.nodes.base import ORDERS_PER_RANK, NoneNode, SequenceNode
 from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry
 
 _STATES_KEY = encode_plain("livehist.accumulator_states")
@@ -22,7 +22,7 @@ def migrate_version_2_moments(sums: AnyNode) -> AnyNode:
 
 def _migrate_instance(entry: Entry) -> Entry:
     module_name, qualified_name, _ = decode_plain(entry.key)
-    rank, parts = entry.order >> 32, [NoneNode(), migrate_version_1(entry.node, is_attribute=True)]
+    rank, parts = entry.order // ORDERS_PER_RANK, [NoneNode(), migrate_version_1(entry.node, is_attribute=True)]
     entries = [Entry(encode_plain(index), index, part) for index, part in enumerate(parts)]
     state = DictNode("tuple", "", rank, {item.key: item for item in entries})
     return Entry(encode_plain((module_name, str(qualified_name).rpartition(".")[2], rank)), entry.order, state)

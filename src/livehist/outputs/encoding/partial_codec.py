@@ -168,9 +168,9 @@ class _FieldReader:
             scalar = msgspec.convert(raw_record, _ScalarRecord)
             return ExactScalar(decode_integer(scalar.numerator), scalar.shift, scalar.non_finite)
         if field_class is Fragment:
-            segment = msgspec.convert(raw_record, _FragmentRecord)
-            self._body_fields.append((Fragment(segment.rank, b""), segment, [segment.size]))
-            self.output_size += segment.size
+            fragment = msgspec.convert(raw_record, _FragmentRecord)
+            self._body_fields.append((Fragment(fragment.rank, b""), fragment, [fragment.size]))
+            self.output_size += fragment.size
         elif isinstance(raw_record, dict):
             return self._create_segmented_array(msgspec.convert(raw_record, _SegmentedArrayRecord))
         else:
@@ -220,10 +220,8 @@ class _FieldReader:
 
 def encode_partial(fields: PartialFields, dense: bool) -> list[Buffer]:
     root, moments_root = (node and bundle_histograms(node) for node in (fields.root, fields.moments_root))
-    writer, header_fields = (
-        _FieldWriter(),
-        _Header(fields.coverage.serialize(), root, fields.splits, moments_root, fields.derived),
-    )
+    header_fields = _Header(fields.coverage.serialize(), root, fields.splits, moments_root, fields.derived)
+    writer = _FieldWriter()
     header = msgspec.msgpack.encode(header_fields, enc_hook=writer.add_field)
     if writer.arrays_by_position:
         writer.encode_arrays(dense)

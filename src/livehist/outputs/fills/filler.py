@@ -8,14 +8,10 @@ import boost_histogram as bh
 import numpy as np
 
 from livehist.environment.library_patches import UnsupportedInputError
-from livehist.outputs.fills.binning import (
-    EntryBins,
-    convert_to_floats,
-    find_indexes,
-    locate_entries,
-)
-from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE_TYPE, SparseStorage, list_strides
+from livehist.outputs.fills.binning import EntryBins, convert_to_floats, find_indexes, locate_entries
+from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE_TYPE, SparseStorage
 from livehist.outputs.kernels.calls import Floats, call_kernel
+from livehist.outputs.nodes.axes import list_strides
 from livehist.system.linux import libc
 
 _NUMBER_TYPES = (int, float, np.integer, np.floating, np.bool_)
@@ -50,10 +46,8 @@ def collapse_constant_strings(coordinates: Any) -> Any:
 
 
 def _is_constant_string(values: Any) -> bool:
-    if (
-        values.dtype.kind != "U" or not values[0].isascii() or "\0" in values[0]
-    ):  # The library converts these specially.
-        return False
+    if values.dtype.kind != "U" or not values[0].isascii() or "\0" in values[0]:
+        return False  # The library converts these specially.
     values = np.ascontiguousarray(values)
     return not libc.memcmp(values.ctypes, values[1:].ctypes, ctypes.c_size_t(values.nbytes - values.itemsize))
 

@@ -9,16 +9,12 @@ import numpy as np
 from livehist.outputs.fills.binning import CoreAxis, EntryBins
 from livehist.outputs.fills.scatter import RowGroup
 from livehist.outputs.kernels.calls import Floats, Offsets
+from livehist.outputs.nodes.axes import list_strides
 
 FIELD_COUNT_BY_CORE_TYPE = {bh._core.hist.any_double: 1, bh._core.hist.any_weight: 2}
 # This slot has the C++ histogram, or a `SparseStorage` that `materialize_storage` turns into one.
 CORE_SLOT = vars(bh.Histogram)["_hist"]
 _MAX_DENSE_BIN_COUNT = 1024
-
-
-def list_strides(extents: list[int]) -> list[int]:
-    """The first axis varies fastest."""
-    return [math.prod(extents[:index]) for index in range(len(extents))]
 
 
 class _Row(NamedTuple):

@@ -78,9 +78,7 @@ def get_kernel_group(name: str) -> KernelGroup:
 @functools.cache
 def load_kernel(name: str) -> _Kernel:
     group = get_kernel_group(name)
-    with _LOAD_LOCKS[
-        group
-    ]:  # `functools.cache` would run concurrent first calls in parallel, each with its own engine.
+    with _LOAD_LOCKS[group]:  # `functools.cache` alone would create one engine per concurrent first call.
         engine = create_engine(group)
         address = engine.get_function_address(name)
     parameters = [ctypes.c_int64 if code == "n" else ctypes.c_void_p for code in PARAMETER_TYPES[name]]

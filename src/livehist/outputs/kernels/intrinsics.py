@@ -8,6 +8,10 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 
+def _generate_bitcast(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
+
+
 def _get_word_pointer(context: Any, builder: Any, arguments: Any) -> Any:
     return builder.bitcast(builder.gep(arguments[0], [arguments[1]]), context.get_value_type(types.int64).as_pointer())
 
@@ -35,19 +39,12 @@ def store_word(_: Any, data: Any, position: Any, word: Any) -> Any:
 @intrinsic
 def cast_bits(_: Any, value: Any) -> Any:
     """Reinterpret a float64 as an int64, or the reverse."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
-
-    return (types.int64 if value == types.float64 else types.float64)(value), generate_code
+    return (types.int64 if value == types.float64 else types.float64)(value), _generate_bitcast
 
 
 @intrinsic
 def view_as_float32(_: Any, values: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
-
-    return types.CPointer(types.float32)(values), generate_code
+    return types.CPointer(types.float32)(values), _generate_bitcast
 
 
 @intrinsic

@@ -1,6 +1,7 @@
 """The data-only description of a histogram axis."""
 
 import functools
+import math
 from collections.abc import Iterable, Sequence
 from typing import Any, Literal
 
@@ -21,13 +22,14 @@ def combine_offsets(offsets_by_axis: Iterable[Offsets]) -> Offsets:
     return functools.reduce(lambda inner, outer: np.add.outer(outer, inner).ravel(), offsets_by_axis, ZERO_OFFSET)
 
 
-def list_axis_offsets(extents: Iterable[int]) -> list[Offsets]:
-    """Return the offset of each index of each axis, for an array in which the first axis varies fastest."""
-    offsets, stride = [], 1
-    for extent in extents:
-        offsets.append(np.arange(extent) * stride)
-        stride *= extent
-    return offsets
+def list_strides(extents: list[int]) -> list[int]:
+    """The first axis varies fastest."""
+    return [math.prod(extents[:index]) for index in range(len(extents))]
+
+
+def list_axis_offsets(extents: list[int]) -> list[Offsets]:
+    """Return the offset of each index of each axis."""
+    return [np.arange(extent) * stride for extent, stride in zip(extents, list_strides(extents), strict=True)]
 
 
 class Axis(Struct, frozen=True, array_like=True):

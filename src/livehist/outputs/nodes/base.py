@@ -1,6 +1,6 @@
 """The interface of a node in the output tree, and the leaves other than histograms.
 
-The fields of the nodes are part of the stored format: changing them needs a new `encoding.FORMAT_VERSION`.
+The fields of the nodes are part of the stored format: changing them needs a new `partial_codec.FORMAT_VERSION`.
 """
 
 import itertools
@@ -17,6 +17,7 @@ from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.arrays.number_types import FlagsByField, merge_flags
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
 
+ORDERS_PER_RANK = 1 << 32  # See `iter_orders`.
 NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
 _FRAGMENT_HEADER_BYTES = 12
 
@@ -39,7 +40,7 @@ SequenceContainer = Literal[
 
 def iter_orders(rank: int) -> Iterator[int]:
     """Yield sort keys for the dict keys or categories of one chunk, by `rank` and then by position."""
-    return itertools.count(rank << 32)
+    return itertools.count(rank * ORDERS_PER_RANK)
 
 
 def check_equal(property_name: str, left: object, right: object) -> None:

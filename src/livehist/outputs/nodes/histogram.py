@@ -17,7 +17,7 @@ from livehist.outputs.encoding.plain import decode_plain
 from livehist.outputs.kernels.calls import Offsets, Rows
 from livehist.outputs.limits import MAX_AXIS_COUNT, MAX_OUTPUT_BYTES
 from livehist.outputs.nodes.axes import Axis, Category, combine_offsets, list_axis_offsets
-from livehist.outputs.nodes.base import NODE_HEADER_BYTES, Count, Node, check_equal, check_format
+from livehist.outputs.nodes.base import NODE_HEADER_BYTES, ORDERS_PER_RANK, Count, Node, check_equal, check_format
 
 RowKey = tuple[Category, ...]
 AxisSelection = Literal["keep", "sum"] | int
@@ -129,8 +129,11 @@ class HistogramNode(Node):
             return self.copy()
         return self._copy_with_rows(self.row_by_key, self.total.round())
 
+    def list_shifted_orders(self, offset: int) -> list[dict[Category, int]]:
+        return [{category: order + offset for category, order in orders.items()} for orders in self.category_orders]
+
     def shift_ranks(self, offset: int) -> Self:
-        orders = [{key: order + (offset << 32) for key, order in item.items()} for item in self.category_orders]
+        orders = self.list_shifted_orders(offset * ORDERS_PER_RANK)
         return replace(self, first_rank=self.first_rank + offset, category_orders=orders)
 
     def project(self, selections: Sequence[AxisSelection]) -> Self | None:

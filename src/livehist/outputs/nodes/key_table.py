@@ -25,7 +25,7 @@ from livehist.outputs.arrays.keys import (
     unpack_keys,
 )
 from livehist.outputs.kernels.calls import Offsets, Rows
-from livehist.outputs.nodes.base import NODE_HEADER_BYTES, Fragment, Node, NumberNode, check_format, iter_orders
+from livehist.outputs.nodes.base import NODE_HEADER_BYTES, ORDERS_PER_RANK, Fragment, Node, NumberNode, check_format
 
 MIN_TABLE_LENGTH = 1024
 DUPLICATE_KEY_MESSAGE = "another key of the same dict converts to the same plain value"
@@ -65,7 +65,7 @@ class Numbers(Struct, array_like=True):
     @classmethod
     def from_values(cls, values: list[Any], rank: int) -> tuple["Numbers", NDArray[np.bool_]]:
         """Return those of a chunk's `values` that are floats or fit int64, and their mask."""
-        orders = np.arange(len(values)) + next(iter_orders(rank))
+        orders = np.arange(len(values)) + rank * ORDERS_PER_RANK
         is_integer, is_float = np.zeros((2, len(values)), np.bool_)
         if (value_types := set(map(type, values))) <= FLOAT_TYPES:
             return cls.from_arrays(ExactArray.from_numpy(np.array(values, np.float64)), orders, ~is_float), ~is_float
@@ -148,7 +148,7 @@ class _KeyBlock(Struct, array_like=True):
 
 
 class KeyTable(Node):
-    """Runs without common keys. Each is over twice as long as the next of its width, so insertion takes O(log n)."""
+    """Blocks without common keys. Each is over twice as long as the next of its width, so insertion is O(log n)."""
 
     blocks: list[_KeyBlock]
 
@@ -270,7 +270,7 @@ class KeyTable(Node):
     def describe(self) -> dict[str, Any]:
         return {"kind": "counter", "length": self.length}
 
-    def validate_runs(self, has_numbers: bool) -> None:
+    def validate_blocks(self, has_numbers: bool) -> None:
         for block in self.blocks:
             keys = block.keys
             check_format(len(keys) > 0 and bool((keys[:-1] < keys[1:]).all()), "key order")

@@ -14,6 +14,7 @@ from livehist.outputs.encoding.plain_classes import strip_class
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.nodes.base import (
     NODE_HEADER_BYTES,
+    ORDERS_PER_RANK,
     ArrayNode,
     Node,
     NoneNode,
@@ -233,7 +234,7 @@ class DictNode(Node):
         result = self._map_children(lambda node: node.shift_ranks(offset))
         result.first_rank += offset
         for entry in result.entries.values():
-            entry.order += offset << 32
+            entry.order += offset * ORDERS_PER_RANK
         return result
 
     def describe(self) -> dict[str, Any]:
@@ -246,7 +247,7 @@ class DictNode(Node):
             entry.node.validate(depth + 1)
         check_format(self.kind == "dict" or not self._parts, "container")
         if self.table:
-            self.table.validate_runs(has_numbers=True)
+            self.table.validate_blocks(has_numbers=True)
         if self.bundle:
             self.bundle.validate_layout(DictNode, depth)
 

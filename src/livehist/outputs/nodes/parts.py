@@ -6,12 +6,13 @@ Where only ranks are compared, merging the parts from first to last keeps their 
 from msgspec.structs import replace
 
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
+from livehist.outputs.nodes.base import ORDERS_PER_RANK
 from livehist.outputs.nodes.histogram import HistogramNode
 from livehist.outputs.nodes.mapping import AnyNode, DictNode
 from livehist.outputs.nodes.ranking import TopKNode
 
 MAX_PART_COUNT = 1 << 10
-_ORDERS_PER_PART = (1 << 32) // MAX_PART_COUNT  # See `iter_orders`.
+_ORDERS_PER_PART = ORDERS_PER_RANK // MAX_PART_COUNT
 
 
 def assign_part_index(node: AnyNode | None, part_index: int) -> None:
@@ -21,7 +22,7 @@ def assign_part_index(node: AnyNode | None, part_index: int) -> None:
     """
     offset = part_index * _ORDERS_PER_PART
     if isinstance(node, HistogramNode):
-        node.category_orders = [{key: order + offset for key, order in item.items()} for item in node.category_orders]
+        node.category_orders = node.list_shifted_orders(offset)
     elif isinstance(node, TopKNode):
         node.blocks = [replace(block, start=block.start + offset) for block in node.blocks]
     elif isinstance(node, DictNode):

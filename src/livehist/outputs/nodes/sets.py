@@ -72,4 +72,4 @@ class SetNode(Node):
     def validate(self, depth: int) -> None:
         check_format(self.size == sum(map(len, self.items)), "set size")
         if self.table:
-            self.table.validate_runs(has_numbers=False)
+            self.table.validate_blocks(has_numbers=False)
