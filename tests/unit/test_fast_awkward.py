@@ -6,6 +6,8 @@ import operator
 import os
 import pickle
 import random
+import subprocess
+import sys
 import weakref
 
 import awkward as ak
@@ -333,3 +335,8 @@ def test_untested_version_is_not_patched(monkeypatch):
     original = ak.Array.__getitem__
     with install_fast_paths():
         assert ak.Array.__getitem__ is original
+
+
+def test_kernels_compile_without_a_writable_cache_directory():
+    environment = os.environ | {"NUMBA_CACHE_LOCATOR_CLASSES": "ZipCacheLocator"}  # It finds no directory.
+    subprocess.run([sys.executable, "-c", f"import {kernels.__name__}"], env=environment, check=True)

@@ -23,9 +23,16 @@ def _describe_input(item_type: str) -> str:
 
 _INDEXES = _describe_input("int64")
 
+try:
+    numba.njit(cache=True)(_describe_input)
+    _CAN_CACHE = True
+except RuntimeError:  # Neither the installation nor the home directory is writable.
+    _CAN_CACHE = False
+
 
 @numba.njit(
-    [f"boolean({_describe_input(f'uint{bits}')}, {_INDEXES}, uint{bits}[::1])" for bits in (8, 16, 32, 64)], cache=True
+    [f"boolean({_describe_input(f'uint{bits}')}, {_INDEXES}, uint{bits}[::1])" for bits in (8, 16, 32, 64)],
+    cache=_CAN_CACHE,
 )
 def gather_values(values: NDArray[Any], indexes: Indexes, result: NDArray[Any]) -> bool:
     """Set `result` to `values[indexes]`. Return False if an index is negative or out of range."""
@@ -37,7 +44,7 @@ def gather_values(values: NDArray[Any], indexes: Indexes, result: NDArray[Any]) 
     return True
 
 
-@numba.njit(f"boolean({_describe_input('uint8')}, {_INDEXES}, int64[::1])", cache=True)
+@numba.njit(f"boolean({_describe_input('uint8')}, {_INDEXES}, int64[::1])", cache=_CAN_CACHE)
 def count_preceding(flags: NDArray[Any], positions: Indexes, counts: Indexes) -> bool:
     """Set `counts[i]` to the number of non-zero `flags[: positions[i]]`. Return False for an invalid position."""
     prefix_sums, total, index = np.empty(_WINDOW_LENGTH + 1, np.int64), 0, 0
@@ -53,7 +60,7 @@ def count_preceding(flags: NDArray[Any], positions: Indexes, counts: Indexes) ->
     return index == len(positions)
 
 
-@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64[::1])", cache=True)
+@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64[::1])", cache=_CAN_CACHE)
 def accumulate_lengths(starts: Indexes, stops: Indexes, offsets: Indexes) -> bool:
     """Set the `offsets` of the lists once they are contiguous. Return False if a start or length is negative."""
     total, is_valid = 0, True
@@ -66,7 +73,7 @@ def accumulate_lengths(starts: Indexes, stops: Indexes, offsets: Indexes) -> boo
     return is_valid
 
 
-@numba.njit(f"void({_INDEXES}, {_INDEXES}, int64, int64[::1])", cache=True)
+@numba.njit(f"void({_INDEXES}, {_INDEXES}, int64, int64[::1])", cache=_CAN_CACHE)
 def expand_ranges(first_values: Indexes, offsets: Indexes, step: int, result: Indexes) -> None:
     """Fill list i of `result` with `first_values[i]`, `first_values[i] + step` and so on."""
     stops = offsets[1:]
@@ -83,7 +90,7 @@ def expand_ranges(first_values: Indexes, offsets: Indexes, step: int, result: In
                 break
 
 
-@numba.njit(f"void({_INDEXES}, {_INDEXES}, {_INDEXES}, int64[:, ::1], int64[:, ::1])", cache=True)
+@numba.njit(f"void({_INDEXES}, {_INDEXES}, {_INDEXES}, int64[:, ::1], int64[:, ::1])", cache=_CAN_CACHE)
 def expand_patterns(
     starts: Indexes, lengths: Indexes, pattern_offsets: Indexes, patterns: Indexes, result: Indexes
 ) -> None:
@@ -103,7 +110,7 @@ def expand_patterns(
         position = stop
 
 
-@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64[::1])", cache=True)
+@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, int64[::1])", cache=_CAN_CACHE)
 def gather_optional_indexes(values: Indexes, indexes: Indexes, result: Indexes) -> bool:
     """Like `gather_values`, but a negative index gives -1. `values` is not empty."""
     for position in range(len(indexes)):
@@ -114,7 +121,7 @@ def gather_optional_indexes(values: Indexes, indexes: Indexes, result: Indexes) 
     return True
 
 
-@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, {_INDEXES}, {_INDEXES}, int64[::1])", cache=True)
+@numba.njit(f"boolean({_INDEXES}, {_INDEXES}, {_INDEXES}, {_INDEXES}, int64[::1])", cache=_CAN_CACHE)
 def resolve_local_indexes(starts: Indexes, stops: Indexes, parents: Indexes, indexes: Indexes, result: Indexes) -> bool:
     """Set `result[i]` to the position of item `indexes[i]` of list `parents[i]`. Return False if there is none."""
     is_valid = True
@@ -127,7 +134,7 @@ def resolve_local_indexes(starts: Indexes, stops: Indexes, parents: Indexes, ind
     return is_valid
 
 
-@numba.njit(f"int64({_INDEXES}, int32[::1], int64[::1], int64[::1])", cache=True)
+@numba.njit(f"int64({_INDEXES}, int32[::1], int64[::1], int64[::1])", cache=_CAN_CACHE)
 def find_distinct(indexes: Indexes, ranks: NDArray[np.int32], distinct: Indexes, inverse: Indexes) -> int:
     """Make `distinct[inverse]` equal `indexes`. Return the distinct count, or -1 if an index is outside `ranks`.
 
@@ -146,7 +153,9 @@ def find_distinct(indexes: Indexes, ranks: NDArray[np.int32], distinct: Indexes,
     return count
 
 
-@numba.njit([f"boolean({_describe_input(f'float{bits}')}, {_INDEXES}, int64[::1])" for bits in (32, 64)], cache=True)
+@numba.njit(
+    [f"boolean({_describe_input(f'float{bits}')}, {_INDEXES}, int64[::1])" for bits in (32, 64)], cache=_CAN_CACHE
+)
 def argsort_short_lists(keys: NDArray[Any], offsets: Indexes, result: Indexes) -> bool:
     """Sort stably by counting each key's predecessors. Return False for a NaN, a long list or invalid `offsets`."""
     if len(offsets) == 0 or offsets[0] != 0 or offsets[-1] != len(keys):
