@@ -71,6 +71,13 @@ def test_any_range_of_transcoded_runs_equals_the_written_data(tmp_path, open_rem
         assert all(ak.array_equal(chunk.read_column(name), COLUMNS[name][start:stop]) for name in COLUMNS.fields)
 
 
+def test_sorting_a_counter_in_place_does_not_change_its_lists(tmp_path):
+    path = write_ttree(tmp_path / "sample.root", COLUMNS)
+    with open_chunk(path, register_file(path), 0, 1000) as chunk:
+        np.asarray(chunk.read_column("nMuon")).sort()
+        assert ak.array_equal(chunk.read_column("Muon_pt"), COLUMNS.Muon_pt[:1000])
+
+
 def test_basket_of_several_compressed_frames(tmp_path):
     values = np.arange(2_200_000)  # A frame holds at most 16 MiB.
     with uproot.recreate(path := tmp_path / "a.root", compression=uproot.ZSTD(1)) as file:

@@ -92,7 +92,9 @@ class RangeDecoder:
         if branch.layout is Layout.PAGE_FLAT:
             return None, self._decode_elements(branch.values, self._start, self._stop)
         if branch.layout is Layout.BASKET_FLAT:
-            return None, self._decode_flat_baskets(branch, self._start, self._stop)
+            values = self._decode_flat_baskets(branch, self._start, self._stop)
+            # An analysis can modify the result in place, and the lists that it reads later need the stored counts.
+            return None, values.copy() if branch.values in self._schema.counter_streams else values
         return self._decode_list_baskets(branch, branch.values)
 
     def _load_range(

@@ -4,6 +4,7 @@ Daemons import this module, so it must not import awkward.
 """
 
 import enum
+import functools
 
 import msgspec
 import numpy as np
@@ -105,6 +106,10 @@ class Schema:
         self.branches = branches
         self.names = [branch.name for branch in branches if branch.is_listed]
         self._branches = {branch.path: branch for branch in branches} | {branch.name: branch for branch in branches}
+
+    @functools.cached_property
+    def counter_streams(self) -> set[Stream | None]:
+        return {self[branch.counter].values for branch in self.branches if branch.counter is not None}
 
     def __contains__(self, name: str) -> bool:
         return name in self._branches
