@@ -31,7 +31,7 @@ from benchmarks.single_worker import build_job, start_pool
 from livehist.deploy.allocator import configure_allocator
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.files import describe_file
-from livehist.events.sources import join_location
+from livehist.events.listing import join_location
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
 from livehist.testing.wan import WanEmulator

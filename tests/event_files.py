@@ -56,7 +56,7 @@ def write_parquet(path, columns):
 
 
 class RecordingSource:
-    """A source that serves runs as a daemon does. With `transcodes`, it transcodes those of any codec."""
+    """A source that serves block ranges as a daemon does. With `transcodes`, it transcodes those of any codec."""
 
     def __init__(self, source, transcodes=False):
         self.read_index, self.close = source.read_index, source.close

@@ -8,8 +8,9 @@ from contextlib import closing
 from benchmarks.engines.queries import get_analysis, list_chunk_sizes, tune_garbage_collector
 from benchmarks.reference import add_outputs
 from livehist.events.files import describe_file
+from livehist.events.listing import join_location
 from livehist.events.reader import EventReader
-from livehist.events.sources import join_location, open_source
+from livehist.events.sources import open_source
 from livehist.fast_awkward.patches import install_fast_paths
 from livehist.model.chunks import split_file
 

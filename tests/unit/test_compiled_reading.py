@@ -8,8 +8,9 @@ import pytest
 import uproot
 
 import livehist
+from livehist.events.columns import ChunkColumns
 from livehist.events.files import describe_file
-from livehist.events.reader import ChunkColumns, EventReader
+from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from livehist.testing.generator import write_file
 

@@ -7,7 +7,7 @@ from coffea.analysis_tools import PackedSelection
 from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 
 from livehist.coffea.nanoevents import build_nanoevents
-from livehist.events.reader import get_chunk_columns
+from livehist.events.lazy_events import get_chunk_columns
 from livehist.fast_awkward.packed_selection import install_fast_selections
 from livehist.fast_awkward.patches import install_fast_paths
 from tests.event_files import open_chunk, register_file

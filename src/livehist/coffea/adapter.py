@@ -13,7 +13,7 @@ from coffea.nanoevents.util import key_to_tuple
 from livehist.coffea.accumulators import mark_coffea_merges
 from livehist.coffea.nanoevents import build_nanoevents
 from livehist.errors import InvalidRequestError
-from livehist.events.reader import get_chunk_columns
+from livehist.events.lazy_events import get_chunk_columns
 from livehist.model.files import FileRecord
 
 RESERVED_METADATA_KEYS = frozenset({"dataset", "filename", "treename", "entrystart", "entrystop", "fileuuid"})
@@ -123,7 +123,5 @@ class ProcessorAnalysis:
         output = mark_coffea_merges(output)
         if not self._lists_columns:
             return output
-        return {
-            "output": output,
-            "columns": {f"{item.branch}-{key_to_tuple(item.buffer_key)[3]}" for item in access_log},
-        }
+        column_names = {f"{item.branch}-{key_to_tuple(item.buffer_key)[3]}" for item in access_log}
+        return {"output": output, "columns": column_names}

@@ -20,9 +20,9 @@ from coffea.nanoevents.mapping.base import BaseSourceMapping
 from coffea.nanoevents.mapping.uproot import CannotBeNanoEvents, _lazify_form
 from coffea.nanoevents.util import tuple_to_key
 
+from livehist.events.columns import ChunkColumns
 from livehist.events.forms import describe_computed_field
-from livehist.events.lazy_record import LazyFields, LazyRecord
-from livehist.events.reader import ChunkColumns
+from livehist.events.lazy_record import FieldsLoadedOnIteration, LazyRecord
 from livehist.events.run_sums import COLUMNS_ATTRIBUTE
 from livehist.fast_awkward import records
 from livehist.fast_awkward.layouts import create_indexed
@@ -105,12 +105,6 @@ class _ColumnMapping(BaseSourceMapping):
         raise TypeError("form keys are programs, and cannot be enumerated")
 
 
-class _Collections(LazyFields):
-    @functools.cached_property
-    def _all_contents(self) -> list[ak.contents.Content]:
-        return [self.get_field(name) for name in self.names]  # They are virtual, so this reads nothing.
-
-
 class _NanoRecord(LazyRecord):
     # The base class would read every field of a selected record, such as all of HLT for `events[mask].HLT.IsoMu24`.
     _carry = ak.contents.RecordArray._carry
@@ -131,7 +125,7 @@ def _build_record(
         byte_order = ak._util.native_byteorder
         return ak.from_buffers(form, len(mapping), mapping, buffer_key, byteorder=byte_order, highlevel=False)
 
-    return _NanoRecord(_Collections(reject_name, len(mapping), forms, build_field), parameters)
+    return _NanoRecord(FieldsLoadedOnIteration(reject_name, len(mapping), forms, build_field), parameters)
 
 
 @records.set_field.register

@@ -167,11 +167,7 @@ class Runner:
             lists_columns=self.savemetrics,
             iteritems_options=iteritems_options,
         )
-        options: dict[str, Any] = {
-            "chunk_size": self.chunksize,
-            "empty_files": True,
-            **self._query_options,
-        }
+        options: dict[str, Any] = {"chunk_size": self.chunksize, "empty_files": True, **self._query_options}
         if inputs.work_items is not None:
             options["entries"] = inputs.list_selected_ranges(self._scan_files(inputs))
         elif self.maxchunks is not None:

@@ -21,7 +21,7 @@ from livehist.compiled.fill_buffer import list_fill_parameters, open_buffer
 from livehist.compiled.histogram_types import HistogramType
 from livehist.compiled.parameters import Parameter
 from livehist.compiled.schema import Node, RecordNode, Schema
-from livehist.events.reader import get_chunk_columns
+from livehist.events.lazy_events import get_chunk_columns
 
 UsedNodes = Mapping[str, Node | None]  # The pruned root of each array argument, by its label.
 

@@ -44,9 +44,8 @@ def _is_compared_as_float(*value_types: Any) -> bool:
 
 def _is_truncated_in_place(function: Any, target_type: Any, value_type: Any) -> bool:
     """Return whether numpy refuses the in-place operation `function`, whose result numba would truncate."""
-    has_float_result = function is operator.itruediv or isinstance(
-        getattr(value_type, "dtype", value_type), types.Float
-    )
+    item_type = getattr(value_type, "dtype", value_type)
+    has_float_result = function is operator.itruediv or isinstance(item_type, types.Float)
     return isinstance(target_type, types.Array) and is_integer(target_type.dtype) and has_float_result
 
 
@@ -153,9 +152,8 @@ class CheckedLower(lowering.Lower):
             return expression.fn, [self._load_operand(expression.lhs), self._load_operand(expression.rhs)]
         if expression.op == "unary":
             return expression.fn, [self._load_operand(expression.value)]
-        if expression.op in ("getitem", "static_getitem") and isinstance(
-            self.typeof(expression.value.name), types.DictType
-        ):
+        is_lookup = expression.op in ("getitem", "static_getitem")
+        if is_lookup and isinstance(self.typeof(expression.value.name), types.DictType):
             key = expression.index if expression.op == "getitem" else expression.index_var
             return operator.getitem, [self._load_operand(expression.value), self._load_operand(key)]
         if expression.op == "build_map":
@@ -176,9 +174,8 @@ class CheckedLower(lowering.Lower):
         if (operation := find_operation(function, [operand.type for operand in operands])) is None:
             self._check_container_operands(function, operands, result_type)
             result = super().lower_expr(result_type, expression)
-            if isinstance(
-                receiver := getattr(function, "this", None), types.DictType
-            ):  # `get` unifies with its default.
+            receiver = getattr(function, "this", None)
+            if isinstance(receiver, types.DictType):  # `get` unifies with its default.
                 self._check_comparison(Operand(result, result_type), [receiver.value_type])
             return result
         operands = list(map(self.context.emitter.unwrap_operand, operands))
@@ -193,6 +190,7 @@ class CheckedLower(lowering.Lower):
     def _check_container_operands(self, function: Any, operands: list[Operand], result_type: Any) -> None:
         """Check the conversions that the code of numba's containers will make."""
         receiver, name = getattr(function, "this", None), getattr(function, "typing_key", None)
+        is_lookup = function in (operator.contains, operator.getitem)
         if function is dict:
             self._check_stored_items(result_type, operands)
         elif (function is operator.iadd or name == "list.extend") and isinstance(operands[-1].type, types.List):
@@ -201,9 +199,7 @@ class CheckedLower(lowering.Lower):
                 self._check_stored_items(receiver or result_type, [Operand(items.getitem(loop.index), items.dtype)])
         elif isinstance(receiver, types.DictType):
             self._check_stored_items(receiver, operands if name == (types.DictType, "setdefault") else operands[:1])
-        elif function in (operator.contains, operator.getitem) and isinstance(
-            operands[0].type, types.DictType | types.Set
-        ):
+        elif is_lookup and isinstance(operands[0].type, types.DictType | types.Set):
             self._check_stored_items(operands[0].type, operands[1:])
         elif function is operator.contains and not _is_searched_as_signed(operands[0].type, operands[1].type):
             self._check_comparison(operands[1], _list_item_types(operands[0].type))
@@ -235,9 +231,8 @@ class CheckedLower(lowering.Lower):
                 self._check_comparison(Operand(optional.data, operand.type.type), other_types)
         for other_type in dict.fromkeys(other_types):
             if isinstance(operand.type, types.BaseTuple) and isinstance(other_type, types.BaseTuple):
-                for item, item_type in zip(
-                    self.context.emitter.unpack_tuple(operand), _list_item_types(other_type), strict=False
-                ):
+                items = self.context.emitter.unpack_tuple(operand)
+                for item, item_type in zip(items, _list_item_types(other_type), strict=False):
                     self._check_comparison(item, [item_type])
             elif _is_compared_as_float(operand.type, other_type):
                 self.context.emitter.check_exact_as_float(operand)

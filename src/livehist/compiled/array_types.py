@@ -11,7 +11,6 @@ from typing import Any
 
 import numba
 import numpy as np
-from llvmlite import ir
 from numba.core import cgutils, types
 from numba.core.imputils import RefType, iternext_impl
 from numba.core.inline_closurecall import length_of_iterator
@@ -139,11 +138,6 @@ def _load_item(context: Any, builder: Any, node: Node, table: Any, index: Any) -
     return builder.load(result)
 
 
-def _raise_if(context: Any, builder: Any, condition: ir.Value, error_type: type[Exception], message: str) -> None:
-    with builder.if_then(condition, likely=False):
-        context.call_conv.return_user_exc(builder, error_type, (message,))
-
-
 @infer_getattr
 class _RecordAttributes(AttributeTemplate):
     key = RecordType
@@ -181,9 +175,8 @@ def _lower_index(context: Any, builder: Any, signature: Any, arguments: Any) -> 
     content, length = signature.args[0].content, builder.sub(stop, start)
     if signature.args[1].signed:
         index = slicing.fix_index(builder, index, length)
-    _raise_if(
-        context, builder, builder.icmp_unsigned(">=", index, length), IndexError, f"{content.label} index out of range"
-    )
+    with builder.if_then(builder.icmp_unsigned(">=", index, length), likely=False):
+        context.call_conv.return_user_exc(builder, IndexError, (f"{content.label} index out of range",))
     return _load_item(context, builder, content, table, builder.add(start, index))
 
 

@@ -10,10 +10,9 @@ from typing import Any
 
 import boost_histogram as bh
 import numpy as np
-from llvmlite import ir
 from numba.core import cgutils
 
-from livehist.compiled.emitter import FLOAT64, INT64
+from livehist.compiled.emitter import FLOAT64, INT64, emit_select
 from livehist.compiled.label_table import LabelTable, emit_label_index
 from livehist.outputs.fills.sparse_storage import FIELD_COUNT_BY_CORE_TYPE, SparseStorage
 
@@ -95,19 +94,6 @@ def open_descriptor(histogram: Any) -> Iterator[int]:
         bins.update_histogram()
         if descriptor[_IS_WEIGHTED_WORD]:  # The histogram records that its counts are no longer its variances.
             histogram._variance_known = False
-
-
-def emit_select(builder: Any, condition: Any, if_true: Any, if_false: Any) -> Any:
-    """Choose between two numbers, pointers or aggregates of them, in a way that LLVM does not turn into a branch."""
-    if not isinstance(if_true.type, ir.Aggregate):
-        result = builder.select(condition, if_true, if_false)
-        result.set_metadata("unpredictable", builder.module.add_metadata([]))
-        return result
-    result = if_true
-    for index in range(len(if_true.type.elements)):
-        members = (builder.extract_value(value, index) for value in (if_true, if_false))
-        result = builder.insert_value(result, emit_select(builder, condition, *members), index)
-    return result
 
 
 def _emit_bin_index(builder: Any, value: Any, lower_edge: Any, width: Any, bin_count: Any) -> Any:

@@ -1,4 +1,4 @@
-"""LLVM IR for checked conversions between numbers."""
+"""LLVM IR for checked conversions between numbers, selections and calls of C functions."""
 
 from typing import Any, NamedTuple
 
@@ -20,6 +20,25 @@ def is_integer(value_type: Any) -> bool:
 
 def get_plain_type(value_type: Any) -> Any:
     return types.unliteral(value_type.type if isinstance(value_type, types.Optional) else value_type)
+
+
+def emit_c_call(builder: Any, name: str, result_type: Any, arguments: list[Any], attributes: Any = ()) -> Any:
+    function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
+    function = cgutils.get_or_insert_function(builder.module, function_type, name)
+    return builder.call(function, arguments, attrs=attributes)
+
+
+def emit_select(builder: Any, condition: Any, if_true: Any, if_false: Any) -> Any:
+    """Choose between two numbers, pointers or aggregates of them, in a way that LLVM does not turn into a branch."""
+    if not isinstance(if_true.type, ir.Aggregate):
+        result = builder.select(condition, if_true, if_false)
+        result.set_metadata("unpredictable", builder.module.add_metadata([]))
+        return result
+    result = if_true
+    for index in range(len(if_true.type.elements)):
+        members = (builder.extract_value(value, index) for value in (if_true, if_false))
+        result = builder.insert_value(result, emit_select(builder, condition, *members), index)
+    return result
 
 
 class Emitter:

@@ -26,12 +26,8 @@ def list_fill_parameters(histogram: Any) -> tuple[Parameter, ...]:
     parameters = []
     for index, axis in enumerate(histogram.axes):
         name = getattr(axis, "name", "") or f"axis_{index}"
-        if isinstance(axis, bh.axis.StrCategory):
-            parameters.append(Parameter(name, "string"))
-        else:
-            parameters.append(
-                Parameter(name, "float" if isinstance(axis, bh.axis.Regular | bh.axis.Variable) else "integer")
-            )
+        numeric_kind = "float" if isinstance(axis, bh.axis.Regular | bh.axis.Variable) else "integer"
+        parameters.append(Parameter(name, "string" if isinstance(axis, bh.axis.StrCategory) else numeric_kind))
     # `storage_type` searches a class hierarchy, which takes as long as 50,000 fills.
     if isinstance(histogram._hist, bh._core.hist.any_mean | bh._core.hist.any_weighted_mean):
         parameters.append(Parameter("sample", "float"))

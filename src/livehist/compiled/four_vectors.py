@@ -11,13 +11,12 @@ import operator
 from collections.abc import Callable
 from typing import Any, NamedTuple, NoReturn
 
-from llvmlite import ir
 from numba.core import cgutils, errors, types
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, infer_global
 from numba.extending import infer_getattr, lower_builtin, lower_cast, lower_getattr_generic, models, register_model
 
 from livehist.compiled.array_types import RecordType, load_field
-from livehist.compiled.emitter import FLOAT64, Operand, get_plain_type
+from livehist.compiled.emitter import FLOAT64, Operand, emit_c_call, get_plain_type
 from livehist.compiled.parameters import Parameter, bind_parameters, create_signature
 from livehist.compiled.schema import POLAR_NAMES
 
@@ -56,9 +55,8 @@ class _Float:
 
 
 def _call_libm(name: str, *arguments: _Float) -> _Float:
-    builder, function_type = arguments[0].builder, ir.FunctionType(FLOAT64, [FLOAT64] * len(arguments))
-    function = cgutils.get_or_insert_function(builder.module, function_type, name)
-    return _Float(builder, builder.call(function, [item.value for item in arguments], attrs=("readnone", "nounwind")))
+    builder, values = arguments[0].builder, [item.value for item in arguments]
+    return _Float(builder, emit_c_call(builder, name, FLOAT64, values, ("readnone", "nounwind")))
 
 
 class _Vector(NamedTuple):

@@ -4,10 +4,9 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from llvmlite import ir
 from numba.core import cgutils, types
 
-from livehist.compiled.emitter import INT64, Operand
+from livehist.compiled.emitter import INT64, Operand, emit_c_call
 from livehist.compiled.python_calls import emit_python_call
 from livehist.compiled.subroutines import emit_as_subroutine
 
@@ -56,8 +55,7 @@ def _emit_lookup(context: Any, builder: Any, _: Any, values: Any) -> Any:
         has_length = builder.icmp_signed("==", load_word(entry, _LENGTH_WORD), label.length)
         with builder.if_then(builder.and_(has_length, builder.icmp_signed("==", load_word(entry, _WIDTH_WORD), width))):
             arguments = [label.data, builder.inttoptr(load_word(entry, _CHARACTERS_WORD), label.data.type), byte_count]
-            function_type = ir.FunctionType(cgutils.int32_t, [argument.type for argument in arguments])
-            order = builder.call(cgutils.get_or_insert_function(builder.module, function_type, "memcmp"), arguments)
+            order = emit_c_call(builder, "memcmp", cgutils.int32_t, arguments)
             with builder.if_then(cgutils.is_null(builder, order)):
                 context.call_conv.return_value(builder, load_word(entry, _INDEX_WORD))
         builder.store(load_word(entry, _NEXT_WORD), next_entry)

@@ -79,9 +79,8 @@ def _emit_integer_operation(emitter: Emitter, function: Any, operands: Sequence[
     if function in COMPARISONS:
         return builder.icmp_signed(COMPARISONS[function], *values)
     if function is divmod:
-        return cgutils.pack_array(
-            builder, list(map(emitter.narrow_integer, _emit_divmod(emitter, *values), result_type))
-        )
+        results = map(emitter.narrow_integer, _emit_divmod(emitter, *values), result_type)
+        return cgutils.pack_array(builder, list(results))
     if instruction := _BITWISE_INSTRUCTIONS.get(function) or _ARITHMETIC_INSTRUCTIONS.get(function):
         result = getattr(builder, instruction)(*values)
     elif function in (operator.floordiv, operator.mod):

@@ -25,9 +25,11 @@ class Parameter(NamedTuple):
     def stored_type(self) -> Any:
         return _STORED_TYPES[self.kind]
 
-    def check_argument(self, function_name: str, given: Any) -> None:
-        if not isinstance(get_plain_type(given), _ACCEPTED_TYPES[self.kind]):
-            raise errors.TypingError(f"argument {self.name} of {function_name} must be one {self.kind}, not {given}")
+    def check_argument(self, function_name: str, argument_type: Any) -> None:
+        if not isinstance(get_plain_type(argument_type), _ACCEPTED_TYPES[self.kind]):
+            raise errors.TypingError(
+                f"argument {self.name} of {function_name} must be one {self.kind}, not {argument_type}"
+            )
 
 
 def format_parameters(parameters: Sequence[Parameter]) -> str:
@@ -49,6 +51,6 @@ def bind_parameters(
     if len(positional) + len(keywords) != len(parameters) or set(keyword_types) != set(keywords):
         names = ", ".join(parameter.name for parameter in parameters)
         raise errors.TypingError(f"{function_name} takes the arguments ({names}){hint}")
-    for parameter, given in zip(parameters, [*positional, *map(keywords.get, keyword_types)], strict=True):
-        parameter.check_argument(function_name, given)
+    for parameter, argument_type in zip(parameters, [*positional, *map(keywords.get, keyword_types)], strict=True):
+        parameter.check_argument(function_name, argument_type)
     return [parameter.stored_type for parameter in parameters[: len(positional)]], keyword_types

@@ -15,7 +15,8 @@ from numba.core.compiler_machinery import register_pass
 
 from livehist.compiled.arithmetic import CheckedLower, CheckedTypingContext, get_checked_ufunc_loops
 from livehist.compiled.array_types import ListIteratorType
-from livehist.compiled.direct_fill import emit_direct_fill, emit_select
+from livehist.compiled.direct_fill import emit_direct_fill
+from livehist.compiled.emitter import emit_select
 from livehist.compiled.four_vectors import check_identity_test
 from livehist.compiled.if_conversion import find_conditional_bodies
 from livehist.compiled.list_methods import find_borrowed_receivers, find_list_method

@@ -114,8 +114,7 @@ class Program:
 
 def _exclude_name(names: tuple[str, ...], excluded_name: str) -> tuple[str, ...]:
     """A search that follows each attribute only once ends, even if modules import each other."""
-    index = names.index(excluded_name)
-    return names[:index] + names[index + 1 :]
+    return tuple(name for name in names if name != excluded_name)
 
 
 def _is_short_leaf(function: FunctionType, global_values: Iterable[Any]) -> bool:
@@ -132,11 +131,12 @@ def create_dispatcher(function: FunctionType, dispatchers: dict[FunctionType, An
     names = _list_names(function.__code__)
     cells = tuple(CellType() for _ in function.__closure__ or ())
     copy = FunctionType(function.__code__, {"__name__": __name__}, None, function.__defaults__, cells)
-    options: Any = {"no_cfunc_wrapper": True, "no_cpython_wrapper": bool(dispatchers)}
     namespace = _select_items(function.__globals__, names.global_names)
     # Inlining nested helpers too would multiply the code at each level.
-    options["forceinline"] = _is_short_leaf(function, namespace.values())
-    dispatchers[function] = create_checked_dispatcher(copy, **options)
+    is_inlined = _is_short_leaf(function, namespace.values())
+    dispatchers[function] = create_checked_dispatcher(
+        copy, forceinline=is_inlined, no_cfunc_wrapper=True, no_cpython_wrapper=bool(dispatchers)
+    )
     for name, value in namespace.items():
         copy.__globals__[name] = _replace_helpers(value, names.attribute_names, dispatchers)
     for cell, original in zip(cells, function.__closure__ or (), strict=True):

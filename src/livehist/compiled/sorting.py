@@ -9,7 +9,7 @@ from llvmlite import ir
 from numba.core import cgutils, types
 from numba.cpython.listobj import ListInstance
 
-from livehist.compiled.emitter import INT64, Operand, is_integer
+from livehist.compiled.emitter import INT64, Operand, emit_c_call, is_integer
 from livehist.compiled.parameters import create_signature
 
 _COMPARATOR_TYPE = ir.FunctionType(cgutils.int32_t, [INT64.as_pointer()] * 2)
@@ -94,9 +94,7 @@ def emit_sort(context: Any, builder: Any, signature: Any, values: list[Any]) -> 
             key = Operand(call(builder, [item.value, *defaults]), key_signature.return_type)
         entry = cgutils.pack_struct(builder, [_emit_rank(context, builder, key), orient_index(loop.index), item.value])
         builder.store(entry, builder.gep(entries, [loop.index]))
-    arguments = [memory, count, entry_size, _emit_comparator(builder.module)]
-    function_type = ir.FunctionType(ir.VoidType(), [argument.type for argument in arguments])
-    builder.call(cgutils.get_or_insert_function(builder.module, function_type, "qsort"), arguments)
+    emit_c_call(builder, "qsort", ir.VoidType(), [memory, count, entry_size, _emit_comparator(builder.module)])
     with cgutils.for_range(builder, count) as loop:
         value = builder.extract_value(builder.load(builder.gep(entries, [loop.index])), 2)
         items.inititem(orient_index(loop.index), value, incref=False)

@@ -24,7 +24,7 @@ class WeightDictPass(FunctionPass):
 
     _name = "livehist_weight_dicts"
 
-    def __init__(self) -> None:
+    def __init__(self) -> None:  # It is abstract in the base class.
         FunctionPass.__init__(self)
 
     def run_pass(self, state: Any) -> bool:

@@ -143,15 +143,15 @@ class ChunkColumns:
 
     def _decode_branches(self, branches: list[Branch]) -> None:
         with self.guard_read():
-            suspects = branches
+            current_branches = branches
             try:
                 self._decoder.fetch_branches(branches)
                 for branch in branches:
-                    suspects = [branch]
+                    current_branches = [branch]
                     self._buffers[branch.name] = self._decoder.decode_branch(branch)
                     self._used_names.add(branch.name)
             except DECOMPRESSION_ERRORS as error:
-                names = " or ".join(repr(branch.name) for branch in suspects)
+                names = " or ".join(repr(branch.name) for branch in current_branches)
                 raise ReadError(f"branch {names} of {self.file.name} is corrupt: {error}") from error
 
     def _build_layout(self, buffers: ColumnBuffers) -> ak.contents.Content:

@@ -3,10 +3,10 @@
 import contextlib
 import posixpath
 import urllib.parse
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import ByteRange, get_backend
+from livehist.events.backends.interface import ByteRange, ReadRanges, get_backend
 from livehist.events.index.file_index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.model.codec import Buffer
 from livehist.model.files import is_url
@@ -30,10 +30,7 @@ def _read_file(location: str, ranges: Sequence[ByteRange]) -> list[Buffer]:
 
 
 def read_across_files(
-    location: str,
-    index: FileIndex | None,
-    read_own_ranges: Callable[[Sequence[ByteRange]], list[Buffer]],
-    ranges: Sequence[ByteRange],
+    location: str, index: FileIndex | None, read_own_ranges: ReadRanges, ranges: Sequence[ByteRange]
 ) -> list[Buffer]:
     """Return `ranges`, each of which addresses the tree's file at `location` or one of `index.external_files`."""
     names = dict(enumerate(index.external_files if index else (), 1))

@@ -82,11 +82,8 @@ class BlockFetcher:
 
     def request_blocks(self, block_ranges: Iterable[BlockRange]) -> None:
         """Read the new ones of `block_ranges` together, or have the kernel read them while the first are decoded."""
-        new_ranges = [
-            block_range
-            for block_range in dict.fromkeys([*block_ranges, *self._predicted_ranges])
-            if block_range not in self._requested_ranges
-        ]
+        distinct_ranges = dict.fromkeys([*block_ranges, *self._predicted_ranges])
+        new_ranges = [block_range for block_range in distinct_ranges if block_range not in self._requested_ranges]
         self._requested_ranges.update(new_ranges)
         self._predicted_ranges = []
         if self._direct_source is not None and (ranges := list_file_ranges(new_ranges)) and not _are_dense(ranges):

@@ -8,7 +8,7 @@ A revision changes with every modification. It is a scope followed by a digest, 
 | Revision | Digest of                     | Recorded for                                                  |
 | content  | every byte                    | every file, once it has been hashed                           |
 | stamp    | the stamp of a replica        | each replica of a large file, which may have been unhashed    |
-| URL      | the server's full stamp       | each URL in the oldest manifests,      with that URL as scope |
+| URL      | the server's full stamp       | each URL in the oldest manifests, with that URL as scope      |
 """
 
 import os

@@ -95,13 +95,8 @@ class LazyFields(Sequence[Content]):
     def select_fields(self, names: Sequence[str]) -> LazyFields:
         for name in names:
             self.check_name(name)
-        return _SelectedFields(
-            self._reject_name,
-            self.length,
-            {name: self.forms[name] for name in names},
-            self.get_field,
-            self.assigned_names,
-        )
+        forms = {name: self.forms[name] for name in names}
+        return FieldsLoadedOnIteration(self._reject_name, self.length, forms, self.get_field, self.assigned_names)
 
     def add_fields(self, contents: dict[str, Content]) -> LazyFields:
         forms = {**self.forms, **{name: content.form for name, content in contents.items()}}
@@ -114,8 +109,8 @@ class LazyFields(Sequence[Content]):
         return type(self)(self._reject_name, self.length, forms, self._load_field, self.assigned_names, loaded)
 
 
-class _SelectedFields(LazyFields):
-    """Fields that the user has listed. Iteration reads them, so that they work wherever an eager array does."""
+class FieldsLoadedOnIteration(LazyFields):
+    """For fields that are virtual themselves, or that the user has listed and may use as an eager array."""
 
     @functools.cached_property
     def _all_contents(self) -> list[Content]:

@@ -16,14 +16,10 @@ from livehist.events.fetcher import MAX_PREDICTED_BYTES, BlockFetcher, get_direc
 from livehist.events.index.block_ranges import BlockRange
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.planning import limit_ranges, plan_prediction
-from livehist.events.lazy_events import get_chunk_columns
 from livehist.events.partitions import parse_partition_values
 from livehist.events.sources import Source, is_local
 from livehist.model.files import ColumnPrediction, FileRecord
 
-__all__ = ["ChunkColumns", "EventReader", "get_chunk_columns", "warm_up"]
-
-DEFAULT_INDEX_CACHE_BYTES = 64 << 20
 MAX_READAHEAD_COUNT = 16
 USAGE_HISTORY_LENGTH = 4
 
@@ -37,8 +33,8 @@ def warm_up() -> None:
 class EventReader:
     """Reads the chunks of one executor. It predicts that a chunk needs the branches that the last few chunks used."""
 
-    def __init__(self, *, index_cache_bytes: int = DEFAULT_INDEX_CACHE_BYTES) -> None:
-        self._cache = FileCache(index_cache_bytes)
+    def __init__(self) -> None:
+        self._cache = FileCache()
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
         self._readaheads: dict[Hashable, tuple[FileIndex, list[BlockRange]]] = {}
 
@@ -75,9 +71,8 @@ class EventReader:
         block_ranges: list[BlockRange] = []
         if get_direct_source(source, index):
             prediction = ColumnPrediction(self.predict_names(), start, stop)
-            block_ranges += limit_ranges(
-                plan_prediction(index, prediction, self._cache.get_spans(file)), MAX_PREDICTED_BYTES
-            )
+            predicted_ranges = plan_prediction(index, prediction, self._cache.get_spans(file))
+            block_ranges += limit_ranges(predicted_ranges, MAX_PREDICTED_BYTES)
             source.start_readahead(list_file_ranges(block_ranges))
         self._readaheads[get_file_key(file), start, stop] = index, block_ranges
         if len(self._readaheads) > MAX_READAHEAD_COUNT:

@@ -5,14 +5,13 @@ import itertools
 import math
 import os
 import time
-import urllib.parse
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeGuard
 
 from msgspec.structs import replace
 
-from livehist.errors import InvalidRequestError, ReadError
-from livehist.events.backends.interface import ByteRange, FileHandle, StaleHandleError, get_backend
+from livehist.errors import ReadError
+from livehist.events.backends.interface import ByteRange, FileHandle, ReadRanges, StaleHandleError, get_backend
 from livehist.events.backends.local import LocalFile
 from livehist.events.backends.preloaded import PreloadedFile
 from livehist.events.external_files import read_across_files
@@ -34,13 +33,13 @@ from livehist.events.index.store import IndexStore, StoredIndex, decode_record, 
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
-from livehist.model.urls import is_http_url, split_parameters, strip_credentials
+from livehist.model.urls import strip_credentials
 
 ReadCachedBlocks = Callable[[BlockRequest], list[Buffer]]  # Returns one entry of the column cache per block range.
 # Takes a function that reads the file, the file's size and its fingerprint.
-BuildIndex = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int, bytes], FileIndex]
+BuildIndex = Callable[[ReadRanges, int, bytes], FileIndex]
 # Takes the first two of those. Returns the cluster boundaries, unless that saves little over building the index.
-ReadBoundaries = Callable[[Callable[[Sequence[ByteRange]], list[Buffer]], int], tuple[int, ...]]
+ReadBoundaries = Callable[[ReadRanges, int], tuple[int, ...]]
 
 # Reading this much takes about as long as the seeks or round trips for a file's metadata, so it is hashed at once.
 SMALL_FILE_BYTES = 16 << 20
@@ -312,20 +311,3 @@ def is_local(source: Source) -> TypeGuard[FileSource]:
 def open_source(location: str, file: FileRecord, index_directory: str | None, stored_index: Buffer = b"") -> FileSource:
     """Open a path or URL. Raise `ReadError` if it is unreadable or is not the file that `file` describes."""
     return FileSource(location, file.tree, index_directory, expected=file, stored_index=stored_index)
-
-
-def join_location(root_location: str, name: str) -> str:
-    """Return the path or URL of a logical name under a storage root. Symbolic links inside the root are followed."""
-    parts = name.split("/")
-    if name.startswith("/") or ".." in parts or "\0" in name or is_url(name):
-        raise InvalidRequestError(
-            f"the name {strip_credentials(name)!r} is not a relative path inside the storage root"
-        )
-    if not is_url(root_location):
-        return os.path.join(root_location, name)
-    if is_http_url(root_location):
-        name = urllib.parse.quote(name)
-    elif "?" in name:
-        raise InvalidRequestError(f"the name {name!r} contains '?', which starts the parameters of a root:// URL")
-    path, parameters = split_parameters(root_location)
-    return f"{path.removesuffix('/')}/{name}{parameters}"

@@ -17,7 +17,8 @@ import msgspec
 from numba.core.event import install_timer
 
 from livehist.errors import LivehistError, ReadError
-from livehist.events.reader import MAX_READAHEAD_COUNT, ChunkColumns, EventReader
+from livehist.events.columns import ChunkColumns
+from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
 from livehist.events.sources import is_local
 from livehist.executor import failures
 from livehist.executor.derived_outputs import DerivedOutputs

@@ -86,8 +86,8 @@ def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) ->
         bins = np.zeros(values.shape, [("value", float), ("variance", float)])
         bins["value"], bins["variance"] = values, np.where(values, np.nan, 0.0)
     title = f"{getattr(histogram, 'label', '') or getattr(histogram, 'name', '') or name}{title_suffix}"
-    for slice_name, *contents in _split_histogram(name, axes, bins, 1 if histogram.kind == "MEAN" else 3):
-        file[slice_name] = _build_root_histogram(contents[0], contents[1], storage, title)
+    for slice_name, slice_axes, slice_bins in _split_histogram(name, axes, bins, 1 if histogram.kind == "MEAN" else 3):
+        file[slice_name] = _build_root_histogram(slice_axes, slice_bins, storage, title)
 
 
 def _write_ranges(file: Any, name: str, fields: Sequence[str], ranges: Sequence[Any]) -> None:

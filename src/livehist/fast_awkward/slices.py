@@ -122,9 +122,8 @@ def _select_within_lists(layout: Any, selection: Any) -> Any:
         return layouts.create_lists(offsets, _select_within_lists(content, items), layout._parameters)
     parameters = layout._parameters if items.is_option else None
     content, flags = _apply_mask(content, items, parameters)
-    return layouts.create_lists(
-        create_index(indexes.count_true_before(flags, get_indexes(offsets))), content, parameters
-    )
+    new_offsets = create_index(indexes.count_true_before(flags, get_indexes(offsets)))
+    return layouts.create_lists(new_offsets, content, parameters)
 
 
 def _is_integer(layout: Any) -> bool:

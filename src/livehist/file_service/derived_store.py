@@ -16,7 +16,7 @@ from livehist.events.files import describe_file
 from livehist.events.formats.parser import translate_errors
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.store import IndexStore
-from livehist.events.sources import join_location
+from livehist.events.listing import join_location
 from livehist.file_service.derived_usage import DiskUsage
 from livehist.model.codec import Buffer
 from livehist.model.derived import DERIVED_ROOT_PREFIX, STORE_VERSION_FILE, parse_tree_name

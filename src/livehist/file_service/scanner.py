@@ -20,11 +20,12 @@ import msgspec
 
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
-from livehist.events.files import expand_url, list_files, scan_file
+from livehist.events.files import scan_file
 from livehist.events.identity import has_content_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex
 from livehist.events.index.store import IndexStore, decode_record, encode_record
-from livehist.events.sources import BuildIndex, join_location
+from livehist.events.listing import expand_url, join_location, list_files
+from livehist.events.sources import BuildIndex
 from livehist.file_service.patterns import is_absolute, make_relative
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth

@@ -15,7 +15,8 @@ from livehist.events.index.block_ranges import BlockRange, check_request_size, l
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.planning import MAX_PREFETCH_BYTES, plan_prefetch
 from livehist.events.index.store import decode_record
-from livehist.events.sources import FileSource, is_local, join_location, open_source
+from livehist.events.listing import join_location
+from livehist.events.sources import FileSource, is_local, open_source
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue

@@ -13,9 +13,9 @@ from livehist.catalog.friends import attach_files
 from livehist.catalog.manifests import assign_trees, combine_replicas, list_uncompared_files
 from livehist.catalog.selections import FilesByDataset
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
-from livehist.events.files import expand_url, list_files, scan_file
+from livehist.events.files import scan_file
 from livehist.events.identity import awaits_hashing
-from livehist.events.sources import join_location
+from livehist.events.listing import expand_url, join_location, list_files
 from livehist.file_service.patterns import make_relative, prefer_literal_names
 from livehist.model.catalog_messages import EXTERNAL_ROOT, MAX_CONCURRENT_URL_SCANS, Descriptions, ScanDepth
 from livehist.model.files import FilePattern, FileRecord, is_url

@@ -193,7 +193,7 @@ def plan_files(
 def _select_shard(
     plans: list[FilePlan], roots: Mapping[str, str | Path | None], shard: tuple[int, int]
 ) -> list[tuple[FilePlan, list[Path]]]:
-    """Deal each site's files to the shards in turn, and return the paths that `shard` writes."""
+    """Assign each site's files to the shards round-robin, and return the paths that `shard` writes."""
     shard_index, shard_count = shard
     _check_range("the shard index", shard_index, 0, shard_count - 1)
     counters = {site: itertools.count() for site in roots}

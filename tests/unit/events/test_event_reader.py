@@ -9,7 +9,7 @@ import pytest
 import uproot
 
 from livehist.errors import InvalidRequestError, ReadError
-from livehist.events.cache.building_blocks import LruCache
+from livehist.events.cache.lru_cache import LruCache
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from tests.event_files import (
@@ -38,9 +38,8 @@ def open_remote():
 
         def open_file(path, transcodes=False):
             record = register_file(path)
-            return RecordingSource(
-                stack.enter_context(contextlib.closing(open_source(str(path), record, None))), transcodes
-            ), record
+            source = stack.enter_context(contextlib.closing(open_source(str(path), record, None)))
+            return RecordingSource(source, transcodes), record
 
         yield open_file
 
@@ -63,7 +62,7 @@ def test_any_range_equals_that_slice_of_the_written_data(tmp_path, writer_name):
 
 
 @pytest.mark.parametrize("writer_name", ["lzma", "none", "rntuple"])
-def test_any_range_of_transcoded_runs_equals_the_written_data(tmp_path, open_remote, writer_name):
+def test_any_range_of_transcoded_blocks_equals_the_written_data(tmp_path, open_remote, writer_name):
     source, record = open_remote(WRITERS[writer_name](tmp_path / "sample", COLUMNS), transcodes=True)
     reader = EventReader()
     for start, stop in np.sort(np.random.default_rng(3).integers(0, ENTRY_COUNT + 1, (30, 2))).tolist():
@@ -199,10 +198,11 @@ def test_blocks_that_span_chunks_are_read_once_and_not_aliased(tmp_path, open_re
         assert np.count_nonzero(byte_counts) == len(CLUSTER_BOUNDARIES) - 1
 
 
-def test_files_with_different_branches_through_a_cache_smaller_than_one_index(tmp_path, open_remote):
+def test_files_with_different_branches_through_a_cache_smaller_than_one_index(tmp_path, open_remote, monkeypatch):
     arrays = [build_columns(1), ak.without_field(build_columns(2), "MET_pt"), build_columns(3)]
     files = [open_remote(write_ttree(tmp_path / f"{index}.root", array)) for index, array in enumerate(arrays)]
-    reader = EventReader(index_cache_bytes=100)
+    monkeypatch.setattr("livehist.events.cache.file_cache.INDEX_CACHE_BYTES", 100)
+    reader = EventReader()
     chunks = [reader.open_chunk(source, record, 990, 1010) for source, record in files * 2]
     assert [chunk.build_events({}).tolist() for chunk in chunks] == [array[990:1010].tolist() for array in arrays * 2]
     assert chunks[0].schema_key == chunks[2].schema_key != chunks[1].schema_key

@@ -1,8 +1,7 @@
 import pytest
 
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
-from livehist.events.files import list_files
-from livehist.events.sources import join_location
+from livehist.events.listing import join_location, list_files
 from livehist.file_service.patterns import make_relative, prefer_literal_names
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from livehist.events.forms import BranchNotFoundError
-from livehist.events.reader import get_chunk_columns
+from livehist.events.lazy_events import get_chunk_columns
 from tests.event_files import build_columns, open_chunk, register_file, write_ttree
 
 START, STOP = 980, 1030

@@ -15,8 +15,7 @@ from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends import retries
 from livehist.events.backends.http_credentials import allow_bearer_token
 from livehist.events.backends.interface import get_backend
-from livehist.events.files import expand_url, list_files
-from livehist.events.sources import join_location
+from livehist.events.listing import expand_url, join_location, list_files
 from livehist.file_service.scanner import run_task
 from livehist.file_service.scanner_pool import DescribeTask, ListTask
 from livehist.model.catalog_messages import ScanDepth

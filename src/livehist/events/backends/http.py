@@ -28,7 +28,7 @@ MAX_COALESCED_BYTES = 8 << 20
 
 _READ_SIZE = 1 << 20
 _MIRROR_PROBE_COUNT = 32
-_CONTENT_RANGE = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
+_CONTENT_RANGE = re.compile(r"bytes (\d+-\d+)/(\d+)")
 _REDIRECTS_ONLY = urllib3.Retry(total=None, connect=False, read=False, other=0, redirect=10, status=0)
 
 
@@ -71,11 +71,8 @@ def _check_status(url: str, response: urllib3.BaseHTTPResponse) -> None:
 def _parse_file_size(url: str, response: urllib3.BaseHTTPResponse, offset: int, size: int) -> int:
     """Raise unless `response` is for the requested range. Status 200 is valid for a range that is the whole file."""
     content_range = response.headers.get("Content-Range", "")
-    if (match := _CONTENT_RANGE.fullmatch(content_range)) and match.group(1, 2) == (
-        str(offset),
-        str(offset + size - 1),
-    ):
-        return int(match[3])
+    if (match := _CONTENT_RANGE.fullmatch(content_range)) and match[1] == f"{offset}-{offset + size - 1}":
+        return int(match[2])
     if response.status != HTTPStatus.OK:
         raise TransientError(f"expected {size} bytes at offset {offset}, got {content_range!r}")
     if offset != 0 or response.length_remaining not in (size, None):
@@ -174,8 +171,7 @@ class HttpFile:
         """Connections stay in the process's pool."""
 
 
-def open_file(location: str) -> HttpFile:
-    return HttpFile(location)
+open_file = HttpFile
 
 
 def is_file(location: str) -> bool:

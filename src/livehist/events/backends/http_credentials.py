@@ -13,15 +13,16 @@ _ROOTS_VARIABLE = "LIVEHIST_BEARER_ROOTS"
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
+def _list_root_prefixes() -> tuple[str, ...]:
+    return tuple(os.environ.get(_ROOTS_VARIABLE, "").splitlines())
+
+
 def allow_bearer_token(root_location: str) -> None:
     """Let requests under `root_location` carry the token, unless they are unencrypted. Any user can name other URLs."""
     url = urllib.parse.urlsplit(root_location)
     if url.scheme == "https" or (url.scheme == "http" and url.hostname in _LOOPBACK_HOSTS):
-        prefixes = {
-            *os.environ.get(_ROOTS_VARIABLE, "").splitlines(),
-            strip_credentials(root_location).rstrip("/") + "/",
-        }
-        os.environ[_ROOTS_VARIABLE] = "\n".join(prefixes)
+        prefix = strip_credentials(root_location).rstrip("/") + "/"
+        os.environ[_ROOTS_VARIABLE] = "\n".join({*_list_root_prefixes(), prefix})
 
 
 def _read_bearer_token() -> str:
@@ -42,7 +43,7 @@ def build_authorization_headers(url: str) -> dict[str, str]:
     if parts.username is not None:
         credentials = urllib.parse.unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
         return {"Authorization": f"Basic {base64.b64encode(credentials).decode()}"}
-    is_under_root = url.startswith(tuple(os.environ.get(_ROOTS_VARIABLE, "").splitlines()))
+    is_under_root = url.startswith(_list_root_prefixes())
     if is_under_root and ".." not in urllib.parse.unquote(parts.path).split("/") and (token := _read_bearer_token()):
         return {"Authorization": f"Bearer {token}"}
     return {}

@@ -1,7 +1,7 @@
 """What each storage protocol provides."""
 
 import importlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol, cast
 
 from livehist.errors import InvalidRequestError, ReadError
@@ -10,6 +10,7 @@ from livehist.model.files import is_url
 from livehist.model.urls import strip_credentials
 
 ByteRange = tuple[int, int]  # (offset, size)
+ReadRanges = Callable[[Sequence[ByteRange]], list[Buffer]]
 
 _MODULE_BY_SCHEME = {"http": "http", "https": "http", "root": "xrootd", "roots": "xrootd"}
 

@@ -48,7 +48,7 @@ class LocalFile:
         try:
             descriptor = self._file.fileno()
             buffers: list[Buffer] = [os.pread(descriptor, size, offset) for offset, size in ranges]
-            stamp = _encode_stamp(os.fstat(self._file.fileno()))
+            stamp = _encode_stamp(os.fstat(descriptor))
         except (OSError, ValueError) as error:
             raise ReadError(f"cannot read {self._path}: {error}") from error
         if stamp != self.stamp or sum(map(len, buffers)) != sum(size for _, size in ranges):
@@ -66,8 +66,7 @@ class LocalFile:
         self._file.close()
 
 
-def open_file(location: str) -> LocalFile:
-    return LocalFile(location)
+open_file = LocalFile
 
 
 def _check_ancestors(missing_path: str) -> None:

@@ -130,8 +130,7 @@ class XrootdFile:
             start_call(functools.partial(_call_server, self._url, file.close))
 
 
-def open_file(location: str) -> XrootdFile:
-    return XrootdFile(location)
+open_file = XrootdFile
 
 
 def _open_file_system(url: Any) -> Any:

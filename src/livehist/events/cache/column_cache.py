@@ -14,7 +14,7 @@ from pathlib import Path
 import xxhash
 from msgspec.structs import replace
 
-from livehist.events.cache.building_blocks import LruCache
+from livehist.events.cache.lru_cache import LruCache
 from livehist.events.cache.transcoding import TRANSCODING_VERSION, is_intact
 from livehist.events.identity import awaits_hashing
 from livehist.events.index.block_ranges import BlockRange
@@ -120,13 +120,8 @@ class ColumnCache:
     ) -> dict[BlockRange, Buffer]:
         """Save the intact ones of `entries`, and return all."""
         entry_by_range = dict(zip(block_ranges, entries, strict=True))
-        self.save_entries(
-            {
-                compute_key(file, block_range): item
-                for block_range, item in entry_by_range.items()
-                if is_intact(block_range, item)
-            }
-        )
+        intact_items = (item for item in entry_by_range.items() if is_intact(*item))
+        self.save_entries({compute_key(file, block_range): entry for block_range, entry in intact_items})
         return entry_by_range
 
     def keep_in_memory(self, key: str, entry: Buffer) -> bytes:

@@ -8,16 +8,17 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import ByteRange
-from livehist.events.cache.building_blocks import LruCache
+from livehist.events.backends.interface import ByteRange, ReadRanges
+from livehist.events.cache.lru_cache import LruCache
 from livehist.events.cache.spans import SharedSpans
-from livehist.events.formats.interface import ParsedTree, ReadRanges, SourceFile
+from livehist.events.formats.interface import ParsedTree, SourceFile
 from livehist.events.formats.parser import build_index, parse_tree
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.store import decode_record, encode_record
 from livehist.events.sources import FileSource, Source
 from livehist.model.files import FileRecord
 
+INDEX_CACHE_BYTES = 64 << 20
 MAX_PARSED_TREE_COUNT = 2  # uproot's objects for a tree of 1,500 branches take about 30 MB.
 
 
@@ -34,8 +35,8 @@ def _parse_index(source: Source, file: FileRecord) -> FileIndex:
 
 
 class FileCache:
-    def __init__(self, index_cache_bytes: int) -> None:
-        self._indexes: LruCache[FileIndex] = LruCache(index_cache_bytes)
+    def __init__(self) -> None:
+        self._indexes: LruCache[FileIndex] = LruCache(INDEX_CACHE_BYTES)
         self._trees: LruCache[tuple[SourceFile, ParsedTree]] = LruCache(MAX_PARSED_TREE_COUNT)
         self._tree_lock = threading.Lock()
         self._spans: dict[Hashable, SharedSpans] = {}

@@ -21,11 +21,7 @@ class SharedSpans:
         return key in self._spans and self._spans[key][:2] == (start, stop)
 
     def omit_decoded(self, block_ranges: list[BlockRange]) -> list[BlockRange]:
-        return [
-            block_range
-            for block_range in block_ranges
-            if not self.has_span(block_range.stream.id, block_range.start, block_range.stop)
-        ]
+        return [item for item in block_ranges if not self.has_span(item.stream.id, item.start, item.stop)]
 
     def load_span(self, key: int | str, start: int, stop: int, decode: Callable[[], T]) -> T:
         if not self.has_span(key, start, stop):

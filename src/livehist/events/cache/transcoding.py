@@ -37,6 +37,7 @@ class TranscodedRange(msgspec.Struct, frozen=True, array_like=True):
 
     `checksums` are those of the stored blocks, so a range from before its file was hashed can be verified later.
     The entries of a `std::vector` are stored without their headers, and with `list_sizes` instead of trailers.
+    `padding` makes the encoded size differ from that of the stored blocks; see `is_transcoded`.
     """
 
     checksums: list[int]
@@ -128,9 +129,8 @@ def _split_vectors(
     """Return the item counts and the items' bytes, if every entry is a `std::vector` of the stream's numbers."""
     entry_counts, trailers = np.diff(block_range.boundaries), np.frombuffer(content.trailers, POSITION_DTYPE)
     trailer_lengths = np.subtract(content.uncompressed_sizes, content.data_sizes) // POSITION_DTYPE.itemsize
-    if (
-        block_range.stream.dtype == "uint8" or (trailer_lengths <= entry_counts).any()
-    ):  # uint8 is also the type of objects.
+    may_hold_objects = block_range.stream.dtype == "uint8"
+    if may_hold_objects or (trailer_lengths <= entry_counts).any():
         return None
     # A trailer has a count, and then the position of each entry from the start of its basket's key.
     shifts = trailer_lengths.cumsum() - trailer_lengths + 1 - (entry_counts.cumsum() - entry_counts)

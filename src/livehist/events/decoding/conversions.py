@@ -49,9 +49,8 @@ def apply_conversion(stored: NDArray[Any], conversion: Conversion | None) -> NDA
     if conversion.factor:
         stored = stored / conversion.factor + conversion.minimum
     elif bit_count := conversion.mantissa_bits:
-        exponent, mantissa = (
-            stored.view(_TRUNCATED_DTYPE)[name].astype(np.uint32) for name in ("exponent", "mantissa")
-        )
+        fields = stored.view(_TRUNCATED_DTYPE)
+        exponent, mantissa = fields["exponent"].astype(np.uint32), fields["mantissa"].astype(np.uint32)
         sign, fraction = np.divmod(mantissa, np.uint32(2 << bit_count))
         stored = (sign << 31 | exponent << 23 | fraction << (23 - bit_count)).view(np.float32)
     return stored.astype(conversion.dtype, copy=False)

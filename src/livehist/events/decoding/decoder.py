@@ -101,21 +101,17 @@ class RangeDecoder:
         self, block_range: BlockRange, decode: Callable[[BlockRange], T], used_range: tuple[int, int] | None = None
     ) -> T:
         """Decode `block_range`, and keep it if other chunks need it. `used_range` has this chunk's page elements."""
-        if is_shared(block_range.start, block_range.stop, *(used_range or (self._start, self._stop))):
-            return self._spans.load_span(
-                block_range.stream.id, block_range.start, block_range.stop, lambda: decode(block_range)
-            )
+        start, stop = block_range.start, block_range.stop
+        if is_shared(start, stop, *(used_range or (self._start, self._stop))):
+            return self._spans.load_span(block_range.stream.id, start, stop, lambda: decode(block_range))
         return decode(block_range)
 
     def _take_baskets(self, block_range: BlockRange) -> baskets.Baskets:
         return baskets.open_baskets(block_range, self._fetcher.take_content(block_range))
 
     def _decode_flat_range(self, branch: Branch, block_range: BlockRange) -> NDArray[Any]:
-        loaded, item_size = (
-            self._take_baskets(block_range),
-            baskets.compute_item_size(block_range.stream.dtype, branch.item_shape),
-        )
-        keys = loaded.keys
+        loaded = self._take_baskets(block_range)
+        keys, item_size = loaded.keys, baskets.compute_item_size(block_range.stream.dtype, branch.item_shape)
         if keys.data_sizes != [(end - first) * item_size for first, end in itertools.pairwise(keys.boundaries)]:
             raise ValueError(f"a basket does not have {item_size} bytes per entry")
         return baskets.decode_values(loaded, block_range.stream.dtype, branch.item_shape)
@@ -123,14 +119,11 @@ class RangeDecoder:
     def _decode_flat_baskets(self, branch: Branch, start: int, stop: int) -> NDArray[Any]:
         assert branch.values is not None
         block_ranges = self._index.find_block_ranges(branch.values, start, stop)
+        decode, parts = functools.partial(self._decode_flat_range, branch), []
         for block_range in block_ranges:
             if block_range not in self._flat_values:
-                self._flat_values[block_range] = self._load_range(
-                    block_range, functools.partial(self._decode_flat_range, branch)
-                )
-        parts = [
-            self._flat_values[block_range][_select_overlap(block_range, start, stop)] for block_range in block_ranges
-        ]
+                self._flat_values[block_range] = self._load_range(block_range, decode)
+            parts.append(self._flat_values[block_range][_select_overlap(block_range, start, stop)])
         if _needs_copy(block_ranges, start, stop):
             return _concatenate_values(parts, branch.values, branch.item_shape)
         return parts[0]
@@ -162,10 +155,9 @@ class RangeDecoder:
     def _decode_list_baskets(self, branch: Branch, stream: Stream) -> ColumnBuffers:
         block_ranges = self._index.find_block_ranges(stream, self._start, self._stop)
         offset_parts, value_parts, collection = [], [], branch.counter or stream.id
+        decode = functools.partial(self._decode_list_range, branch)
         for block_range in block_ranges:
-            offsets, values, is_counted = self._load_range(
-                block_range, functools.partial(self._decode_list_range, branch)
-            )
+            offsets, values, is_counted = self._load_range(block_range, decode)
             offset_parts.append(offsets := offsets[_select_overlap(block_range, self._start, self._stop + 1)])
             value_parts.append(values[offsets[0] : offsets[-1]])
             collection = collection if is_counted else stream.id
@@ -191,12 +183,10 @@ class RangeDecoder:
     def _decode_elements(self, stream: Stream, start: int, stop: int) -> NDArray[Any]:
         block_ranges = self._index.find_block_ranges(stream, start, stop)
         self._fetcher.request_blocks(self._spans.omit_decoded(block_ranges))
-        parts = [
-            self._load_range(block_range, self._decode_page_range, (start, stop))[
-                _select_overlap(block_range, start, stop)
-            ]
-            for block_range in block_ranges
-        ]
+        parts = []
+        for block_range in block_ranges:
+            values = self._load_range(block_range, self._decode_page_range, (start, stop))
+            parts.append(values[_select_overlap(block_range, start, stop)])
         return _concatenate_values(parts, stream, ()) if _needs_copy(block_ranges, start, stop) else parts[0]
 
     def _decode_page_offsets(self, stream: Stream) -> Offsets:

@@ -49,9 +49,8 @@ class LibraryReader:
         self._fetcher.request_blocks(block_ranges)
         try:
             for block_range in block_ranges:
-                self._blocks.update(
-                    zip(block_range.ranges, cast(list[Buffer], self._fetcher.take_content(block_range)), strict=True)
-                )
+                blocks = cast(list[Buffer], self._fetcher.take_content(block_range))
+                self._blocks.update(zip(block_range.ranges, blocks, strict=True))
             with self._cache.open_tree(self._file, self.read_ranges) as tree:
                 return cast(ColumnReader, tree).read_clusters(branch.path, start, stop)
         finally:

@@ -114,7 +114,7 @@ class _BranchHeader(NamedTuple):
 _previous_headers: list[_BranchHeader] = []
 
 
-def _require(condition: object) -> None:
+def _check_layout(condition: object) -> None:
     if not condition:
         raise ValueError("the tree record has an unexpected layout")
 
@@ -124,7 +124,7 @@ def _build_block_table(branches: list[FlatBranch]) -> memoryview:
     table[:, 0] = np.frombuffer(b"".join(branch.offsets for branch in branches), ">i8")
     table[:, 1] = np.frombuffer(b"".join(branch.sizes for branch in branches), ">i4")
     table[:, 2] = np.frombuffer(b"".join(branch.stops for branch in branches), ">i8")
-    _require(table[:, 0].all())  # No basket is embedded.
+    _check_layout(table[:, 0].all())  # No basket is embedded.
     return table.ravel().view(np.uint8).data
 
 
@@ -169,13 +169,13 @@ class _RecordReader:
 
     def skip_object(self) -> None:
         (byte_count,) = WORD.unpack_from(self.record, self.position)
-        _require(byte_count & BYTE_COUNT_FLAG)
+        _check_layout(byte_count & BYTE_COUNT_FLAG)
         self.position += WORD.size + (byte_count ^ BYTE_COUNT_FLAG)
 
     def read_class(self, position: int) -> bytes:
         """Return the class name of the pointer at `position`, which must be followed by its object."""
         byte_count, class_tag = _POINTER.unpack_from(self.record, position)
-        _require(byte_count & BYTE_COUNT_FLAG)
+        _check_layout(byte_count & BYTE_COUNT_FLAG)
         if class_tag == NEW_CLASS_TAG:
             class_tag, start = (position + self.tag_offset + WORD.size) | _CLASS_FLAG, position + _POINTER.size
             self.class_by_tag[class_tag] = self.record[start : self.record.index(0, start)]
@@ -196,14 +196,14 @@ def _read_leaf(
     dtype, _, title = DTYPE_BY_LEAF_CLASS[class_name], reader.read_string(), reader.read_string()
     length, is_unsigned, counter_tag = reader.read_fields(_LEAF_FIELDS)
     counter = branch_by_leaf_tag[counter_tag] if counter_tag else None
-    _require(length == 1 and (_LIST_TITLE.fullmatch(title) if counter else "[" not in title))
+    _check_layout(length == 1 and (_LIST_TITLE.fullmatch(title) if counter else "[" not in title))
     return f"u{dtype}" if is_unsigned and "int" in dtype else dtype, counter.name if counter else None
 
 
 def _parse_header(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranch]) -> _BranchHeader:
     """Parse the header at the position of `reader`, and restore that position."""
     start = reader.position
-    _require(reader.enter_pointer() == b"TBranch")
+    _check_layout(reader.enter_pointer() == b"TBranch")
     object_start = reader.position
     reader.enter_object(_BRANCH_START)
     name, _ = reader.read_string(), reader.read_string()
@@ -244,7 +244,7 @@ def _read_branch(
     reader.skip_object()  # fBaskets
     sizes, boundaries, offsets = reader.read_basket_arrays(count, capacity)
     end = start + _POINTER.size + len(constants[0]) + WORD.size + (byte_count ^ BYTE_COUNT_FLAG)
-    _require(
+    _check_layout(
         0 <= count < capacity
         and (counter is None or ("int" in counter.dtype and counter.counter is None))
         and boundaries[:8] == bytes(8)
@@ -265,7 +265,7 @@ def _read_branches(reader: _RecordReader, branch_count: int, tree_entry_count: i
         header = next(expected_headers, None)
         if header is None or not _read_branch(reader, header, branch_by_leaf_tag, tree_entry_count):
             header = _parse_header(reader, branch_by_leaf_tag)
-            _require(_read_branch(reader, header, branch_by_leaf_tag, tree_entry_count))
+            _check_layout(_read_branch(reader, header, branch_by_leaf_tag, tree_entry_count))
         headers.append(header)
     _previous_headers[:branch_count] = headers
     return list(branch_by_leaf_tag.values())
@@ -302,7 +302,7 @@ def parse_flat_tree(record: bytes, key_size: int, branch_limit: int | None = Non
         if branch_limit is None:
             reader.skip_object()  # fLeaves
             reader.read_fields(_NO_RELATIONS)
-        _require(len({branch.name for branch in branches}) == len(branches))
+        _check_layout(len({branch.name for branch in branches}) == len(branches))
         return FlatTree(entry_count, branches, _build_block_table(branches))
     except _LAYOUT_ERRORS:
         return None

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol, runtime_checkable
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import ByteRange
+from livehist.events.backends.interface import ReadRanges
 from livehist.events.decoding.basket_keys import SerializedEntries
 from livehist.events.index.file_index import IndexBuilder
 from livehist.model.codec import Buffer
@@ -14,7 +14,6 @@ from livehist.model.codec import Buffer
 if TYPE_CHECKING:  # Daemons import this module.
     import awkward as ak
 
-ReadRanges = Callable[[Sequence[ByteRange]], list[Buffer]]
 # Takes a start and a stop, relative to the decoded clusters. Returns a packed layout.
 CopyEntries = Callable[[int, int], "ak.contents.Content"]
 

@@ -9,8 +9,8 @@ from typing import Any
 
 import awkward as ak
 
-from livehist.events.backends.interface import ByteRange
-from livehist.events.formats.interface import CopyEntries, ReadRanges, SourceFile
+from livehist.events.backends.interface import ByteRange, ReadRanges
+from livehist.events.formats.interface import CopyEntries, SourceFile
 from livehist.events.formats.rntuple_columns import TypedRNTuple
 from livehist.events.index.file_index import IndexBuilder, verify_page
 from livehist.events.index.schema import PAGE_CHECKSUM_SIZE, Branch, Conversion, Layout, Stream

@@ -35,9 +35,8 @@ class TypedRNTuple(uproot.models.RNTuple.Model_ROOT_3a3a_RNTuple):
     def _count_elements_per_entry(self, field_id: int) -> int:
         field = self.field_records[field_id]
         is_top_level = field.parent_field_id == field_id
-        return max(int(field.repetition), 1) * (
-            1 if is_top_level else self._count_elements_per_entry(field.parent_field_id)
-        )
+        parent_count = 1 if is_top_level else self._count_elements_per_entry(field.parent_field_id)
+        return max(int(field.repetition), 1) * parent_count
 
     def _read_pages(self, cluster_index: int, column: Any) -> list[NDArray[Any]]:
         """Return the values of the column that represents `column` in the cluster."""

@@ -228,18 +228,18 @@ class ParsedTTree:
         return _find_cluster_boundaries(tree.entry_count, tree.list_distinct_stops()) if tree else []
 
     def fill_index(self, builder: IndexBuilder) -> None:
-        self._index_branches(builder)
-        # A file's chunks must not depend on whether it had an index when it was registered.
-        builder.cluster_boundaries = self.sample_boundaries() or builder.cluster_boundaries
-
-    def _index_branches(self, builder: IndexBuilder) -> None:
         record = bytes(self._key.get_uncompressed_chunk_cursor()[0].raw_data)
         flat_tree = parse_flat_tree(record, self._key.fKeylen)
         index_expressions = () if flat_tree else read_relations(self._tree).index_expressions
         builder.entry_order = EntryOrder(index_expressions, is_reshuffled(record))
         if flat_tree:
             _index_flat_tree(flat_tree, builder)
-            return
+        else:
+            self._index_with_uproot(builder)
+        # A file's chunks must not depend on whether it had an index when it was registered.
+        builder.cluster_boundaries = self.sample_boundaries() or builder.cluster_boundaries
+
+    def _index_with_uproot(self, builder: IndexBuilder) -> None:
         indexer = _TreeIndexer(self._tree, "", builder)
         builder.cluster_boundaries = indexer.find_cluster_boundaries()
         branch_by_name = {branch.name: branch for branch in indexer.list_branches()}

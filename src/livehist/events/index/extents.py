@@ -1,11 +1,11 @@
 """Checksums of fixed-size extents. They cover the reads of uproot and pyarrow, whose ranges are not in the index."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import xxhash
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import ByteRange
+from livehist.events.backends.interface import ByteRange, ReadRanges
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord
 
@@ -15,7 +15,7 @@ _CHECKSUM_BYTES = 4
 
 
 def compute_extent_checksums(content: Buffer) -> bytes:
-    """`content` starts at a extent boundary, and ends at one or at the end of its file."""
+    """`content` starts at an extent boundary, and ends at one or at the end of its file."""
     view, offsets = memoryview(content), range(0, len(content), EXTENT_BYTES)
     return b"".join(xxhash.xxh3_64_digest(view[offset : offset + EXTENT_BYTES])[:_CHECKSUM_BYTES] for offset in offsets)
 
@@ -28,12 +28,9 @@ def align_range(byte_range: ByteRange, file_size: int) -> ByteRange:
 
 
 def read_verified_ranges(
-    read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]],
-    file: FileRecord,
-    checksums: Buffer,
-    ranges: Sequence[ByteRange],
+    read_ranges: ReadRanges, file: FileRecord, checksums: Buffer, ranges: Sequence[ByteRange]
 ) -> list[Buffer]:
-    """Return the bytes of `ranges`. Raise `ReadError` if a extent differs from `checksums`, which may be empty."""
+    """Return the bytes of `ranges`. Raise `ReadError` if an extent differs from `checksums`, which may be empty."""
     if not checksums:
         return read_ranges(ranges)
     aligned_ranges = [align_range(byte_range, file.size) for byte_range in ranges]

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -11,8 +11,8 @@ import zstandard
 from numpy.typing import NDArray
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import ByteRange
-from livehist.events.cache.building_blocks import LruCache
+from livehist.events.backends.interface import ByteRange, ReadRanges
+from livehist.events.cache.lru_cache import LruCache
 from livehist.events.index.block_ranges import BlockRange, is_shared
 from livehist.events.index.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Schema, Stream
 from livehist.model.codec import Buffer
@@ -99,8 +99,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     def find_metadata_ranges(self) -> list[BlockRange]:
         if (stream := self.metadata_stream) is None:
             return []
-        first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
-        return self.find_block_ranges(stream, 0, stop_row - first_row)
+        return self.find_block_ranges(stream, 0, len(self.list_block_stops(stream)))
 
     def find_block_ranges(self, stream: Stream, start: int, stop: int) -> list[BlockRange]:
         """Return the blocks that overlap [start, stop). Raise `ValueError` if they do not cover it.
@@ -140,7 +139,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
         samples = sorted(set(ends.searchsorted((np.arange(count) + 0.5) * (ends[-1] / count))))
         return [(offset, size) for offset, size, _ in rows[samples].tolist()]
 
-    def add_checksums(self, read_ranges: Callable[[Sequence[ByteRange]], list[Buffer]]) -> "FileIndex":
+    def add_checksums(self, read_ranges: ReadRanges) -> "FileIndex":
         """Return a copy with `checksums`. This reads every block, in file order, with one call for neighbours."""
         rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
         order = np.argsort(rows[:, 0])[: np.count_nonzero(rows[:, 0] < EMBEDDED_OFFSET)]

@@ -85,10 +85,9 @@ def plan_prefetch(index: FileIndex | None, prediction: ColumnPrediction) -> list
     if index is None:
         return []
     start, stop = prediction.start, prediction.stop
-    block_ranges = plan_prediction(index, prediction, SharedSpans())
     block_ranges = [
         block_range
-        for block_range in block_ranges
+        for block_range in plan_prediction(index, prediction, SharedSpans())
         if block_range.stream.is_paged or not is_shared(block_range.start, start, start, stop)
     ]
     later_bytes = sum(

@@ -4,12 +4,13 @@ import contextlib
 import logging
 import os
 import struct
+import uuid
 from typing import TypeVar
 
 import msgspec
 import xxhash
 
-from livehist.events.cache.building_blocks import LruCache, write_cache_file
+from livehist.events.cache.lru_cache import LruCache
 from livehist.model.codec import Buffer
 
 INDEX_FORMAT_VERSION = 1
@@ -63,6 +64,19 @@ def decode_record(data: Buffer, record_type: type[T]) -> T | None:
         return None
 
 
+def _write_file(path: str, content: bytes) -> None:
+    """Replace `path` atomically. There is no fsync: readers' checksums reject a file that a power loss has damaged."""
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    temporary_path = f"{path}.{uuid.uuid4().hex}.tmp"
+    try:
+        with open(temporary_path, "wb") as file:
+            file.write(content)
+        os.replace(temporary_path, path)
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(temporary_path)
+
+
 class IndexStore:
     """The stored index of one tree of one file."""
 
@@ -86,7 +100,7 @@ class IndexStore:
     def save(self, stored: StoredIndex) -> None:
         if self._path is not None and _unstored_indexes.get(self._key) is None:
             try:
-                write_cache_file(self._path, encode_record(stored))
+                _write_file(self._path, encode_record(stored))
                 return
             except OSError as error:
                 logger.warning("cannot store the basket index %s: %s", self._path, error.strerror)

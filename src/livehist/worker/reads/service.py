@@ -21,7 +21,7 @@ from livehist.events.index.block_ranges import BlockRange, BlockRequest, check_r
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.planning import batch_cacheable_ranges, plan_prediction, plan_prefetch
 from livehist.events.index.store import decode_record
-from livehist.events.sources import join_location
+from livehist.events.listing import join_location
 from livehist.executor.file_reader import OpenFile, TranscodeBlocks
 from livehist.executor.protocol import FileLocation, ReadRemote, RunSpec
 from livehist.model.chunks import Chunk

@@ -1,9 +1,6 @@
-"""Building blocks of the memory and disk caches."""
+"""The size-limited memory cache of indexes, schemas and block ranges."""
 
-import contextlib
-import os
 import threading
-import uuid
 from collections.abc import Hashable
 from operator import itemgetter
 from typing import Generic, TypeVar
@@ -30,16 +27,3 @@ class LruCache(Generic[T]):
                 self._items[key] = value, size
             else:
                 self._items.pop(key, None)
-
-
-def write_cache_file(path: str, content: bytes) -> None:
-    """Replace `path` atomically. There is no fsync: readers' checksums reject a file that a power loss has damaged."""
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    temporary_path = f"{path}.{uuid.uuid4().hex}.tmp"
-    try:
-        with open(temporary_path, "wb") as file:
-            file.write(content)
-        os.replace(temporary_path, path)
-    finally:
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(temporary_path)
