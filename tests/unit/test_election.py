@@ -28,15 +28,28 @@ class LossyMetadataStore(MemoryMetadataStore):
         raise UnavailableError("injected timeout")
 
 
-def create_election(store, name, is_sole_master=False):
-    return Election(store, name, f"{name}:1", is_sole_master)
+def create_election(store, name, is_sole_master=False, probe_master=None):
+    return Election(store, name, f"{name}:1", is_sole_master, probe_master=probe_master)
+
+
+async def answer_probe(address):
+    await asyncio.sleep(0.04)
+
+
+async def ignore_probe(address):
+    await asyncio.sleep(1000)
+
+
+async def refuse_probe(address):
+    raise UnavailableError(f"cannot connect to {address}")
 
 
 class LeaderAndFollower:
-    async def start(self):
+    async def start(self, probe_master=answer_probe):
         self.entries = {}
         self.stores = [MemoryMetadataStore(self.entries) for _ in range(2)]
-        self.leader, self.follower = map(create_election, self.stores, "ab")
+        self.leader = create_election(self.stores[0], "a")
+        self.follower = create_election(self.stores[1], "b", probe_master=probe_master)
         self.fenced = await self.leader.acquire()
         self.holding = asyncio.create_task(self.leader.hold(self.fenced))
         self.acquiring = asyncio.create_task(self.follower.acquire())
@@ -58,13 +71,36 @@ async def test_leader_survives_stalls_of_two_seconds(stalled_count):
 
 
 @run_with_virtual_clock
+async def test_leader_that_refuses_connections_is_replaced_early_without_overlapping_leases():
+    masters = await LeaderAndFollower().start(refuse_probe)
+    assert not masters.acquiring.done()  # The leader still renews its lease.
+    masters.stores[0].is_available = False
+    start_time = get_time()
+    await masters.acquiring
+    assert get_time() - start_time < LEASE_SECONDS / 2
+    assert masters.leader.has_lease
+    while not masters.follower.has_lease:
+        await asyncio.sleep(0.01)
+    assert not masters.leader.has_lease
+    assert get_time() - start_time < LEASE_SECONDS + 0.3
+
+
+@run_with_virtual_clock
+async def test_early_successor_does_not_vacate_its_term_during_the_previous_lease():
+    masters = await LeaderAndFollower().start(refuse_probe)
+    masters.stores[0].is_available = False
+    await masters.follower.resign(await masters.acquiring)
+    assert not masters.leader.has_lease
+
+
+@run_with_virtual_clock
 async def test_follower_replaces_an_isolated_leader():
-    masters = await LeaderAndFollower().start()
+    masters = await LeaderAndFollower().start(ignore_probe)
     masters.stores[0].is_available = False
     start_time = get_time()
     commit = asyncio.create_task(masters.fenced.commit({"key": b"old"}))
     fenced = await masters.acquiring
-    assert get_time() - start_time < LEASE_SECONDS + 0.6
+    assert LEASE_SECONDS - 0.3 < get_time() - start_time < LEASE_SECONDS + 0.6
     assert fenced.term == 2
     await masters.holding
     assert masters.leader.leader_address is None

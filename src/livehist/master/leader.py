@@ -60,6 +60,7 @@ class Leader:
         self.tasks = TaskSet()
         self.tokens = TokenTable(store, settings.admin_token)
         self.catalog = catalog.Catalog(store, self._requests, blobs, network, self._locate_sites)
+        self.has_records = False
         self.is_loaded = False
         self._settings = settings
         self._store = store
@@ -98,11 +99,15 @@ class Leader:
         self._topology_version = 0
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
 
-    async def start(self) -> None:
-        """Load every committed record, and only then serve: a job that this leader does not know counts as ended."""
+    async def load(self) -> None:
+        """Load every committed record."""
         await asyncio.gather(
             self.tokens.load(), self.catalog.load(), self._table.load(), self._requests.load(), self._workers.load()
         )
+        self.has_records = True
+
+    async def start(self) -> None:
+        """Start every loaded job, and only then serve nodes: a job that this leader does not know counts as ended."""
         queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
         await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
         self.is_loaded = True

@@ -17,7 +17,7 @@ from livehist.model.node_messages import GetMasterState, MasterState, PreloadPla
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
-from livehist.storage.metadata.election import Election, RenewalRunner
+from livehist.storage.metadata.election import LEASE_SECONDS, Election, RenewalRunner
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Network, Reply, Request
@@ -25,6 +25,8 @@ from livehist.transport.interface import Network, Reply, Request
 ISOLATION_TIMEOUT_SECONDS = 5.0  # A leader resigns once only its followers have heard sub-masters for this long.
 RESIGNATION_PAUSE_SECONDS = 0.5
 UNVERIFIED_USER = ""  # Only the leader knows the tokens. Another master tells a client only where the leader is.
+# These need no lease: they affect no job, and the leader confirms its term before it answers.
+_VIEW_REQUEST_TYPES = (client_messages.GetView, client_messages.ListQueries, client_messages.GetManifest)
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +46,9 @@ class MasterServer:
         self._blobs = blobs
         self._can_vote = can_vote
         is_sole_master = len(settings.master_addresses) == 1
-        self._election = Election(metadata, settings.name, settings.address, is_sole_master, run_renewals)
+        self._election = Election(
+            metadata, settings.name, settings.address, is_sole_master, run_renewals, self._probe_master
+        )
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None
@@ -52,9 +56,15 @@ class MasterServer:
 
     @property
     def leader(self) -> Leader | None:
-        """The leader of the current term, once it can serve and for as long as no other master can have taken over."""
+        """The leader of the current term, once it has started and for as long as it has the lease."""
         is_serving = self._leader is not None and self._leader.is_loaded and self._election.has_lease
         return self._leader if is_serving else None
+
+    @property
+    def _view_leader(self) -> Leader | None:
+        """Like `leader`, but also between its loading and its start."""
+        is_waiting = self._leader is not None and self._leader.has_records and not self._leader.is_loaded
+        return self._leader if is_waiting else self.leader
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
@@ -89,14 +99,14 @@ class MasterServer:
             return await replication.handle_blob_request(self._blobs, request)
         if isinstance(request.message, GetMasterState) and request.user is None:
             return Reply(MasterState(self._settings.name, self._can_vote is None or await self._can_vote()))
-        leader = self.leader
+        leader = self._view_leader if isinstance(request.message, _VIEW_REQUEST_TYPES) else self.leader
         if leader is None or request.user == UNVERIFIED_USER:
             raise NotLeaderError(f"{self._settings.name} does not lead")
         # The request belongs to the term: a caller that disconnects cannot interrupt a commit, but the term's end does.
         return await leader.tasks.call(leader.handle_request(request), NotLeaderError("the leader's term has ended"))
 
     async def authenticate_user(self, token: str) -> str:
-        leader = self.leader
+        leader = self._view_leader
         return UNVERIFIED_USER if leader is None else await leader.tokens.authenticate_user(token)
 
     async def _lead(self, store: FencedStore) -> None:
@@ -118,8 +128,13 @@ class MasterServer:
         return replication.ReplicatedBlobStore(self._blobs, self._network, address, master_addresses, term)
 
     async def _start_leader(self, leader: Leader) -> None:
+        await leader.load()
+        await self._election.wait_for_lease_start()
         await leader.start()
         self._preloader.set_keys([])  # The jobs now reference their plans.
+
+    async def _probe_master(self, address: str) -> None:
+        await self._network.call(address, client_messages.GetLeader(), timeout=LEASE_SECONDS)
 
     async def _hold_lease(self, store: FencedStore) -> None:
         await self._election.hold(store)

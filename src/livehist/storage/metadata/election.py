@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 import math
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 
 from msgspec import Struct
 
@@ -25,6 +25,8 @@ _POLL_INTERVAL_SECONDS = 0.2
 _RENEWAL_INTERVAL_SECONDS = 0.25
 # After an outage of the store, the leader gets this long to renew before a follower takes over.
 _RECOVERY_GRACE_SECONDS = 0.75
+_CRASH_SILENCE_SECONDS = 0.6  # After this long without a renewal, followers probe whether the leader has crashed.
+_CRASH_PROBE_TIMEOUT_SECONDS = 0.5
 _MAX_CLOCK_RATE_RATIO = 1.5
 _PREFIX = "election/"
 _LEADER_KEY = _PREFIX + "leader"
@@ -60,7 +62,9 @@ async def read_leader_name(metadata: MetadataStore) -> str | None:
 class Election:
     """One master's candidacy. `leader_address` is current while `acquire` or `hold` runs.
 
-    Without `run_renewals`, the lease is renewed on the caller's event loop.
+    Without `run_renewals`, the lease is renewed on the caller's event loop. `probe_master(address)` raises
+    `UnavailableError` if the connection is refused or reset. Such a leader is replaced before its lease expires, and
+    its successor's lease starts only then. See journal/loaded-failover.md.
     """
 
     def __init__(
@@ -70,10 +74,12 @@ class Election:
         address: str,
         is_sole_master: bool,
         run_renewals: RenewalRunner | None = None,
+        probe_master: Callable[[str], Awaitable[object]] | None = None,
     ) -> None:
         self.leader_address: str | None = None
         self._metadata = metadata
         self._run_renewals = run_renewals or (lambda send_renewals: send_renewals(metadata))
+        self._probe_master = probe_master
         self._name = name
         self._address = address
         self._is_sole_master = is_sole_master
@@ -82,6 +88,7 @@ class Election:
         self._renewal_timestamp = -math.inf  # that time on the leader's clock
         self._timestamp_keys: set[str] = set()  # deleted by the next renewal
         self._takeover_time = -math.inf  # when the observed leader's lease expires
+        self._lease_start_time = -math.inf  # when the lease of a leader that this master replaced early expires
         self._lease_expiry_time = -math.inf  # when this master's lease expires
         self._backoff_end_time = -math.inf
         self._stall_deadline = -math.inf
@@ -90,35 +97,41 @@ class Election:
 
     @property
     def has_lease(self) -> bool:
-        """Whether this master leads, and no follower whose clock has the same rate can have taken over yet."""
+        """Whether this master leads, and no other master whose clock has the same rate can have a lease."""
         if self._fenced is None or self._fenced.end_reason is not None:
             return False
-        return self._is_sole_master or asyncio.get_running_loop().time() < self._lease_expiry_time
+        return self._is_sole_master or self._lease_start_time <= get_time() < self._lease_expiry_time
+
+    async def wait_for_lease_start(self) -> None:
+        if (remaining_seconds := self._lease_start_time - get_time()) > 0:
+            await asyncio.sleep(remaining_seconds)
 
     async def acquire(self) -> FencedStore:
         """Follow the current leader, and return once this master has begun a new term."""
-        loop = asyncio.get_running_loop()
         has_failed = False
         while True:
             try:
                 record = await self._observe_leader()
                 if has_failed:
-                    self._takeover_time = max(self._takeover_time, loop.time() + _RECOVERY_GRACE_SECONDS)
+                    self._takeover_time = max(self._takeover_time, get_time() + _RECOVERY_GRACE_SECONDS)
                 has_failed = False
                 # No further poll is needed if the lease expires this soon: a renewal makes the proposal fail.
-                if 0 < (remaining_seconds := self._takeover_time - loop.time()) < 2 * _POLL_INTERVAL_SECONDS:
+                if 0 < (remaining_seconds := self._takeover_time - get_time()) < 2 * _POLL_INTERVAL_SECONDS:
                     await asyncio.sleep(remaining_seconds + 0.001)
                 if record != self._proposed_record and self._can_take_over(record):
                     record = await self._propose_term(record)
+                elif record != self._proposed_record and await self._has_leader_crashed():
+                    self._lease_start_time = self._takeover_time
+                    record = await self._propose_term(record)
                 if record == self._proposed_record:
                     return self._begin_term(record.term)
-                if record == self._build_record(record.term) and loop.time() < self._backoff_end_time:
+                if record == self._build_record(record.term) and get_time() < self._backoff_end_time:
                     await self._vacate_term(record.term)
             except UnavailableError as error:
                 if not has_failed:
                     logger.info("%s cannot reach the metadata store: %s", self._name, error)
                 has_failed = True
-                if loop.time() >= self._takeover_time:
+                if get_time() >= self._takeover_time:
                     self.leader_address = None
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
@@ -136,7 +149,8 @@ class Election:
         """End the term, let another master take over at once, and propose no term during the backoff."""
         fenced.end_term("the master resigned")
         self.leader_address = None
-        self._backoff_end_time = asyncio.get_running_loop().time() + RESIGNATION_BACKOFF_SECONDS
+        self._backoff_end_time = get_time() + RESIGNATION_BACKOFF_SECONDS
+        await self.wait_for_lease_start()  # The next leader waits for no lease.
         with contextlib.suppress(UnavailableError):  # repeated by `acquire`
             await self._vacate_term(fenced.term)
 
@@ -168,19 +182,33 @@ class Election:
         timestamps = [float(key.removeprefix(prefix)) for key in self._timestamp_keys if key.startswith(prefix)]
         previous, self._renewal_timestamp = self._renewal_timestamp, max(timestamps, default=-math.inf)
         gap = max(0.0, self._renewal_timestamp - previous) if timestamps else math.inf
-        self._renewed_at = min(asyncio.get_running_loop().time(), self._renewed_at + _MAX_CLOCK_RATE_RATIO * gap)
+        self._renewed_at = min(get_time(), self._renewed_at + _MAX_CLOCK_RATE_RATIO * gap)
         self._takeover_time = self._renewed_at + LEASE_SECONDS
 
     def _can_take_over(self, record: _LeaderRecord) -> bool:
-        now = asyncio.get_running_loop().time()
+        now = get_time()
         is_vacant = record.address is None or record.name == self._name or now >= self._takeover_time
         return self._is_sole_master or (is_vacant and now >= self._backoff_end_time)
+
+    async def _has_leader_crashed(self) -> bool:
+        """A wrong answer costs a failover or the wait for the lease, but no safety."""
+        earliest_time = max(self._renewed_at + _CRASH_SILENCE_SECONDS, self._backoff_end_time)
+        is_due = earliest_time <= get_time() < self._takeover_time - _CRASH_PROBE_TIMEOUT_SECONDS
+        if is_due and self._probe_master and self.leader_address:
+            try:
+                async with asyncio.timeout(_CRASH_PROBE_TIMEOUT_SECONDS):
+                    await self._probe_master(self.leader_address)
+            except UnavailableError:
+                return True
+            except TimeoutError:  # It is paused, busy or partitioned.
+                pass
+        return False
 
     async def _propose_term(self, current_record: _LeaderRecord) -> _LeaderRecord:
         """Return the new record if it is known to have replaced `current_record`, else `current_record`."""
         record = self._proposed_record = self._build_record(current_record.term + 1)
         writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0)}
-        self._lease_expiry_time = asyncio.get_running_loop().time() + LEASE_SECONDS
+        self._lease_expiry_time = get_time() + LEASE_SECONDS
         with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
             if await self._metadata.transact(self._observed_entries, writes):
                 return record
