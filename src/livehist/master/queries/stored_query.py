@@ -8,7 +8,7 @@ import itertools
 import math
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
@@ -82,6 +82,7 @@ class StoredQuery:
         self.timeline = list(state.timeline)
         self.job_times: JobTimes | None = None  # While it runs.
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
+        self.on_change: Callable[[StoredQuery], None] | None = None  # Called after each write of its records.
         self._store, self._blobs, self._retention_seconds = storage
         self._committed = asyncio.Event()
         self._is_valid = True
@@ -118,7 +119,7 @@ class StoredQuery:
         """The size of its outputs, its unregistered file lists, and the code that no earlier query had stored."""
         return sum_blob_bytes(name for name in self.list_blobs() if name.startswith((self.id, FILE_LIST_OWNER)))
 
-    @functools.cached_property
+    @property
     def stored_byte_count(self) -> int:
         """`blob_byte_count` plus the size of its unpublished derived files."""
         return self.blob_byte_count + self.state.info.derived_byte_count * self.holds_derived_files
@@ -232,6 +233,7 @@ class StoredQuery:
                     await self._store.commit({DEFINITION_PREFIX + self.id: encode(definition)})
                     self.definition = definition
                     vars(self).pop("_datasets_with_metadata", None)
+                    self._report_change()
         finally:
             self._blobs.release(blob)
 
@@ -313,8 +315,12 @@ class StoredQuery:
         state = replace(state, format_version=RECORD_FORMAT_VERSION)
         await (commit or self._store.commit)({STATE_PREFIX + self.id: encode(state)})
         self.state = state
-        for name in ("blob_byte_count", "stored_byte_count"):
-            vars(self).pop(name, None)
+        self._report_change()
+
+    def _report_change(self) -> None:
+        vars(self).pop("blob_byte_count", None)
+        if self.on_change is not None:
+            self.on_change(self)
 
     def check_valid(self) -> None:
         if not self._is_valid:

@@ -30,6 +30,7 @@ from livehist.master.queries.records import (
 )
 from livehist.master.queries.shares import is_within_share
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
+from livehist.master.queries.user_queries import UserQueries
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit, UserUsage
 from livehist.model.codec import Buffer, encode
@@ -66,7 +67,7 @@ class QueryTable:
         self._blobs = storage.blobs
         self._user_quota_bytes = user_quota_bytes
         self._catalog = catalog
-        self._queries_by_user: defaultdict[str, dict[str, StoredQuery]] = defaultdict(dict)
+        self._queries_by_user: defaultdict[str, UserQueries] = defaultdict(UserQueries)
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
         self._submissions: dict[str, Submission] = {}  # By query ID.
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -118,15 +119,15 @@ class QueryTable:
         return f"user {user!r} {excess}; delete results with query.delete() or `livehist query delete`{advice}"
 
     def _measure_storage(self, user: str) -> StorageUsage:
-        byte_counts = [query.stored_byte_count for query in self._queries_by_user[user].values()]
-        usage = StorageUsage(len(byte_counts), sum(byte_counts) + self._count_dataset_bytes(user))
+        owned = self._queries_by_user[user]
+        usage = StorageUsage(len(owned.queries), owned.stored_byte_count + self._count_dataset_bytes(user))
         return functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
 
     def list_users(self) -> set[str]:
         return self.archive.list_users().union(self._queries_by_user)
 
     def measure_usage(self, user: str) -> UserUsage:
-        queries = self._queries_by_user[user].values()
+        queries = self._queries_by_user[user].queries
         slot_seconds = self.archive.sum_slot_seconds(user) + sum(query.usage.slot_seconds for query in queries)
         counts = Counter(query.status for query in queries)
         byte_count = self._measure_storage(user).byte_count
@@ -134,7 +135,7 @@ class QueryTable:
 
     def check_disk_share(self, user: str, added_bytes: int) -> None:
         """Raise `DiskFullError` unless `user` may store `added_bytes` more on the masters."""
-        used_bytes = sum(query.blob_byte_count for query in self._queries_by_user[user].values())
+        used_bytes = self._queries_by_user[user].blob_byte_count
         used_bytes += sum(usage.byte_count for usage in self.archive.list_usages(user))
         used_bytes += self._catalog.count_blob_bytes(user)
         available_bytes = self._blobs.available_bytes
@@ -148,11 +149,11 @@ class QueryTable:
     def _count_dataset_bytes(self, user: str) -> int:
         """Count the derived data sets of `user`, and the deleted or replaced ones that the user's queries pin."""
         pinned_byte_counts: dict[str, int] = {}
-        for query in self._queries_by_user[user].values():
-            for info in query.definition.datasets if query.holds_derived_files else ():
-                pinned_byte_counts |= info.friend_byte_counts | (
-                    {info.origin.key: info.byte_count} if info.origin else {}
-                )
+        for query in self._queries_by_user[user].derived_file_holders:
+            for info in query.definition.datasets:
+                pinned_byte_counts |= info.friend_byte_counts
+                if info.origin:
+                    pinned_byte_counts[info.origin.key] = info.byte_count
         byte_count = 0
         for info, origin in self._catalog.list_derived_datasets():
             pinned_byte_counts.pop(origin.key, None)
@@ -308,7 +309,8 @@ class QueryTable:
                 queries, byte_count = [], 0
 
     def _remove_query(self, query: StoredQuery) -> None:
-        del self.queries[query.id], self._queries_by_user[query.user][query.id]
+        del self.queries[query.id]
+        self._queries_by_user[query.user].remove_query(query)
         query.invalidate()
         for digest in query.definition.blobs_by_digest:
             del self._queries_by_digest[digest][query.id]
@@ -316,7 +318,9 @@ class QueryTable:
                 del self._queries_by_digest[digest]
 
     def _add_query(self, query: StoredQuery) -> None:
-        self.queries[query.id] = self._queries_by_user[query.user][query.id] = query
+        self.queries[query.id] = query
+        query.on_change = self._queries_by_user[query.user].update_query
+        query.on_change(query)
         for digest in query.definition.blobs_by_digest:
             self._queries_by_digest.setdefault(digest, {})[query.id] = query
 
