@@ -105,6 +105,8 @@ class LeaderConnection:
                     ) from error
                 if now - started_at >= timeout:
                     timeout *= 2
+            finally:
+                call.cancel()  # An abandoned call would still download its response.
             wait(self._probe_masters(), PROBE_INTERVAL)
             if self._leader == address:
                 time.sleep(PROBE_INTERVAL)

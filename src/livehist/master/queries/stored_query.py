@@ -26,6 +26,7 @@ from livehist.master.queries.records import (
     QueryState,
     check_record_version,
 )
+from livehist.master.queries.view_threads import run_in_view_thread
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.derived import list_part_files
@@ -39,7 +40,7 @@ from livehist.storage.blobs.names import FILE_LIST_OWNER, SMALL_BLOB_BYTES, sum_
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import get_time, run_in_thread_if_large
+from livehist.tasks import get_time
 
 MAX_LOG_RECORDS = 1000
 MAX_STORED_LOG_CHARACTERS = 16 * 1024
@@ -174,11 +175,11 @@ class StoredQuery:
             contents = await self._blobs.get_small_blobs(self.state.blobs)
             for name in self.state.blobs:
                 content = contents[name] if name in contents else await self._blobs.get(name)
-                partial = await run_in_thread_if_large(len(content), Partial.decode, content)
-                total = await run_in_thread_if_large(len(content), merge_partials, [total, partial])
+                partial = await run_in_view_thread(len(content), Partial.decode, content)
+                total = await run_in_view_thread(len(content), merge_partials, [total, partial])
             if total.coverage != self.state.coverage:
                 raise ProtocolError(f"the blobs of query {self.id} do not match its committed coverage")
-            self.heap_bytes = await run_in_thread_if_large(total.byte_count, total.count_heap_bytes)
+            self.heap_bytes = await run_in_view_thread(total.byte_count, total.count_heap_bytes)
             self.total = total
         return self.total
 

@@ -10,12 +10,13 @@ from cachetools import TTLCache
 from pyroaring import BitMap
 
 from livehist.master.queries.stored_query import PendingView, StoredQuery
+from livehist.master.queries.view_threads import run_in_view_thread
 from livehist.model.client_messages import GetView, OutputSelection, ViewHeader
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Done, Message
 from livehist.outputs.chunk_moments import select_moments
 from livehist.outputs.partial import Partial
-from livehist.tasks import MAX_INLINE_BYTES, get_time, run_in_thread_if_large
+from livehist.tasks import MAX_INLINE_BYTES, get_time
 from livehist.transport.interface import OutgoingMessage, Reply
 
 MAX_WAIT_SECONDS = 30.0
@@ -62,7 +63,7 @@ class ViewPublisher:
             return Reply()
         total, header = view
         if request.describe_outputs and isinstance(header, ViewHeader):
-            header.description = await run_in_thread_if_large(query.heap_bytes, total.outputs.describe)
+            header.description = await run_in_view_thread(query.heap_bytes, total.outputs.describe)
         content = await self._get_content(query.id, total, request.selections)
 
         def delay_next_commit(_: object = None) -> None:
@@ -82,7 +83,7 @@ class ViewPublisher:
         async with self._build_locks.setdefault(key, asyncio.Lock()):
             if (view := self._latest.get(key)) is None or view.coverage is not total.coverage:
                 async with self._large_build_permits if total.byte_count > MAX_INLINE_BYTES else nullcontext():
-                    content = await run_in_thread_if_large(total.byte_count, _encode_view, total, selections)
+                    content = await run_in_view_thread(total.byte_count, _encode_view, total, selections)
                 view = self._latest[key] = _CachedView(total.coverage, content)
         return view.content
 
