@@ -64,10 +64,8 @@ class MergeBuffer:
 
     def discard_overlapping(self, chunks: BitMap) -> BitMap:
         """Drop every partial that overlaps `chunks`, and return all that they covered."""
-        discarded = BitMap()
-        for coverage in [item.coverage for item in self._partials] + [item.coverage for item in self._merges]:
-            if coverage.intersect(chunks):
-                discarded |= coverage
+        coverages = [item.coverage for item in self._partials] + [item.coverage for item in self._merges]
+        discarded = BitMap().union(*filter(chunks.intersect, coverages))
         self._partials = [item for item in self._partials if not item.coverage.intersect(chunks)]
         self._merges = [item for item in self._merges if not item.coverage.intersect(chunks)]
         self._remove_coverage(discarded)

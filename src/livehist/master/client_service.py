@@ -91,15 +91,8 @@ class ClientService:
                 return Reply(messages.Logs(list(query.logs), query.list_events()))
             case messages.GetUnreadableChunks(query_id):
                 await self._table.get_query(query_id, user)
-                job = next((job for job in self._machine.jobs.values() if job.spec.query_id == query_id), None)
-                reasons = (
-                    job.availability.explain_missing(
-                        (job.ledger.owned - job.ledger.claimed - job.ledger.received) & job.availability.blocked
-                    )
-                    if job
-                    else {}
-                )
-                return Reply(messages.UnreadableChunks(reasons))
+                committer = self._runner.committers.get(query_id)
+                return Reply(messages.UnreadableChunks(committer.job.explain_unreadable() if committer else {}))
             case ListQueryFiles(query_id, name):
                 query = await self._table.get_query(query_id, user, is_change=True)
                 reply = await self._downloads.list_query_files(query, name)
@@ -110,9 +103,7 @@ class ClientService:
             case messages.GetClusterStatus():
                 return Reply(self._describe_cluster(user))
             case messages.GetClusterUsage():
-                users = (
-                    self._table.list_users() | set(self._tokens.list_users()) if user == catalog.ADMIN_USER else {user}
-                )
+                users = self._table.list_users() | self._tokens.list_users() if user == catalog.ADMIN_USER else {user}
                 return Reply(messages.ClusterUsage(list(map(self._table.measure_usage, sorted(users)))))
             case messages.DrainNode(name):
                 if user != catalog.ADMIN_USER:

@@ -47,6 +47,11 @@ class ClusterJob(PlannedJob):
     def may_time_out(self, now: float) -> bool:
         return now - self.saved_at >= self.spec.options.unavailable_timeout
 
+    def explain_unreadable(self) -> dict[str, BitMap]:
+        """Return, by reason, the unfinished chunks that wait for a readable replica."""
+        unfinished = self.ledger.owned - self.ledger.claimed - self.ledger.received
+        return self.availability.explain_missing(unfinished & self.availability.blocked)
+
     def set_plan(self, plan: ChunkPlan) -> None:
         self.plan, self.availability = plan, Availability(plan)
         self.ledger.remove_chunks(BitMap(range(len(plan.all_chunks), MAX_CHUNK_COUNT)))

@@ -30,9 +30,8 @@ class Drains:
             return is_drained
         states = await run_all(self._get_master_state(replica.address) for replica in self._replicas)
         others = dict(zip(self._replicas, states, strict=True))
-        if (
-            target := next((replica for replica, state in others.items() if state and state.name == name), None)
-        ) is None:
+        target = next((replica for replica, state in others.items() if state and state.name == name), None)
+        if target is None:
             if get_time() < self._attach_deadline:  # A new leader knows only the sub-masters that have attached.
                 return False
             raise NotFoundError(f"no worker, and no reachable sub-master or master, is named {name[:200]!r}")

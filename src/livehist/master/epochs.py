@@ -123,11 +123,10 @@ class FlushSchedule:
         if (flush_interval := self._job.spec.options.flush_interval) is not None:
             return age >= flush_interval
         flush_seconds = sum(report.flush_seconds for report in reports.values())
-        unfinished_count = len(ledger.owned) - len(ledger.claimed) - len(ledger.received)
         return (
             age >= EPOCH_INTERVAL_SECONDS
             and self._job.usage.slot_seconds - self._epoch_slot_seconds >= MIN_WORK_TO_FLUSH_RATIO * flush_seconds
-            and unfinished_count >= MIN_UNFINISHED_RATIO * len(ledger.claimed)
+            and self._job.unfinished_count >= MIN_UNFINISHED_RATIO * len(ledger.claimed)
         )
 
     def _detect_stall(self, result_bytes: int, now: float) -> bool:

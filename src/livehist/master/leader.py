@@ -18,6 +18,7 @@ from livehist.master.derived.references import ReferenceIndex
 from livehist.master.derived.stores import SiteStores
 from livehist.master.drains import Drains
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
+from livehist.master.queries.committer import Committer
 from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import QueryStorage
@@ -131,7 +132,7 @@ class Leader:
             self._early_reports[report.name] = report
             return
         for events in self._machine.receive_report(report, get_time()):
-            self._runner.committers[self._machine.jobs[events.job_id].spec.query_id].query.logs.extend(events.logs)
+            self._get_committer(events.job_id).query.logs.extend(events.logs)
         self._execute_commands()
 
     async def handle_request(self, request: Request) -> Reply:
@@ -152,27 +153,28 @@ class Leader:
                 return Reply(payload=[encode(dict(zip(digests, artifacts, strict=True)))])
         raise InvalidRequestError(f"a master does not serve {type(request.message).__name__} to nodes")
 
+    def _get_committer(self, job_id: str) -> Committer:
+        return self._runner.committers[self._machine.jobs[job_id].spec.query_id]
+
     async def _get_artifact(self, digest: str) -> Buffer:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
 
     async def _receive_batch(self, delivery: DeliverPartial, payload: Buffer) -> bool:
         job_id, site = delivery.job_id, delivery.sender
         batch = await run_in_thread_if_large(len(payload), Partial.decode, payload)
-        if (job := self._machine.jobs.get(job_id)) and (
-            not job.has_plan or self._runner.committers[job.spec.query_id].is_suspended
-        ):
+        if (job := self._machine.jobs.get(job_id)) and (not job.has_plan or self._get_committer(job_id).is_suspended):
             raise UnavailableError(f"the plan or the saved outputs of job {job_id} are not loaded")
         is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
         metrics.record_delivery(len(payload), is_accepted)
         if is_accepted:
             self._machine.flush_schedules[job_id].statistics.record_batch(delivery, batch.byte_count)
-            self._runner.committers[self._machine.jobs[job_id].spec.query_id].add_batch(site, batch)
+            self._get_committer(job_id).add_batch(site, batch)
         return is_accepted
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()
         for job_id, schedule in machine.flush_schedules.items():
-            schedule.backlog_bytes = self._runner.committers[machine.jobs[job_id].spec.query_id].backlog_bytes
+            schedule.backlog_bytes = self._get_committer(job_id).backlog_bytes
         machine.tick(now)
         self._execute_commands()
         sites = machine.children.values()

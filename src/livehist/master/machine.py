@@ -197,7 +197,7 @@ class MasterMachine(Parent[ClusterJob]):
             job.availability.set_slow_roots(site.name, backlog.slow_roots)
             if backlog.startup_error:
                 job.startup_errors[site.name] = backlog.startup_error
-        if len(job.ledger.claimed) + len(job.ledger.received) == len(job.ledger.owned):
+        if not job.unfinished_count:
             self._record_stage(job, "all chunks processed")
 
     def _record_stage(self, job: ClusterJob, text: str) -> None:

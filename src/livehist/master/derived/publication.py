@@ -170,10 +170,8 @@ class Publication:
                 byte_counts = _count_bytes_by_root([part.file for part in group.parts])
                 self._queued_tasks.append(Task(group.build_request(self.job), byte_counts, group))
         changes_types = any(group.templates for group in groups)  # Such a combination also rewrites large parts.
-        self._progressed_at, self._timeout = (
-            now,
-            self.job.options.chunk_timeout if changes_types else COMBINATION_TIMEOUT,
-        )
+        self._timeout = self.job.options.chunk_timeout if changes_types else COMBINATION_TIMEOUT
+        self._progressed_at = now
         if not self._queued_tasks:
             self.unaudited_files = self._list_files(groups)
 

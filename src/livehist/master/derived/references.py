@@ -52,8 +52,7 @@ class ReferenceIndex:
         if (total := query.total) is None:
             async with query.lock:
                 total = await query.load_total()
-                if query.status.is_final:
-                    query.unload()
+                query.unload()
         return list_part_files(total.derived)
 
     async def load_manifest_files(self, query_id: str, references: References) -> list[FileRecord]:

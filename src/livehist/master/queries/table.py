@@ -296,12 +296,9 @@ class QueryTable:
 
     def _group_finished_queries(self) -> Iterator[list[StoredQuery]]:
         """Yield full groups, the newest first. The collector of derived files does not search the archive."""
+        finished = [query for query in self.queries.values() if query.status.is_final and not query.holds_derived_files]
         queries, byte_count = [], 0
-        for query in [
-            query
-            for query in reversed(self.queries.values())
-            if query.status.is_final and not query.holds_derived_files
-        ]:
+        for query in reversed(finished):
             queries.append(query)
             byte_count += sum(map(len, query.encode_entries().values()))
             if byte_count >= VOLUME_BYTES:

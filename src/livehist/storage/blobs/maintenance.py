@@ -12,7 +12,7 @@ from livehist.model.codec import Buffer, encode
 from livehist.storage.blobs.names import parse_blob_name
 from livehist.storage.blobs.replica import REPLICA_ERRORS, Replica
 from livehist.storage.metadata.fenced import FencedStore
-from livehist.tasks import run_with_background
+from livehist.tasks import get_time, run_with_background
 
 logger = logging.getLogger(__name__)
 
@@ -97,7 +97,7 @@ class BlobMaintenance:
         return name in self._referenced_names or name in self._archived_names
 
     def _update_references(self) -> None:
-        now = asyncio.get_running_loop().time()
+        now = get_time()
         previous_names, self._referenced_names = self._referenced_names, set(self._list_referenced())
         added_names = self._referenced_names - previous_names
         candidate_names = self._candidate_names | self._store.pop_released_names()
@@ -118,18 +118,17 @@ class BlobMaintenance:
 
     async def _monitor_replica(self, replica: Replica) -> None:
         """Deletions, counts and listings are sequential, so a count below the inventory's size means a loss."""
-        loop = asyncio.get_running_loop()
-        next_listing_time = loop.time()
+        next_listing_time = get_time()
         while True:
             try:
                 await self._delete_tombstoned_blobs(replica)
                 expected_count = len(replica.stored_names)
                 has_lost_blobs = await replica.count_blobs() < expected_count
                 replica.is_reachable = True
-                if has_lost_blobs or not replica.is_listed or loop.time() >= next_listing_time:
+                if has_lost_blobs or not replica.is_listed or get_time() >= next_listing_time:
                     await self._refresh_inventory(replica)
                     interval = len(replica.stored_names) * _LISTING_INTERVAL_SECONDS_PER_NAME
-                    next_listing_time = loop.time() + max(interval, _MIN_LISTING_INTERVAL_SECONDS)
+                    next_listing_time = get_time() + max(interval, _MIN_LISTING_INTERVAL_SECONDS)
             except REPLICA_ERRORS as error:
                 if replica.is_reachable:
                     logger.warning("the blob store of %s is unavailable: %s", replica.address, error)
@@ -169,14 +168,13 @@ class BlobMaintenance:
 
     async def _copy_missing_blobs(self, replica: Replica) -> UnavailableError | None:
         """Return the reason if a write to `replica` fails."""
-        loop = asyncio.get_running_loop()
         async for names in self._iter_copy_groups(replica):
-            start_time = loop.time()
+            start_time = get_time()
             for failure in await asyncio.gather(*(self._copy_blob(name, replica) for name in names)):
                 if failure:
                     return failure
             if self._reference_times:  # queries are writing blobs, so use the uplink for half of the time at most
-                await asyncio.sleep(loop.time() - start_time)
+                await asyncio.sleep(get_time() - start_time)
         return None
 
     async def _iter_copy_groups(self, replica: Replica) -> AsyncIterator[list[str]]:
@@ -193,9 +191,8 @@ class BlobMaintenance:
                 blob = parse_blob_name(name)
                 if blob is None or (copy_count >= self._store.quorum_size and name in self._reference_times):
                     continue
-                if len(group) == _MAX_COPY_GROUP_BLOBS or (
-                    group and byte_count + blob.byte_count > _MAX_COPY_GROUP_BYTES
-                ):
+                is_full = len(group) == _MAX_COPY_GROUP_BLOBS or byte_count + blob.byte_count > _MAX_COPY_GROUP_BYTES
+                if group and is_full:
                     yield group
                     group, byte_count = [], 0
                 group.append(name)

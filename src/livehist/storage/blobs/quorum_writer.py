@@ -7,6 +7,7 @@ from livehist.errors import DiskFullError, UnavailableError
 from livehist.model.codec import Buffer, count_bytes
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.blobs.replica import Replica
+from livehist.tasks import get_time
 
 _MAX_BACKGROUND_WRITES = 64
 _HEDGE_CHECK_INTERVAL_SECONDS = 0.1
@@ -49,8 +50,7 @@ class QuorumWriter:
     async def _reach_quorum(
         self, name: str, content: Sequence[Buffer], is_small: bool, writes: dict[Replica, _WriteTask]
     ) -> None:
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
+        start_time = get_time()
         replicas = [self._local, *sorted(self._peers, key=lambda peer: (not peer.is_reachable, peer.large_write_count))]
         write_start_times: dict[Replica, float] = {}
         peak_bytes_in_flight = 0  # concurrent writes share the uplink
@@ -67,11 +67,11 @@ class QuorumWriter:
                 )
             peak_bytes_in_flight = max(peak_bytes_in_flight, self._bytes_in_flight)
             hedge_time = start_time + _MIN_HEDGE_DELAY_SECONDS + 2 * peak_bytes_in_flight * self._seconds_per_byte
-            is_late = loop.time() >= hedge_time or not all(replica.is_reachable for replica in writes)
+            is_late = get_time() >= hedge_time or not all(replica.is_reachable for replica in writes)
             is_hedged = is_small or is_late or self._is_local_disk_slow
             write_count = len(replicas) if is_hedged else self.quorum_size + len(failures)
             for replica in replicas[len(writes) : write_count]:
-                write_start_times[replica] = loop.time()
+                write_start_times[replica] = get_time()
                 writes[replica] = asyncio.create_task(replica.write_blob(name, content))
             await asyncio.wait(
                 [task for replica, task in writes.items() if replica not in results],
@@ -79,7 +79,7 @@ class QuorumWriter:
                 return_when=asyncio.FIRST_COMPLETED,
             )
         if not is_small:
-            duration = loop.time() - max(write_start_times[replica] for replica in holders)  # without a hedge delay
+            duration = get_time() - max(write_start_times[replica] for replica in holders)  # without a hedge delay
             self._update_estimates(holders, duration / peak_bytes_in_flight)
 
     def _update_estimates(self, holders: list[Replica], seconds_per_byte: float) -> None:

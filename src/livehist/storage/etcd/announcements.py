@@ -18,6 +18,7 @@ from livehist.errors import UnavailableError
 from livehist.storage.etcd.admission import STATE_VERSION, Announcement
 from livehist.storage.etcd.process import EtcdPeer
 from livehist.storage.etcd.store import EtcdGateway
+from livehist.tasks import get_time
 
 _METHOD = f"livehist/announcement/v{STATE_VERSION}"
 _INTERVAL_SECONDS = 0.25
@@ -37,7 +38,6 @@ async def receive_announcements(
     member: EtcdPeer, peer_names: set[str], ssl_context: ssl.SSLContext | None
 ) -> AsyncIterator[Callable[[], list[Announcement]]]:
     """Listen as `member`, and yield a function that returns the current announcement of each reachable peer."""
-    loop = asyncio.get_running_loop()
     received: dict[str, tuple[float, Announcement]] = {}
 
     def record_announcement(body: bytes) -> HTTPStatus:
@@ -46,7 +46,7 @@ async def receive_announcements(
         except msgspec.DecodeError:
             return HTTPStatus.BAD_REQUEST
         if announcement.state.name in peer_names:
-            received[announcement.state.name] = loop.time(), announcement
+            received[announcement.state.name] = get_time(), announcement
         return HTTPStatus.OK
 
     async def handle_request(request: web.BaseRequest) -> web.Response:
@@ -60,6 +60,6 @@ async def receive_announcements(
     await runner.setup()
     try:
         await web.TCPSite(runner, member.listen_host, member.client_port, ssl_context=ssl_context).start()
-        yield lambda: [value for time, value in received.values() if loop.time() - time < _MAX_AGE_SECONDS]
+        yield lambda: [value for time, value in received.values() if get_time() - time < _MAX_AGE_SECONDS]
     finally:
         await runner.cleanup()

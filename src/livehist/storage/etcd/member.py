@@ -18,7 +18,7 @@ from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFi
 from livehist.storage.etcd.state_file import MemberStateFile
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
 from livehist.system.durable_files import sync_path, write_file
-from livehist.tasks import run_with_background
+from livehist.tasks import get_time, run_with_background
 
 __all__ = ["FORCE_FILE_NAME", "EtcdMember", "EtcdPeer", "EtcdTlsFiles"]
 
@@ -94,7 +94,7 @@ class EtcdMember:
 
     async def run(self) -> None:
         """Keep the member running until cancelled."""
-        self._next_warning_time = asyncio.get_running_loop().time() + _WARNING_INTERVAL_SECONDS
+        self._next_warning_time = get_time() + _WARNING_INTERVAL_SECONDS
         try:
             with contextlib.suppress(OSError):  # repeated by the supervisor
                 await self._reconcile_phase()
@@ -117,7 +117,7 @@ class EtcdMember:
         )
 
     def _log_problem(self, problem: object) -> None:
-        now = asyncio.get_running_loop().time()
+        now = get_time()
         if now >= self._next_warning_time:
             self._next_warning_time = now + _WARNING_INTERVAL_SECONDS
             logger.warning("etcd member %s (%s): %s", self._member.name, self._state_file.state.phase.value, problem)
@@ -196,16 +196,15 @@ class EtcdMember:
         return False
 
     async def _wait_for_admission(self) -> tuple[Admission, list[Announcement]]:
-        loop = asyncio.get_running_loop()
         peer_names = {peer.name for peer in self._peers}
         async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
-            start_time = loop.time()
+            start_time = get_time()
             is_validated = await self._validate_disk(_FIRST_VALIDATION_TIMEOUT_SECONDS)
             while True:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
                 peers = get_announcements()
                 if not is_validated:
-                    elapsed_seconds = loop.time() - start_time
+                    elapsed_seconds = get_time() - start_time
                     if len(peers) < len(self._peers) and elapsed_seconds < _ALL_PEERS_TIMEOUT_SECONDS:
                         continue
                     running_count = sum(peer.is_running and peer.state.phase is Phase.VOTER for peer in peers)
@@ -314,9 +313,8 @@ class EtcdMember:
                     await self._record_voter()
                     is_voter = True
                 quota_bytes = self._configuration.quota_bytes
-                if int(status["dbSize"]) >= quota_bytes or any(
-                    "NOSPACE" in error for error in status.get("errors", ())
-                ):
+                has_alarm = any("NOSPACE" in error for error in status.get("errors", ()))
+                if has_alarm or int(status["dbSize"]) >= quota_bytes:
                     await reclaim_space(self._local_gateway, status, quota_bytes)
                 await self._increment_counter()
             except OSError as error:

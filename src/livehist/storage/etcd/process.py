@@ -20,7 +20,7 @@ from livehist.storage.metadata.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from livehist.system.linux import set_parent_death_signal
 from livehist.transport.addresses import join_address
 
-# The releases whose options `build_arguments` knows, and whose write-ahead log `etcd_log` can read and amend.
+# The releases whose options `build_arguments` knows, and whose write-ahead log the module `log` can read and amend.
 SUPPORTED_VERSIONS = [(3, 4), (3, 5), (3, 6), (3, 7)]
 MAX_TRANSACTION_OPERATIONS = 2 * MAX_COMMIT_KEYS
 MAX_REQUEST_BYTES = MAX_COMMIT_BYTES + (1 << 20)

@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 
 from livehist.errors import UnavailableError
+from livehist.tasks import get_time
 
 _MIN_TIMEOUT_SECONDS = 1.0
 _MAX_TIMEOUT_SECONDS = 4.0
@@ -39,9 +40,8 @@ class EtcdGateway:
 
         The default timeout is short, for a quick failover, and grows while the member answers slowly.
         """
-        loop = asyncio.get_running_loop()
         body = msgspec.json.encode(request)
-        start_time, base_timeout = loop.time(), timeout or self._timeout
+        start_time, base_timeout = get_time(), timeout or self._timeout
         try:
             status, content = await self._post_request(method, body, base_timeout + len(body) / _MIN_BYTES_PER_SECOND)
         except TimeoutError:
@@ -55,9 +55,8 @@ class EtcdGateway:
             is_undelivered = status == HTTPStatus.NOT_FOUND or b"rpc not supported for learner" in content
             error_type = _NotDeliveredError if is_undelivered else UnavailableError
             raise error_type(f"etcd at {self._url} answered {method} with status {status}: {content[:200]!r}")
-        self._timeout = min(
-            max(3 * (loop.time() - start_time), self._timeout / 2, _MIN_TIMEOUT_SECONDS), _MAX_TIMEOUT_SECONDS
-        )
+        duration = get_time() - start_time
+        self._timeout = min(max(3 * duration, self._timeout / 2, _MIN_TIMEOUT_SECONDS), _MAX_TIMEOUT_SECONDS)
         return msgspec.json.decode(content)
 
     async def close(self) -> None:
@@ -74,7 +73,7 @@ class EtcdGateway:
             parts = []
             async for part in response.content.iter_any():
                 parts.append(part)
-                deadline.reschedule(asyncio.get_running_loop().time() + timeout)
+                deadline.reschedule(get_time() + timeout)
             return response.status, b"".join(parts)
 
 

@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeVar
 
 from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
 from livehist.storage.interface import MetadataStore
+from livehist.tasks import get_time
 
 T = TypeVar("T")
 Entries = Mapping[str, bytes | None]
@@ -145,13 +146,12 @@ class FencedStore:
         return await self._retry_operation(lambda: self._metadata.get(FENCE_KEY))
 
     async def _retry_operation(self, operation: Callable[[], Awaitable[T]]) -> T:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + _RETRY_TIMEOUT_SECONDS
+        deadline = get_time() + _RETRY_TIMEOUT_SECONDS
         while True:
             self._check_term()
             try:
                 return await operation()
             except UnavailableError as error:
-                if loop.time() >= deadline:
+                if get_time() >= deadline:
                     self.end_term(f"the metadata store was unavailable for {_RETRY_TIMEOUT_SECONDS:g} s: {error}")
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
