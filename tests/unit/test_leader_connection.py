@@ -2,6 +2,7 @@
 
 import threading
 import time
+from concurrent.futures import Future
 
 import pytest
 
@@ -73,6 +74,14 @@ def test_call_leaves_a_silent_leader_for_one_that_the_url_omits(masters, client)
     masters.silent_addresses, masters.leader = {"a:1", "b:1"}, "c:1"
     assert client.list_datasets() == []
     assert [address for address, _ in masters.requests] == ["c:1"]
+
+
+def test_call_that_exceeds_its_deadline_is_cancelled(masters, client):
+    call = Future()
+    masters.start_call = lambda *arguments, timeout: call
+    with pytest.raises(TimeoutError):
+        client._connection.call(Done(), deadline=time.monotonic() + 0.2)
+    assert call.cancelled()
 
 
 def test_call_to_a_busy_leader_is_not_repeated(masters, client):

@@ -31,6 +31,7 @@ T = TypeVar("T")
 def run_in_thread(function: Callable[P, T], *arguments: P.args, **keywords: P.kwargs) -> Future[T]:
     """Call `function` in a daemon thread. Unlike a thread pool's, it does not delay the exit of the interpreter."""
     future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
 
     def set_outcome() -> None:
         try:
