@@ -61,7 +61,7 @@ class Leader:
         self.tasks = TaskSet()
         self.tokens = TokenTable(store, settings.admin_token)
         self.catalog = catalog.Catalog(store, self._requests, blobs, network, self._locate_sites)
-        self.has_records = False
+        self.records_loaded = asyncio.Event()
         self.is_loaded = False
         self._settings = settings
         self._store = store
@@ -105,7 +105,7 @@ class Leader:
         await asyncio.gather(
             self.tokens.load(), self.catalog.load(), self._table.load(), self._requests.load(), self._workers.load()
         )
-        self.has_records = True
+        self.records_loaded.set()
 
     async def start(self) -> None:
         """Start every loaded job, and only then serve nodes: a job that this leader does not know counts as ended."""

@@ -24,11 +24,17 @@ from livehist.transport.interface import Network, Reply, Request
 
 ISOLATION_TIMEOUT_SECONDS = 5.0  # A leader resigns once only its followers have heard sub-masters for this long.
 RESIGNATION_PAUSE_SECONDS = 0.5
-UNVERIFIED_USER = ""  # Only the leader knows the tokens. Another master tells a client only where the leader is.
+_TERM_ENDED = "the leader's term has ended"
 # These need no lease: they affect no job, and the leader confirms its term before it answers.
 _VIEW_REQUEST_TYPES = (client_messages.GetView, client_messages.ListQueries, client_messages.GetManifest)
 
 logger = logging.getLogger(__name__)
+
+
+class _UnverifiedUser(str):
+    """An empty user name. Only a leader that has loaded its records can verify `token`."""
+
+    token: str
 
 
 class MasterServer:
@@ -63,7 +69,7 @@ class MasterServer:
     @property
     def _view_leader(self) -> Leader | None:
         """Like `leader`, but also between its loading and its start."""
-        is_waiting = self._leader is not None and self._leader.has_records and not self._leader.is_loaded
+        is_waiting = self._leader is not None and self._leader.records_loaded.is_set() and not self._leader.is_loaded
         return self._leader if is_waiting else self.leader
 
     async def run(self) -> None:
@@ -99,15 +105,23 @@ class MasterServer:
             return await replication.handle_blob_request(self._blobs, request)
         if isinstance(request.message, GetMasterState) and request.user is None:
             return Reply(MasterState(self._settings.name, self._can_vote is None or await self._can_vote()))
-        leader = self._view_leader if isinstance(request.message, _VIEW_REQUEST_TYPES) else self.leader
-        if leader is None or request.user == UNVERIFIED_USER:
+        is_view_request = isinstance(request.message, _VIEW_REQUEST_TYPES)
+        if is_view_request and isinstance(user := request.user, _UnverifiedUser) and self._leader is not None:
+            # A refused client would return only after the sites, whose batches then delay its view.
+            await self._leader.tasks.call(self._leader.records_loaded.wait(), NotLeaderError(_TERM_ENDED))
+            request = request._replace(user=await self.authenticate_user(user.token))
+        leader = self._view_leader if is_view_request else self.leader
+        if leader is None or isinstance(request.user, _UnverifiedUser):
             raise NotLeaderError(f"{self._settings.name} does not lead")
         # The request belongs to the term: a caller that disconnects cannot interrupt a commit, but the term's end does.
-        return await leader.tasks.call(leader.handle_request(request), NotLeaderError("the leader's term has ended"))
+        return await leader.tasks.call(leader.handle_request(request), NotLeaderError(_TERM_ENDED))
 
     async def authenticate_user(self, token: str) -> str:
-        leader = self._view_leader
-        return UNVERIFIED_USER if leader is None else await leader.tokens.authenticate_user(token)
+        if leader := self._view_leader:
+            return await leader.tokens.authenticate_user(token)
+        user = _UnverifiedUser()
+        user.token = token
+        return user
 
     async def _lead(self, store: FencedStore) -> None:
         """Serve until the term ends, which raises `UnavailableError`."""
