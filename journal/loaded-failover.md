@@ -57,6 +57,48 @@ The query had 17 commits. Blobs younger than 10 s are on two masters only, and a
 missing one with a round trip. That fits the 1.2 s, but the logs do not prove it. Small blobs are now read eight at a time. Two leases of 3 s
 still leave little of the 10 s when a second leader fails before its first answer.
 
-**The test still fails on two cores.** Its one run at 6c2f691 lagged 10.1 s, with a single failover. The leader was killed 3.0 s into the commit
-and delivery of a 20 MB view. The election took 3.1 s, the first small view 1.8 s more, and the large one another 2.2 s. We attribute that to the
+**The test still failed on two cores.** Its one run at 6c2f691 lagged 10.1 s, with a single failover. The leader was killed 3.0 s into the commit
+and delivery of a 20 MB view. The election took 3.1 s, the first small view 1.8 s more, and the large one another 2.2 s. We attributed that to the
 lack of CPU time, without a profile. Both runs without TLS passed.
+
+## The profile on two cores
+
+Each thread's `schedstat` was sampled four times a second, and five runs also timed the leader's steps. The cores were 85 to 90% busy:
+executors took 30% of that, workers 15%, masters 15%, the WAN emulator 10%, etcd 11%, sub-masters 8%, and the test's clients 5%.
+Copies, checksums and encryption were not the cause. A total takes 0.01 to 0.04 s of CPU time to read and decode, and its view 0.04 to 0.05 s to build.
+
+| Cause | Evidence | Fix | Its effect |
+| --- | --- | --- | --- |
+| Two leases in a row | The three largest lags followed a pause of the leader and a kill of its successor, and spent about 6.5 s on the leases. | Early takeover | From a kill to the first view: 3.6 to 4.8 s (once 8.7 s, with a partition) before, 1.0 to 3.8 s after |
+| Views were built at nice 10 | One build took 3.4 s; the leader's bulk threads ran for 0.4 s and waited for 12 s. | Loads and builds have threads at normal priority. | Build: p95 1.5 and maximum 3.4 s before, 0.8 and 1.0 s after |
+| A loading leader refused clients | They returned after the sites, whose batches then saturated the cores. | It holds view requests. | From a pause to the first view: 3.7 to 6.4 s before, 3.8 to 5.3 s after, which is within the noise |
+
+**Early takeover.** A follower that has seen no renewal for 0.6 s calls the leader, and takes over if the connection is refused or reset. A
+paused or silently partitioned leader keeps its 3 s. A shorter lease was not tried, since a leader must survive a stall of 2 s. A reset does
+not prove a crash, and two leases at once would let saved chunks start later than 2.5 s after their commit. So the successor serves only reads,
+which the fence protects, until the old lease has expired. Commits therefore resume little sooner. A successor that itself restarts in those
+2 s forgets the old lease. That matters only if the old leader is alive too, and can repeat a chunk late but never count it twice.
+
+**The cost of normal priority.** Beside four continuous builds on two cores, a short callback of the event loop took a median of 2.9 to 3.3 ms
+instead of 1.5 to 2.0 ms, and a p99 of 11 to 12 ms instead of 8 to 9 ms. Merges and transfers stay at nice 10.
+
+| Maximum lag of every run, two cores | Seconds |
+| --- | --- |
+| Before, TLS | 7.7, **10.5**, 6.8, 9.9, 6.0, 9.5 |
+| The first two fixes, TLS | 7.7, 6.0, 6.1, 5.0, 4.5, 7.9 |
+| Before, TLS, at the same time as the next row | 4.3, **10.8**, 3.0 |
+| All three fixes, TLS | 4.1, 3.4, 2.6, 3.8, 4.2, 5.1 |
+| 530c8f3, TLS | 3.8, 4.0, 3.2 |
+| 530c8f3, without TLS | 4.5, 3.2, 3.9 |
+
+Three runs went at a time, each on its own pair of cores. The load on the machine's other cores varied, so only the third and fourth rows
+are directly comparable. A run's lag also depends on whether a commit is undelivered when the leader fails.
+
+**What remains.** The 7.7 s in the second row followed a reboot of the leader while another etcd member was still a learner, and the 7.9 s a
+reboot of all three masters. A master's start takes 1 to 3 s on saturated cores, etcd's quorum another 2 s, and loading the records up to 2 s.
+No fix shortens those. The largest item in the WAN emulator's profile is the scan of `/proc/net/tcp` for each new etcd connection.
+
+## Quota checks
+
+With 2,000 queries of one user, the quota and disk checks took 2.8 ms per submission. With running totals they take 2 microseconds. The
+memory check still visits every admitted query, in 0.3 to 0.5 ms; running totals there would need hooks for plans and totals, and were not built.
