@@ -32,7 +32,10 @@ def _sum_exactly(rows):
 def _compute_spectrum(columns):
     """Return (sum of weights, sum of squared weights) for each bin."""
     weights = np.repeat(columns["genWeight"].astype(np.float64), list(map(len, columns["Muon_pt"])))
-    bins = (np.concatenate(columns["Muon_pt"]) // SPECTRUM_BIN_WIDTH).astype(np.int64)
+    muon_pt = np.concatenate(columns["Muon_pt"])
+    bins = (muon_pt // SPECTRUM_BIN_WIDTH).astype(np.int64)
+    # On a `hist` axis without an overflow bin, the last bin includes its upper edge, as in `numpy.histogram`.
+    bins[muon_pt == SPECTRUM_BIN_COUNT * SPECTRUM_BIN_WIDTH] = SPECTRUM_BIN_COUNT - 1
     sums = [np.bincount(bins, values, SPECTRUM_BIN_COUNT)[:SPECTRUM_BIN_COUNT] for values in (weights, weights**2)]
     return np.stack(sums, axis=1)
 
