@@ -5,19 +5,20 @@ import gzip
 import lzma
 import math
 
+import awkward as ak
 import numpy as np
 import pytest
 
 import livehist
 from tests.history import workloads
-from tests.history.analyses import SKIM_STEP, compute_signature
+from tests.history.analyses import SKIM_STEP, compute_signature, process_spectrum
 from tests.history.checker import check_history
 from tests.history.content_checks import check_samples
 from tests.history.driver import FAULT_SEQUENCES, draw_schedule
 from tests.history.evidence import compute_digest, summarize_view
 from tests.history.history import History, Layout
 from tests.history.records import FORMAT_VERSION, decode_ranges, encode_ranges, format_file_name, iter_records
-from tests.history.reference import Reference
+from tests.history.reference import Reference, _compute_spectrum
 
 LAYOUT = Layout(2, workloads.SMALL_EVENTS_PER_FILE, workloads.SMALL_CHUNK_SIZE)
 DATASET = ["data", "single", 0, 2]
@@ -335,3 +336,15 @@ def test_reads_compressed_files_and_ignores_a_partial_line(tmp_path):
 def test_schedule_depends_only_on_the_seed():
     first, repeated, other = (list(draw_schedule(seed, FAULT_SEQUENCES[0], round_count=2)) for seed in (1, 1, 2))
     assert first == repeated != other
+
+
+@pytest.mark.parametrize("edge", [2, 126, 128, 130])
+def test_reference_spectrum_equals_hist_and_numpy_at_a_bin_edge(edge):
+    muon_pt = np.nextafter(np.float32(edge), np.float32([0, edge, np.inf]))
+    weights = np.float32([1, 2, 4])
+    columns = {"Muon_pt": muon_pt[:, np.newaxis], "genWeight": weights}
+
+    spectrum = _compute_spectrum(columns)
+
+    assert compute_digest(spectrum) == compute_digest(process_spectrum(ak.Array(columns)))
+    assert np.array_equal(spectrum[:, 0], np.histogram(muon_pt, 64, (0, 128), weights=weights)[0])
