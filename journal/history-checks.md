@@ -375,3 +375,26 @@ sub-master cut off for 20 s, whose workers started chunks both during and after 
 two sub-masters cut off for 20 s, of which only 8 s were under load. Two more worker kills and a power loss of all masters preceded the audit. One
 attempt rightly ended `incomplete`, while the only replica of a file was down for 16 s. No fault made all workers change sites at once,
 so the case that 6c2f691 fixes is covered by simulator seed 39882, not by this run.
+
+## 490 machines at 69d71a2
+
+A model that wrote no product code checked one run of the long workload, of 240 s, on 6 sites of 80 one-core workers. Sites were emulated
+40 ms and 1 Gbit/s apart, with a master at each of three. The hosts were noisy. It found **no violation** in 218 queries and 3,624 views;
+450,952 chunks were saved of 475,928 started, and the lag was at most 2.5 s, partition included. The query with the 20 MB result completed
+after 247 s, with 57,983 starts for 57,600 chunks. No log has a traceback, and only the leader's power losses caused elections.
+
+The 66 faults were 56 worker kills (38 while sending shards, judged by the traffic; 4 with an empty disk), a worker's power loss, a slow
+disk, a slow site, a sub-master cut off for 34 to 51 s, a power loss of each master in turn (once the leader), and one of all three before
+the audit. No site was cut off and no node paused. Ten attempts rightly ended `incomplete`; 18 registrations failed during faults.
+
+| Delay that no rule bounds | Cause |
+| --- | --- |
+| Three skims completed 22 to 29 s after their last chunk was saved. | The second copy of a part is on the next worker by name, and the kills hit consecutive workers. A publication waits for `unavailable_timeout` before it recomputes such a part; the workers returned first. Downloads of stopped skims took up to 63 s, probably for the same kills. |
+| The 20 MB view stalled for 12.8 s when the leader lost power. | Another master led after 3.0 s, received a batch after 5.6 s, and committed after 10.0 s. The logs do not explain the last step. |
+| One site saved nothing of the long query for 21 s. | A kill aborted one round. The next timed out on a very slow worker that had come from the partitioned sub-master. |
+
+### The reference excluded the upper edge
+
+A rehearsal with 18,000 files gave 103 `contents` violations. Three chunks have a muon with a `Muon_pt` of exactly 128, which a `hist` axis
+without an overflow bin counts in its last bin, as `numpy.histogram` does. The reference dropped it. A model that did not write the
+correction reviewed it: the comparison is still bit for bit, and a new test against both libraries fails with the old reference.
