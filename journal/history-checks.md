@@ -389,7 +389,7 @@ the audit. No site was cut off and no node paused. Ten attempts rightly ended `i
 
 | Delay that no rule bounds | Cause |
 | --- | --- |
-| Three skims completed 22 to 29 s after their last chunk was saved. | The second copy of a part is on the next worker by name, and the kills hit consecutive workers. A publication waits for `unavailable_timeout` before it recomputes such a part; the workers returned first. Downloads of stopped skims took up to 63 s, probably for the same kills. |
+| Three skims completed 22 to 29 s after their last chunk was saved. | The second copy of a part is on the next worker by name, and the kills hit consecutive workers. A publication waits for `unavailable_timeout` before it recomputes such a part. The logs confirm this for one skim, whose workers returned first. The other two also overlapped the partition. Downloads of stopped skims took up to 63 s, probably for the same kills. |
 | The 20 MB view stalled for 12.8 s when the leader lost power. | Another master led after 3.0 s, received a batch after 5.6 s, and committed after 10.0 s. The logs do not explain the last step. |
 | One site saved nothing of the long query for 21 s. | A kill aborted one round. The next timed out on a very slow worker that had come from the partitioned sub-master. |
 
