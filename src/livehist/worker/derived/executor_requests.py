@@ -50,7 +50,11 @@ async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTar
     parts = result.partial.derived if result.partial else {}
     if [file.entry_count for file in list_part_files(parts)] != [sum(part.file.entry_count for part in request.parts)]:
         is_permanent = any(failure.kind is FailureKind.USER for failure in result.failures)
-        message = f"cannot combine {len(request.parts)} parts of {request.target.name!r}: {_describe_failure(result)}"
+        reason = _describe_failure(result)
+        if result.failures and result.failures[0].kind is FailureKind.READ:
+            # The prefix names the first part and its replica, whichever part has failed.
+            reason = reason.split(f"entries [{chunk.start}, {chunk.stop}): ", 1)[-1]
+        message = f"cannot combine {len(request.parts)} parts of {request.target.name!r}: {reason}"
         raise (_UncombinablePartsError if is_permanent else UnavailableError)(message)
     return parts
 

@@ -40,7 +40,8 @@ class FriendReader:
                 return await self._reads.serve_read(friend_spec, servers, replace(request, position=0))
             except LivehistError as error:
                 reason, self._failed_replicas[replica] = str(error), None
-        raise ReadError(f"cannot read {part.file.name} of friend {part.name!r}: {reason}")
+        suffix = f" of friend {part.name!r}" if part.name else ""  # The parts of a combination have no friend name.
+        raise ReadError(f"cannot read {part.file.name}{suffix}: {reason}")
 
     async def _iter_replicas(self, file: FileRecord) -> AsyncIterator[tuple[str, dict[str, str]]]:
         """Yield each replica with its server, if it needs one: this node's first, then the site's, then the others."""
