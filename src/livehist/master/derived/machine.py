@@ -20,7 +20,7 @@ from livehist.model.files import FileRecord
 RETRY_SECONDS = 5.0
 SWEEP_INTERVAL_SECONDS = 300.0  # Finds the files of queries that ended before their first commit.
 MAX_CONCURRENT_INVENTORIES = 8  # Those for publications are exempt.
-MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These two limit the audits of one query that its changing references cause.
+MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These two limit the audits of one query that changed references or digests cause.
 LISTINGS_PER_SECOND = 100
 
 
@@ -87,6 +87,11 @@ class _QueryFiles:
     is_audited: bool = False
     new_files: list[FileRecord] | None = None  # Those that awaited publication when the running audit started.
     audit: Audit | None = None
+    audit_started_at: float = -math.inf
+
+    @property
+    def audit_interval(self) -> float:
+        return max(MIN_AUDIT_INTERVAL_SECONDS, len(self.digests_by_root) / LISTINGS_PER_SECOND)
 
 
 class DerivedMachine:
@@ -130,8 +135,7 @@ class DerivedMachine:
                 if files.references.is_running and not references.is_running:  # Lost attempts have left files anywhere.
                     self._sweep_times |= dict.fromkeys(self.placement.nodes, now)
                 files.references = references
-                delay = max(MIN_AUDIT_INTERVAL_SECONDS, len(files.digests_by_root) / LISTINGS_PER_SECOND)
-                self._request_audit(query_id, now + delay)
+                self._request_audit(query_id, now + files.audit_interval)
 
     def add_publication(self, publication: Publication) -> None:
         self._publications[publication.job.query_id] = publication
@@ -155,7 +159,7 @@ class DerivedMachine:
                 files.digests_by_root[root] != digests_by_query.get(query_id, compute_listing_digest(()))
             )
             if is_outdated or query_id in self._auditing_ids:  # That audit may have listed the previous disk.
-                self._request_audit(query_id, now)
+                self._request_audit(query_id, files.audit_started_at + files.audit_interval)
 
     def receive_inventory(self, query_id: str, inventory: Inventory | None, now: float) -> None:
         """`inventory` is None if the referenced files could not be loaded.
@@ -221,7 +225,7 @@ class DerivedMachine:
         for query_id in [query_id for query_id, time in self._audit_times.items() if time <= now]:
             has_capacity = self._inventory_count < MAX_CONCURRENT_INVENTORIES or query_id in self._publications
             if has_capacity and query_id not in self._auditing_ids:
-                self._start_audit(query_id)
+                self._start_audit(query_id, now)
         commands, self._commands = self._commands, []
         return commands
 
@@ -236,11 +240,12 @@ class DerivedMachine:
             if not files.needed_roots.isdisjoint(roots):
                 self._request_audit(query_id, now)
 
-    def _start_audit(self, query_id: str) -> None:
+    def _start_audit(self, query_id: str, now: float) -> None:
         files, publication = self._files_by_query[query_id], self._publications.get(query_id)
         del self._audit_times[query_id]
         self._auditing_ids.add(query_id)
         self._inventory_count += 1
+        files.audit_started_at = now
         files.new_files = None if publication is None else publication.unaudited_files
         roots = set(files.digests_by_root).union(*(file.replicas for file in files.new_files or ()))
         self._commands.append(TakeInventory(query_id, files.references, roots))
