@@ -21,6 +21,17 @@ query ends `failed`, with the ranges in its error, and can be resumed. It first 
 overlapped `coverage`, and the simulator needed an exemption from P4. `incomplete` without missing ranges would break the
 other half of P4. `get_view()` still has the histograms.
 
+**Recompute speculatively after 10 s.** On 490 machines, a skim waited for two killed workers that held both copies of a
+part; it would have waited for `unavailable_timeout`. A shorter timeout alone would fail an irreproducible analysis whose
+copies return in time, and would recompute all parts of a site that returns after 20 s. So the audits of the original
+files continue during the recomputation, and whichever succeeds first is published. The first failed task ends the
+speculation, and the original deadline applies. Unreachable parts of combined files are recomputed too, since a new part
+changes its group, which is then combined again.
+
+**Digests obey the audit rate limit.** That run had about two audits a second while workers restarted. Each digest that
+differed, or arrived during an audit, started the next audit at once; a unit test reproduces this. The interval counts
+from the previous audit's start, so an isolated disk loss is still repaired at once. The limit is per query.
+
 **The replacement rule compares events, not options.** A trial can be limited by a file name, `entries` or a work item.
 Files match by name or content, so a refreshed or moved file is still the same source.
 
