@@ -25,6 +25,7 @@ from livehist.model.files import FileRecord
 from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
 from livehist.outputs.partial import Partial, warm_up
 from livehist.outputs.tree import Outputs
+from livehist.tasks import get_time
 from livehist.worker.executors.interface import RunResult
 from tests.simulation.analysis import compute_checksum, decode_partial, get_nominal_size
 from tests.simulation.cluster import ADMIN_TOKEN, PROFILE, Cluster
@@ -229,6 +230,7 @@ class ModelledExecutors(TimedExecutors):
             if not model.workers[root].process.is_alive:
                 return RunResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
             read_seconds = self._start_read(job, chunk)
+            run.read_interval = get_time(), get_time() + read_seconds
             await run.spend_seconds(read_seconds)
             usage.read_seconds += read_seconds
             for following in run.chunks[run.started_count :][:1]:

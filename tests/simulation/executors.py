@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from contextlib import suppress
 
 from pyroaring import BitMap
@@ -105,10 +106,13 @@ class SimulatedExecutors(TimedExecutors):
     async def _run_chunk(self, job, run, chunk, servers, partial):
         world = self._world
         query, replica = world.scenario.queries[job.query_id], chunk.file.replicas[0]
+        run.read_interval = get_time(), math.inf
         try:
             await self._read_chunk(job, chunk, replica, servers)
         except ReadError as error:
             return ChunkFailure(chunk.index, FailureKind.READ, str(error), replica)
+        finally:
+            run.read_interval = 0.0, 0.0
         reservation = Reservation()
         result = await run_with_bisection(
             [chunk],

@@ -14,6 +14,7 @@ class TimedRun:
     def __init__(self, chunks):
         self.chunks = sorted(chunks, key=attrgetter("rank"))
         self.started_count = 0
+        self.read_interval = 0.0, 0.0  # Of its last read, which continues during a suspension.
         self.is_suspended = False  # As requested. The run also stays stopped until the lease is valid.
         self._stopped_at = None
         self._clock_offset = get_time()
@@ -94,6 +95,10 @@ class TimedExecutors:
 
     def measure_cpu_seconds(self, run_id):
         return self._runs[run_id].measure_cpu_seconds() if run_id in self._runs else 0.0
+
+    def measure_read_wait(self, run_id):
+        start, stop = self._runs[run_id].read_interval if run_id in self._runs else (0.0, 0.0)
+        return get_time() - start if start <= get_time() < stop else 0.0
 
     async def prefetch_chunk(self, job, chunk, servers):
         pass

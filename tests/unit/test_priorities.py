@@ -154,3 +154,23 @@ def test_long_job_advances_every_few_seconds_while_shorter_ones_saturate_the_clu
     for index in range(30):
         cluster.add_job(f"user{index}", cluster_seconds=0.3)
     assert all(cluster.measure_shares(4)[long_job] for _ in range(5))
+
+
+def test_stalled_jobs_lend_their_slot_until_their_bytes_arrive():
+    worker, queues = SlotScheduler("worker", 1), [ChunkQueue(replace(SPEC, id=name, user=name)) for name in "abc"]
+    for queue, priority in zip(queues, (1e6, 1e5, 1.0), strict=True):
+        queue.priority = priority
+        worker.add_packet(queue, Assignment(PLAN.chunks[:1]), 0.0)
+
+    def find_active_queue(now):
+        worker.take_commands(True, now)
+        [run] = worker.active_runs
+        return run.queue
+
+    for step in range(3):
+        queue = find_active_queue(0.1 * step)
+        assert not queue.is_stalled
+        queue.runs[0].is_stalled = True
+    assert find_active_queue(0.3) is queues[2]
+    queues[2].runs[0].is_stalled = queues[1].runs[0].is_stalled = False
+    assert find_active_queue(0.4) is queues[1]

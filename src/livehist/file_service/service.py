@@ -209,4 +209,5 @@ class FileService:
             with contextlib.closing(open_source(location, file, root.index_directory)) as source:
                 return read(source)
 
-        return Reply(payload=[await self._read_queues[root_name].run_read(expected_byte_count, read_source)])
+        content = await self._read_queues[root_name].run_read(expected_byte_count, read_source)
+        return Reply(payload=[content], is_urgent=True)

@@ -34,6 +34,7 @@ class Run:
     """The chunks of one call of an executor, whose outputs it returns as one partial.
 
     It last got its slot at `selected_at`, when the highest priority among the other jobs was `rival_priority`.
+    It `is_stalled` while another node's answer to its read is late.
     """
 
     id: int
@@ -47,6 +48,7 @@ class Run:
     rival_priority: float = 0.0
     is_suspended: bool = False
     is_truncated: bool = False
+    is_stalled: bool = False
 
     @property
     def indexes(self) -> BitMap:
@@ -100,10 +102,14 @@ class ChunkQueue:
         has_bytes = any(packet.is_ready for packet in self.packets)
         return (has_bytes and self.preparing_since is None) or any(run.is_suspended for run in self.runs)
 
+    @property
+    def is_stalled(self) -> bool:
+        return bool(self.runs) and all(run.is_stalled for run in self.runs)
+
     def find_wait_reason(self) -> WaitReason:
         """Return why the job has no slot."""
         if self.runs:
-            return WaitReason.SUSPENSION
+            return WaitReason.BYTES if self.is_stalled else WaitReason.SUSPENSION
         if self.preparing_since is not None:
             return WaitReason.STARTUP
         return WaitReason.ORDER if self.is_runnable else WaitReason.BYTES

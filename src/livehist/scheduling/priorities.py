@@ -50,8 +50,8 @@ class Priorities:
         self._equal_share = _compute_equal_share(demands, self.slot_count)
         self._lengths_by_user.clear()
         for user, items in jobs_by_user.items():
-            self._lengths_by_user[user] = np.array(list(map(self._estimate_length, items)))
-            self._divide_user_priority(sorted(items, key=self._estimate_length))
+            lengths = self._lengths_by_user[user] = np.array(list(map(self._estimate_length, items)))
+            self._divide_user_priority([items[index] for index in lengths.argsort(kind="stable")])
         self._reserve_slots([job for items in jobs_by_user.values() for job in items])
 
     def compute_priority(self, job: PlannedJob) -> float:

@@ -61,7 +61,8 @@ SlotCommand = PrepareEnvironment | StartRun | CancelRun | SuspendRun | ResumeRun
 class SlotScheduler:
     """Stride scheduling: a slot goes to the job with the least debt per priority, and running adds to the debt.
 
-    Each job thus gets slot time in proportion to its priority. `name` seeds the initial debts.
+    Each job thus gets slot time in proportion to its priority. A stalled job gets only slots that no other can use.
+    `name` seeds the initial debts.
     """
 
     def __init__(self, name: str, slot_count: int) -> None:
@@ -158,7 +159,7 @@ class SlotScheduler:
 
     def _fill_slot(self, now: float) -> bool:
         """Give a slot to the first runnable job, if one is free or can be preempted. Return whether it got one."""
-        max_priority = max([queue.priority for queue in self._queues], default=0.0)
+        max_priority = _find_max_priority(self._queues)
         if not (self.has_free_slot or any(_is_preemptible(run, max_priority, now) for run in self.active_runs)):
             return False
         run_counts_by_user = Counter(run.queue.spec.user for queue in self._queues for run in queue.runs)
@@ -168,22 +169,24 @@ class SlotScheduler:
             return False
         run_counts = Counter(run.queue for run in self.active_runs)
 
-        def rank_queue(queue: ChunkQueue) -> float:
-            return (queue.debt_seconds + run_counts[queue] * constants.RUN_SECONDS) / queue.priority
+        def rank_queue(queue: ChunkQueue) -> tuple[bool, float]:
+            return queue.is_stalled, (queue.debt_seconds + run_counts[queue] * constants.RUN_SECONDS) / queue.priority
 
-        first, max_priority = min(queues, key=rank_queue), max(queue.priority for queue in queues)
+        first, max_priority = min(queues, key=rank_queue), _find_max_priority(queues)
         rivals = [queue for queue in queues if queue is not first]
         if not self.has_free_slot:
             runs = [run for run in self.active_runs if _is_preemptible(run, max_priority, now)]
             last = max(reversed(runs), key=lambda run: rank_queue(run.queue), default=None)
-            if last is None or rank_queue(last.queue) <= rank_queue(first):
+            if last is None or first.is_stalled or rank_queue(last.queue) <= rank_queue(first):
                 return False
             self._suspend_run(last)
             rivals.append(last.queue)
-        virtual_seconds = min(queue.debt_seconds / queue.priority for queue in queues)
+        virtual_seconds = min(
+            queue.debt_seconds / queue.priority for queue in queues if queue.is_stalled == first.is_stalled
+        )
         for queue in self._queues:
             queue.debt_seconds = max(0.0, queue.debt_seconds - virtual_seconds * queue.priority)
-        self._activate_run(first, max((queue.priority for queue in rivals), default=0.0), now)
+        self._activate_run(first, _find_max_priority(rivals), now)
         return True
 
     def _is_blocked(self, queue: ChunkQueue) -> bool:
@@ -221,12 +224,18 @@ class SlotScheduler:
             self._queues.remove(queue)
 
 
+def _find_max_priority(queues: list[ChunkQueue]) -> float:
+    return max((queue.priority for queue in queues if not queue.is_stalled), default=0.0)
+
+
 def _is_preemptible(run: Run, waiting_priority: float, now: float) -> bool:
-    """Return whether a much shorter job has arrived, or the time slice of `run` has ended.
+    """Return whether the job of `run` is stalled, a much shorter job has arrived, or its time slice has ended.
 
     A suspended run occupies memory, so a slice is long unless a much shorter job waits. A job whose first run is late
     may only seem short, so it yields to any short job.
     """
+    if run.queue.is_stalled:
+        return True
     seconds, queue = now - run.selected_at, run.queue
     if waiting_priority > constants.SHORT_JOB_PRIORITY:
         if waiting_priority > constants.PREEMPTION_RATIO * queue.priority:

@@ -82,10 +82,10 @@ class SubmasterMachine:
         for events in self.packetizer.receive_report(report, now):
             self.uplink.add_events(events)
             job = self.packetizer.jobs[events.job_id]
-            queue_length = len(job.ledger.owned) - len(job.ledger.claimed) - len(job.ledger.received)
+            has_halved = 2 * job.unfinished_count < self._reported_queue_lengths.get(job.spec.id, 0)
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
             is_contested = events.usage.chunk_count and job.has_contested_claim(report.name)
-            if is_contested or events.failures or 2 * queue_length < self._reported_queue_lengths.get(job.spec.id, 0):
+            if is_contested or events.failures or has_halved:
                 self._report_job(job.spec.id)
         for job_id, content in report.partials.items():
             if self.packetizer.take_attachment(report, job_id):

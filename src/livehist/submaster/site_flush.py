@@ -34,8 +34,7 @@ class SiteFlush:
     @property
     def is_idle(self) -> bool:
         """Whether the site has finished all its chunks."""
-        ledger = self.job.ledger
-        return len(ledger.owned) == len(ledger.claimed) + len(ledger.received)
+        return not self.job.unfinished_count
 
     def list_partial_sizes(self) -> dict[str, int]:
         """Return the bytes that each worker holds."""

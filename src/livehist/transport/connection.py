@@ -20,8 +20,8 @@ _MAX_TRANSFER_THREADS = 2048
 TRAILER_INTERVAL_SECONDS = 1.0
 
 
-def create_transfer_threads() -> ThreadPoolExecutor:
-    return create_bulk_threads(_MAX_TRANSFER_THREADS, "livehist-transfer")
+def create_transfer_threads(is_urgent: bool = False) -> ThreadPoolExecutor:
+    return (ThreadPoolExecutor if is_urgent else create_bulk_threads)(_MAX_TRANSFER_THREADS, "livehist-transfer")
 
 
 def check_payload_size(size: int, max_bytes: int) -> None:

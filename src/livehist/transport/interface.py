@@ -26,10 +26,14 @@ class Request(NamedTuple):
 
 
 class Reply(NamedTuple):
-    """What a handler returns. The caller receives the concatenation of `payload`."""
+    """What a handler returns. The caller receives the concatenation of `payload`.
+
+    If `is_urgent`, the payload is sent at the event loop's CPU priority, so that further requests cannot starve it.
+    """
 
     message: OutgoingMessage = Done()
     payload: Sequence[Buffer] = ()
+    is_urgent: bool = False
 
 
 class Response(NamedTuple):

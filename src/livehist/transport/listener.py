@@ -52,6 +52,7 @@ class Listener:
         self._credentials = credentials
         self._handler = handler
         self._threads = create_transfer_threads()
+        self._urgent_threads = create_transfer_threads(is_urgent=True)
         self._tasks: set[asyncio.Task[Any]] = set()
         self._unauthenticated_streams: dict[Stream, None] = {}  # Oldest first.
         self._streams_by_user: defaultdict[str, set[Stream]] = defaultdict(set)
@@ -79,6 +80,7 @@ class Listener:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         self._threads.shutdown(wait=False)
+        self._urgent_threads.shutdown(wait=False)
 
     def _start_accepting(self) -> None:
         if self._socket.fileno() >= 0:
@@ -217,6 +219,8 @@ class Listener:
         except Exception as error:
             await _send_error(connection, error, closes_connection=False)
         else:
+            if reply.is_urgent:
+                connection = Connection(connection.stream, self._urgent_threads)
             await connection.send_envelope(reply.message, reply.payload, TRANSFER_TIMEOUT_SECONDS)
 
 

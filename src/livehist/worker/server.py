@@ -116,8 +116,10 @@ class WorkerServer:
 
     def _tick(self) -> None:
         now = get_time()
-        for run in self._machine.slots.active_runs:
-            if run.active_seconds > TICK_SECONDS:
+        for run in self._run_tasks:
+            if run.packet.assignment.servers:  # Other reads end only at `chunk_timeout`, which a suspension stops.
+                run.is_stalled = self._executors.measure_read_wait(run.id) > TICK_SECONDS
+            if run.active_seconds > TICK_SECONDS and not run.is_suspended:
                 run.cpu_seconds = self._executors.measure_cpu_seconds(run.id)
         self._machine.tick(now, is_stalled=now - self._ticked_at > MAX_TICK_GAP_SECONDS)
         self._ticked_at = now

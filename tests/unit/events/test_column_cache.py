@@ -30,7 +30,12 @@ from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions, Usage
 from livehist.worker.reads import idle_queue
 from livehist.worker.reads.prediction import ColumnPredictor
-from livehist.worker.reads.service import MAX_PREFETCHES_PER_SLOT, PREFETCH_DEPTH, ReadService
+from livehist.worker.reads.service import (
+    MAX_CALLS_PER_SLOT_AND_ROOT,
+    MAX_PREFETCHES_PER_SLOT,
+    PREFETCH_DEPTH,
+    ReadService,
+)
 from tests.event_files import (
     ENTRY_COUNT,
     build_columns,
@@ -284,12 +289,28 @@ def test_prefetches_beyond_the_limit_wait(worker):
         chunks = [Chunk(index, index, "data", replace(file, name=str(index)), 0, 1) for index in range(20)]
         prefetches = asyncio.gather(*(worker.service.prefetch_chunk(build_job("a"), item, SERVERS) for item in chunks))
         await asyncio.sleep(0.1)
-        assert worker.network.call_count <= MAX_PREFETCHES_PER_SLOT
+        assert worker.network.call_count == MAX_CALLS_PER_SLOT_AND_ROOT
+        assert len(worker.service._prefetches) == MAX_PREFETCHES_PER_SLOT
         is_link_up.set()
         await prefetches
 
     worker.runner.run(prefetch_chunks(worker.add_file(write_ttree, "remote")))
     assert worker.network.call_count == 20
+
+
+def test_jobs_that_wait_for_a_server_share_one_check_that_starts_after_their_arrival(worker):
+    async def prefetch_chunk(chunk):
+        is_link_up = asyncio.Event()
+        worker.network.fault, worker.network.call_count, tasks = is_link_up.wait, 0, []
+        for name in "abcde":
+            tasks.append(asyncio.create_task(worker.service.prefetch_chunk(build_job(name), chunk, SERVERS)))
+            await asyncio.sleep(0.02)
+        is_link_up.set()
+        await asyncio.gather(*tasks)
+
+    worker.check_columns(file := worker.add_file(write_lzma, "remote"))
+    worker.runner.run(prefetch_chunk(Chunk(0, 0, "data", file, 0, ENTRY_COUNT)))
+    assert worker.network.call_count == 2
 
 
 def test_run_prefetches_its_next_chunks_and_the_start_of_its_next_file(worker, monkeypatch):

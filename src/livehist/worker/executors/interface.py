@@ -63,6 +63,9 @@ class Executors(Protocol):
     def measure_cpu_seconds(self, run_id: int) -> float:
         """Return the run's CPU time so far, or 0 for an unknown ID."""
 
+    def measure_read_wait(self, run_id: int) -> float:
+        """Return the age of the run's unanswered read through the daemon, or 0 if there is none."""
+
     def list_job_ids(self) -> list[str]:
         """Return the jobs for which this node keeps idle executors or a memory history."""
 

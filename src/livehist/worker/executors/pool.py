@@ -187,6 +187,9 @@ class ExecutorPool:
     def measure_cpu_seconds(self, run_id: int) -> float:
         return run.measure_cpu_seconds() if (run := self._find_run(run_id)) else 0.0
 
+    def measure_read_wait(self, run_id: int) -> float:
+        return max(0.0, time.monotonic() - run.read_requested_at) if (run := self._find_run(run_id)) else 0.0
+
     async def prepare_environment(self, job: Job) -> None:
         with suppress(LivehistError, OSError):
             await self._launcher.prepare_template((job.user, job.code))
@@ -229,7 +232,7 @@ class ExecutorPool:
     async def _run_ranges(
         self, run: RunState, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
     ) -> RunResult:
-        """RunState `ranges` in one executor, and again in another after each eviction."""
+        """Run `ranges` in one executor, and again in another after each eviction."""
         while True:
             run.set_ranges(ranges)
             if not run.ranges:  # A truncation has released the chunk that was to be split.
@@ -247,7 +250,7 @@ class ExecutorPool:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
                 spec = run.build_spec(part_index)
-                executor.read_handler = functools.partial(self._serve_request, spec, servers, files)
+                executor.read_handler = functools.partial(self._serve_request, run, spec, servers, files)
                 supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
                 result = await self._supervise_run(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)
@@ -262,14 +265,18 @@ class ExecutorPool:
                 return await files.complete_result(result)
 
     async def _serve_request(
-        self, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest
+        self, run: RunState, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest
     ) -> list[Buffer]:
         if not isinstance(request, ReadRemote):
             await files.serve_write(spec, request)
             return []
         if request.friend_index is not None:
             return await self._friend_reader.serve_read(spec, request)
-        return await self._reads.serve_read(spec, servers, request)
+        run.read_requested_at = time.monotonic()
+        try:
+            return await self._reads.serve_read(spec, servers, request)
+        finally:
+            run.read_requested_at = math.inf
 
     async def _wait_for_resources(self, run: RunState) -> None:
         def has_descriptors() -> bool:

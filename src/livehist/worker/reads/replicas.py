@@ -1,5 +1,6 @@
 """The two ways in which a daemon reads a replica: through another node's file service, or through a reader process."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -16,21 +17,25 @@ from livehist.worker.reads.reader_pool import ReaderPool
 
 @dataclass
 class ServedReplica:
-    job_id: str
+    job_seen_at: float
     file: FileRecord
     network: Network
     address: str
     cached_file: FileRecord  # For the keys of its block ranges in the column cache.
+    call_limit: asyncio.Semaphore  # Shared by all files of the storage root.
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
         """Return the encoded index or no bytes, and then an entry for each block range of `plan_prefetch`."""
-        return await read_remote_index(self.network, self.address, self.file.replicas[0], self.file, prediction)
+        async with self.call_limit:
+            return await read_remote_index(self.network, self.address, self.file.replicas[0], self.file, prediction)
 
     async def read_blocks(self, block_ranges: list[BlockRange]) -> list[Buffer]:
-        return await read_remote_blocks(self.network, self.address, self.file.replicas[0], self.file, block_ranges)
+        async with self.call_limit:
+            return await read_remote_blocks(self.network, self.address, self.file.replicas[0], self.file, block_ranges)
 
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
-        return await read_remote_ranges(self.network, self.address, self.file.replicas[0], self.file, ranges)
+        async with self.call_limit:
+            return await read_remote_ranges(self.network, self.address, self.file.replicas[0], self.file, ranges)
 
 
 @dataclass

@@ -4,6 +4,8 @@ import asyncio
 import functools
 import itertools
 import logging
+import math
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import TypeVar
@@ -37,6 +39,8 @@ from livehist.worker.reads.replicas import LocatedReplica, Replica, ServedReplic
 
 PREFETCH_DEPTH = 4  # Chunks after the running one.
 MAX_PREFETCHES_PER_SLOT = 6
+# Each concurrent call needs a connection. Without a limit, a slow server spends all its time on TLS handshakes.
+MAX_CALLS_PER_SLOT_AND_ROOT = 2
 _REMEMBERED_PREFETCH_COUNT = 4096
 _REMEMBERED_TRANSCODING_COUNT = 16_384
 _TRANSCODING_RETRY_SECONDS = 600.0  # The entries may have been evicted since.
@@ -90,12 +94,15 @@ class ReadService:
         self._cache = cache or ColumnCache(slot_count)
         self._readers = ReaderPool(slot_count)
         self._max_prefetch_count = MAX_PREFETCHES_PER_SLOT * slot_count
+        self._max_calls_per_root = MAX_CALLS_PER_SLOT_AND_ROOT * slot_count
+        self._call_limits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()  # By storage root.
         self._prefetches: dict[_PrefetchKey, asyncio.Task[LivehistError | None]] = {}
         self._prefetched_names: LRUCache[_PrefetchKey, frozenset[str]] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
         self._scheduled_transcodings: TTLCache[tuple[str, int], None] = TTLCache(
             _REMEMBERED_TRANSCODING_COUNT, _TRANSCODING_RETRY_SECONDS
         )
-        self._checked_files: LRUCache[tuple[str, str], None] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # (job ID, key)
+        self._first_seen_times: LRUCache[str, float] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # By job ID.
+        self._check_times: LRUCache[str, float] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # By index key.
         self._index_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     def start(self) -> None:
@@ -200,7 +207,10 @@ class ReadService:
                 OpenFile(job.id, location, chunk.file), self._readers, self._fetch_artifacts, request_index, cached_file
             )
         assert self._network is not None
-        return ServedReplica(job.id, chunk.file, self._network, servers[chunk.file.replicas[0]], cached_file)
+        address = servers[chunk.file.replicas[0]]
+        call_limit = self._call_limits.setdefault(chunk.file.replicas[0], asyncio.Semaphore(self._max_calls_per_root))
+        first_seen_at = self._first_seen_times.setdefault(job.id, time.monotonic())
+        return ServedReplica(first_seen_at, chunk.file, self._network, address, cached_file, call_limit)
 
     def _start_prefetch(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
@@ -245,26 +255,28 @@ class ReadService:
         return None
 
     async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> tuple[Buffer, bool]:
-        """Return the encoded index, and whether the predicted block ranges arrived with it."""
+        """Return the encoded index, and whether the predicted block ranges arrived with it.
+
+        A served file is checked once after the job has arrived, so jobs that wait for a slow server share one check.
+        """
         key = _compute_index_key(replica)
         async with self._index_locks.setdefault(key, asyncio.Lock()):
+            started_at = time.monotonic()
             if (index := await self._load_cached_index(replica)) is not None:
-                if isinstance(replica, ServedReplica) and (replica.job_id, key) not in self._checked_files:
+                if isinstance(replica, ServedReplica) and self._check_times.get(key, -math.inf) < replica.job_seen_at:
                     await replica.read_ranges([])  # Raises if the file is changed, deleted or no longer readable.
-                    self._checked_files[replica.job_id, key] = None
+                    self._check_times[key] = started_at
                 return index, False
             index, *entries = await replica.read_index(prediction)
             block_ranges = plan_prefetch(decode_record(index, FileIndex), prediction) if entries else []
             for block_range, entry in zip(block_ranges, entries, strict=True):
-                if (
-                    compute_key(replica.cached_file, block_range) not in self._cache
-                ):  # The cached one may be transcoded.
+                if compute_key(replica.cached_file, block_range) not in self._cache:  # A cached one may be transcoded.
                     self._cache.save_ranges(replica.cached_file, [block_range], [entry])
             if isinstance(replica, LocatedReplica):
                 self._cache.keep_in_memory(key, index)
             elif index:
                 self._cache.save_entries({key: index})
-                self._checked_files[replica.job_id, key] = None
+                self._check_times[key] = started_at
             return index, bool(entries)
 
     async def _serve_blocks(self, replica: Replica, request: BlockRequest) -> list[Buffer]:
