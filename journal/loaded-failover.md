@@ -76,8 +76,10 @@ Copies, checksums and encryption were not the cause. A total takes 0.01 to 0.04 
 **Early takeover.** A follower that has seen no renewal for 0.6 s calls the leader, and takes over if the connection is refused or reset. A
 paused or silently partitioned leader keeps its 3 s. A shorter lease was not tried, since a leader must survive a stall of 2 s. A reset does
 not prove a crash, and two leases at once would let saved chunks start later than 2.5 s after their commit. So the successor serves only reads,
-which the fence protects, until the old lease has expired. Commits therefore resume little sooner. A successor that itself restarts in those
-2 s forgets the old lease. That matters only if the old leader is alive too, and can repeat a chunk late but never count it twice.
+which the fence protects, until the old lease has expired. Commits therefore resume little sooner. At first, a successor that restarted in those
+2 s forgot the old lease. It now keeps the old term's timestamp keys until its own lease starts, and waits for a whole lease if it finds them after
+a restart. A field in the leader's record would have changed a stored format. The review also found that a rejected handshake raised out of the
+follower's election loop; it now counts as an answer.
 
 **The cost of normal priority.** Beside four continuous builds on two cores, a short callback of the event loop took a median of 2.9 to 3.3 ms
 instead of 1.5 to 2.0 ms, and a p99 of 11 to 12 ms instead of 8 to 9 ms. Merges and transfers stay at nice 10.

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotLeaderError, UnavailableError
 from livehist.storage.metadata.election import LEASE_SECONDS, RESIGNATION_BACKOFF_SECONDS, Election
 from livehist.storage.metadata.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from livehist.tasks import cancel_tasks, run_in_own_loop
@@ -90,6 +90,40 @@ async def test_early_successor_does_not_vacate_its_term_during_the_previous_leas
     masters = await LeaderAndFollower().start(refuse_probe)
     masters.stores[0].is_available = False
     await masters.follower.resign(await masters.acquiring)
+    assert not masters.leader.has_lease
+
+
+@pytest.mark.parametrize("name", ["b", "c"], ids=["restarted", "replaced"])
+@run_with_virtual_clock
+async def test_previous_lease_is_respected_after_a_crash_of_the_early_successor(name):
+    masters = await LeaderAndFollower().start(refuse_probe)
+    masters.stores[0].is_available = False
+    holding = asyncio.create_task(masters.follower.hold(await masters.acquiring))
+    await asyncio.sleep(0.3)
+    await cancel_tasks([holding])
+    election = create_election(masters.stores[1], name, probe_master=refuse_probe)
+    holding = asyncio.create_task(election.hold(await election.acquire()))
+    assert masters.leader.has_lease
+    async with asyncio.timeout(LEASE_SECONDS):
+        while not election.has_lease:
+            await asyncio.sleep(0.01)
+    assert not masters.leader.has_lease
+
+    await asyncio.sleep(0.5)
+    await cancel_tasks([holding])
+    restarted = create_election(masters.stores[1], name)
+    await restarted.acquire()
+    assert restarted.has_lease
+
+
+@run_with_virtual_clock
+async def test_follower_waits_for_the_lease_of_a_leader_that_rejects_its_probe():
+    async def reject_probe(address):
+        raise AuthenticationError("the cluster_secret is invalid")
+
+    masters = await LeaderAndFollower().start(reject_probe)
+    masters.stores[0].is_available = False
+    await masters.acquiring
     assert not masters.leader.has_lease
 
 

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 
 from msgspec import Struct
 
-from livehist.errors import NotLeaderError, UnavailableError
+from livehist.errors import LivehistError, NotLeaderError, UnavailableError
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.interface import MetadataStore
 from livehist.storage.metadata.fenced import FENCE_KEY, FencedStore, encode_fence
@@ -86,7 +86,7 @@ class Election:
         self._observed_entries: dict[str, bytes | None] = {}
         self._renewed_at = math.inf  # the latest time at which the observed renewal can have been sent
         self._renewal_timestamp = -math.inf  # that time on the leader's clock
-        self._timestamp_keys: set[str] = set()  # deleted by the next renewal
+        self._timestamp_keys: set[str] = set()  # deleted by the next renewal after `_lease_start_time`
         self._takeover_time = -math.inf  # when the observed leader's lease expires
         self._lease_start_time = -math.inf  # when the lease of a leader that this master replaced early expires
         self._lease_expiry_time = -math.inf  # when this master's lease expires
@@ -119,6 +119,8 @@ class Election:
                 if 0 < (remaining_seconds := self._takeover_time - get_time()) < 2 * _POLL_INTERVAL_SECONDS:
                     await asyncio.sleep(remaining_seconds + 0.001)
                 if record != self._proposed_record and self._can_take_over(record):
+                    if self._has_restarted_before_lease_start(record):
+                        self._lease_start_time = self._takeover_time
                     record = await self._propose_term(record)
                 elif record != self._proposed_record and await self._has_leader_crashed():
                     self._lease_start_time = self._takeover_time
@@ -190,6 +192,12 @@ class Election:
         is_vacant = record.address is None or record.name == self._name or now >= self._takeover_time
         return self._is_sole_master or (is_vacant and now >= self._backoff_end_time)
 
+    def _has_restarted_before_lease_start(self, record: _LeaderRecord) -> bool:
+        """A leader keeps the timestamps of earlier terms until their leases have expired."""
+        prefix = f"{_TIMESTAMP_PREFIX}{record.term}:"
+        is_own_term = record.name == self._name and record.address is not None and not self._is_sole_master
+        return is_own_term and any(not key.startswith(prefix) for key in self._timestamp_keys)
+
     async def _has_leader_crashed(self) -> bool:
         """A wrong answer costs a failover or the wait for the lease, but no safety."""
         earliest_time = max(self._renewed_at + _CRASH_SILENCE_SECONDS, self._backoff_end_time)
@@ -200,7 +208,7 @@ class Election:
                     await self._probe_master(self.leader_address)
             except UnavailableError:
                 return True
-            except TimeoutError:  # It is paused, busy or partitioned.
+            except (TimeoutError, LivehistError):  # It is paused, busy or partitioned, or rejects the handshake.
                 pass
         return False
 
@@ -264,7 +272,8 @@ class Election:
     async def _renew_lease(self, term: int, metadata: MetadataStore) -> None:
         sent_at = get_time()
         conditions = {_LEADER_KEY: encode(self._build_record(term))}
-        value, previous_keys = f"{term}:{sent_at}", sorted(self._timestamp_keys)
+        value = f"{term}:{sent_at}"
+        previous_keys = sorted(self._timestamp_keys) if sent_at >= self._lease_start_time else []
         self._timestamp_keys.add(_TIMESTAMP_PREFIX + value)
         writes = {**dict.fromkeys(previous_keys), _TIMESTAMP_PREFIX + value: b"", _RENEWAL_KEY: value.encode()}
         try:
