@@ -31,21 +31,25 @@ _MODULE_BY_NAME = {
     "MissingRange": "livehist.model.view",
     "View": "livehist.model.view",
     "AuthenticationError": "livehist.errors",
+    "DiskFullError": "livehist.errors",
     "IncompleteResultError": "livehist.errors",
+    "InvalidRequestError": "livehist.errors",
     "LivehistError": "livehist.errors",
     "NotFoundError": "livehist.errors",
     "QueryCancelledError": "livehist.errors",
     "QueryFailedError": "livehist.errors",
     "RegistrationError": "livehist.errors",
     "RequirementsError": "livehist.errors",
+    "UnavailableError": "livehist.errors",
+    "VersionMismatchError": "livehist.errors",
 }
 
 __all__ = sorted(_MODULE_BY_NAME)
 
 
 def __getattr__(name: str) -> Any:
-    if name == "coffea":
-        return importlib.import_module("livehist.coffea")
+    if name in ("coffea", "errors"):
+        return importlib.import_module(f"livehist.{name}")
     if name not in _MODULE_BY_NAME:
         raise AttributeError(f"module 'livehist' has no attribute {name!r}")
     return getattr(importlib.import_module(_MODULE_BY_NAME[name]), name)

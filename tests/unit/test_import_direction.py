@@ -50,3 +50,9 @@ def test_packages_import_only_from_rows_above_their_own():
 def test_submitting_client_does_not_import_numba():
     source = "import sys, livehist.client.client, livehist.shipping.bundle; print('numba' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", source], text=True).strip() == "False"
+
+
+def test_errors_are_available_directly_after_the_import():
+    names = ["DiskFullError", "InvalidRequestError", "UnavailableError", "VersionMismatchError"]
+    checks = [f"assert livehist.errors.{name} is livehist.{name}" for name in names]
+    subprocess.run([sys.executable, "-c", "; ".join(["import livehist", *checks])], check=True)
