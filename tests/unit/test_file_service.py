@@ -13,7 +13,7 @@ from livehist.events.index.file_index import FileIndex, IndexBuilder
 from livehist.events.index.planning import plan_prefetch
 from livehist.events.index.store import IndexStore, decode_record
 from livehist.file_service import read_queue, remote, scanner, scanner_pool
-from livehist.file_service.patterns import make_relative
+from livehist.file_service.patterns import make_relative, normalize_pattern
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges, ScanDepth
@@ -219,6 +219,13 @@ def test_killed_or_hung_scanner_fails_only_its_running_task(file, tmp_path, monk
 )
 def test_absolute_pattern_is_made_relative(pattern, location, expected):
     assert make_relative(pattern, location) == expected
+
+
+@pytest.mark.parametrize("location", ["root://[2001:db8::1]", "root://user@[::1]:1094/", "https://[2001:db8::1]:8443"])
+def test_ipv6_host_is_not_a_protocol_chain(location):
+    assert make_relative(normalize_pattern(f"{location}/a.root"), location) == ["a.root"]
+    with pytest.raises(InvalidRequestError, match="schemes"):
+        normalize_pattern(f"{location}/a.root::file:///b.root")
 
 
 def test_internal_error_is_not_reported_as_a_corrupt_file(network, tmp_path, monkeypatch):

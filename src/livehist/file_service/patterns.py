@@ -2,6 +2,7 @@
 
 import glob
 import posixpath
+import re
 import urllib.parse
 from collections.abc import Collection, Iterator
 from fnmatch import fnmatchcase
@@ -14,6 +15,7 @@ URL_SCHEMES = ("root", "roots", "http", "https")
 MAX_PATTERN_LENGTH = 4096
 
 _DEFAULT_PORTS = {"root:": ":1094", "roots:": ":1094", "http:": ":80", "https:": ":443"}
+_IPV6_HOST = re.compile(r"^\w+://\[[\w:.%-]+]")
 
 
 def is_absolute(pattern: str) -> bool:
@@ -28,7 +30,7 @@ def normalize_pattern(pattern: str) -> str:
     if is_url(pattern):
         # In uproot and fsspec, "::" chains protocols. No backend implements that.
         url = strip_credentials(pattern)
-        if url.partition("://")[0] not in URL_SCHEMES or "::" in url:
+        if url.partition("://")[0] not in URL_SCHEMES or "::" in _IPV6_HOST.sub("", url):
             raise InvalidRequestError(f"URL {url!r} must use exactly one of the schemes {', '.join(URL_SCHEMES)}")
         return pattern
     path = posixpath.normpath(pattern)
