@@ -4,6 +4,7 @@ from contextlib import closing
 
 import awkward as ak
 import numpy as np
+import pyarrow.parquet
 import pytest
 import uproot
 
@@ -71,3 +72,17 @@ def test_only_the_used_columns_are_read(tmp_path, events, monkeypatch, transform
 def test_real_nanoaod_equals_awkward_code(real_events):
     columns = (ak.values_astype(real_events[name], np.float64) for name in ("MET_pt", "Muon_pt", "Jet_eta"))
     assert sum_values(real_events) == pytest.approx([ak.sum(column) for column in columns], rel=1e-12)
+
+
+@pytest.mark.parametrize("is_filtered", [False, True])
+@pytest.mark.parametrize("last_muons", [[4.0], [None], None], ids=["complete", "missing_item", "missing_list"])
+def test_nullable_parquet_lists_form_a_collection(tmp_path, last_muons, is_filtered):
+    columns = {"MET_pt": [1.0] * 13, "Muon_pt": [[1.0, 2.0], []] * 6 + [last_muons], "Jet_eta": [[0.5]] * 13}
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "events.parquet")
+    for all_events in open_events(tmp_path / "events.parquet"):
+        events = all_events[np.array([0, 2])] if is_filtered else all_events
+        if last_muons == [4.0]:
+            assert sum_values(events).tolist() == [len(events), 7, len(events) / 2]
+        else:
+            with pytest.raises(ValueError, match=r"Muon.pt.* missing values"):
+                sum_values(events)

@@ -8,6 +8,15 @@ import numpy as np
 from livehist.compiled.schema import LENGTH_SLOT, CollectionNode, ListNode, Node, NumberNode, OptionNode, RecordNode
 
 
+def _remove_mask(source: Any, label: str) -> Any:
+    """The columns of a collection may have an option type, but no missing value."""
+    if not getattr(source, "is_option", False):
+        return source
+    if (present := source.project()).length != source.length:
+        raise ValueError(f"{label} has missing values, which a collection cannot hold; replace them with ak.fill_none")
+    return present.project() if present.is_indexed else present
+
+
 def _unpack_numbers(source: Any) -> Any:
     if isinstance(source, np.ndarray):
         return source
@@ -57,6 +66,8 @@ class BufferTable:
         self._bind_fields(record, lambda name: sources[name] if name in sources else columns.read_column(name).layout)
 
     def bind_node(self, node: Node, source: Any) -> None:
+        if not isinstance(node, OptionNode):
+            source = _remove_mask(source, node.label)
         if isinstance(node, NumberNode):
             self._set_buffer(node.slot, _unpack_numbers(source), node.primitive)
         elif isinstance(node, ListNode):
@@ -81,7 +92,8 @@ class BufferTable:
 
     def _bind_collection(self, collection: CollectionNode, get_column: Callable[[str], Any]) -> None:
         nodes = {collection.content.prefix + name: node for name, node in collection.content.fields}
-        lists = {name: _unpack_list(get_column(name)) for name in nodes or [collection.length_column]}
+        names = nodes or [collection.length_column]
+        lists = {name: _unpack_list(_remove_mask(get_column(name), name)) for name in names}
         first_name, (first_offsets, _) = next(iter(lists.items()))
         self._set_buffer(collection.slot, first_offsets, "int64")
         for name, node in nodes.items():

@@ -113,7 +113,8 @@ class Schema:
 
         def describe_fields(names: Sequence[str]) -> tuple[tuple[str, Node], ...]:
             return _drop_none(
-                (name, self.describe_items(get_column(prefix + name), f"{label}.{name}")) for name in names
+                (name, _unwrap_nullable_list(self.describe_items(get_column(prefix + name), f"{label}.{name}")))
+                for name in names
             )
 
         mentioned = [name for name in self._names if name in suffixes]
@@ -129,6 +130,13 @@ class Schema:
     def _allocate_slot(self) -> int:
         self.slot_count += 1
         return self.slot_count - 1
+
+
+def _unwrap_nullable_list(node: Node | None) -> Node | None:
+    """pyarrow declares lists and their items nullable by default. `BufferTable` checks that they have no None."""
+    if not (isinstance(node, OptionNode) and isinstance(lists := node.content, ListNode)):
+        return node
+    return dataclasses.replace(lists, content=lists.content.content) if isinstance(lists.content, OptionNode) else lists
 
 
 def _drop_none(fields: Iterable[tuple[str, Node | None]]) -> tuple[tuple[str, Node], ...]:
