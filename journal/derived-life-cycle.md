@@ -21,12 +21,10 @@ query ends `failed`, with the ranges in its error, and can be resumed. It first 
 overlapped `coverage`, and the simulator needed an exemption from P4. `incomplete` without missing ranges would break the
 other half of P4. `get_view()` still has the histograms.
 
-**Recompute speculatively after 10 s.** On 490 machines, a skim waited for two killed workers that held both copies of a
-part; it would have waited for `unavailable_timeout`. A shorter timeout alone would fail an irreproducible analysis whose
-copies return in time, and would recompute all parts of a site that returns after 20 s. So the audits of the original
-files continue during the recomputation, and whichever succeeds first is published. The first failed task ends the
-speculation, and the original deadline applies. Unreachable parts of combined files are recomputed too, since a new part
-changes its group, which is then combined again.
+**Recomputing unreachable parts after 10 s was a mistake.** On 490 machines, a skim had waited 25 s for two killed workers that held both
+copies of a part. 1da20b9 therefore recomputed such parts speculatively. The next run violated P2 with 393 repeated chunks, 383 of them
+while a site was cut off for 40 s, and only one query gained, by about 10 s. It is reverted. That run also showed that a publication had one
+deadline for all its files, so separate short outages could add up to `unavailable_timeout`. Each file now has its own.
 
 **Digests obey the audit rate limit.** That run had about two audits a second while workers restarted. Each digest that
 differed, or arrived during an audit, started the next audit at once; a unit test reproduces this. The interval counts

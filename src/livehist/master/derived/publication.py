@@ -59,14 +59,11 @@ class Publication:
     """It ends with `files_by_name`, each of which has a confirmed copy, or with `failed_chunks_by_reason`.
 
     `published_names` are the data sets that an earlier attempt has stored.
-
-    Tasks are speculative while `unaudited_files` is set: they recompute unreachable parts, which may still return.
-    Their results replace those files only if all succeed, and their failure does not fail the publication.
     """
 
     def __init__(self, job: Job, plan: ChunkPlan, total: Partial, published_names: Container[str], now: float) -> None:
         self.job = job
-        self.unaudited_files: list[FileRecord] | None = None  # Set while only speculative tasks are left.
+        self.unaudited_files: list[FileRecord] | None = None  # Set while no task is left.
         self.files_by_name: dict[str, list[FileRecord]] | None = None
         self.failed_chunks_by_reason: dict[str, BitMap] = {}
         self.started_tasks: list[Task] = []
@@ -78,9 +75,7 @@ class Publication:
         self._promotion_errors: dict[PartGroup, str] = {}
         self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
         self._unavailable_timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
-        self._unreachable_since = math.inf
-        self._unreachable_names: set[str] = set()  # Of `unaudited_files`, when the speculation started.
-        self._is_speculating = False
+        self._deadlines_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
 
     @property
     def has_ended(self) -> bool:
@@ -102,8 +97,6 @@ class Publication:
             self._queued_tasks.clear()
             for task in self.started_tasks.copy():
                 self._abandon_task(task, f"no worker has finished within {self._timeout:g} s")
-        if self._is_speculating:
-            yield from self._assign_tasks(slots_by_root, busy_counts, now)
         while self.unaudited_files is None and not self.has_ended:
             yield from self._assign_tasks(slots_by_root, busy_counts, now)
             if self.started_tasks or self._queued_tasks or self.has_ended:
@@ -132,38 +125,24 @@ class Publication:
                     return
                 self._parts = new_parts
         self.started_tasks.remove(task)
-        self._finish_speculation(now)
 
     def receive_audit(self, audit: Audit, moved: ReplicasByName, now: float) -> None:
         """A file without a copy is recomputed: at once if all its replicas were listed, and else after a timeout."""
         if self.unaudited_files is None or audit.new_files is not self.unaudited_files:
             return
-        if not (lost_files := [file for file in self.unaudited_files if not audit.has_copy(file)]):
-            self._discard_tasks()
+        if not (absent_files := [file for file in self.unaudited_files if not audit.has_copy(file)]):
             self._set_outcome(moved)
             return
-        self._unreachable_since = min(self._unreachable_since, now)
-        unreachable_names = {file.name for file in lost_files}
-        if now < self._unreachable_since + self._unavailable_timeout:
-            lost_files = [file for file in lost_files if audit.names_by_root.keys() >= set(file.replicas)]
-        else:
-            self._unreachable_since = math.inf
-        if lost_files:
-            self._plan_recomputations({file.name for file in lost_files}, now)
-        elif now >= self._unreachable_since + MIN_UNAVAILABLE_TIMEOUT and not self._unreachable_names:
-            self._unreachable_names, self._is_speculating = unreachable_names, True
-            # New parts change their groups, so the parts of combined files must be reachable too.
-            names = {file.name for file in list_part_files(self._parts) if not audit.has_copy(file)}
-            self._queue_recomputations(names, now)
-            self._finish_speculation(now)
-
-    def _finish_speculation(self, now: float) -> None:
-        if self._is_speculating and not (self.started_tasks or self._queued_tasks):
-            self._unreachable_since = math.inf
-            self._plan_recomputations(self._unreachable_names, now)
-
-    def _discard_tasks(self) -> None:
-        self.started_tasks, self._queued_tasks, self._is_speculating = [], deque(), False
+        deadline = now + self._unavailable_timeout
+        deadlines = {file.name: self._deadlines_by_name.get(file.name, deadline) for file in absent_files}
+        lost_names = {
+            file.name
+            for file in absent_files
+            if now >= deadlines[file.name] or audit.names_by_root.keys() >= set(file.replicas)
+        }
+        self._deadlines_by_name = {name: deadlines[name] for name in deadlines.keys() - lost_names}
+        if lost_names:
+            self._plan_recomputations(lost_names, now)
 
     def _set_outcome(self, moved: ReplicasByName) -> None:
         reasons_by_rank = {
@@ -200,15 +179,10 @@ class Publication:
             self.unaudited_files = self._list_files(groups)
 
     def _plan_recomputations(self, lost_names: set[str], now: float) -> None:
-        self._discard_tasks()
-        self.unaudited_files, self._unreachable_names = None, set()
+        self.unaudited_files, self._progressed_at, self._timeout = None, now, self.job.options.chunk_timeout
         for group, file in list(self._combined_files.items()):
             if file is not None and file.name in lost_names:
                 del self._combined_files[group]
-        self._queue_recomputations(lost_names, now)
-
-    def _queue_recomputations(self, lost_names: set[str], now: float) -> None:
-        self._progressed_at, self._timeout = now, self.job.options.chunk_timeout
         ranks = {part.rank for parts in self._parts.values() for part in parts if part.file.name in lost_names}
         for chunk in self._plan.chunks:
             if chunk.rank in ranks:
@@ -247,17 +221,14 @@ class Publication:
 
     def _retry_or_abandon_task(self, task: Task, now: float) -> None:
         task.failed_since = min(task.failed_since, now)
-        if task.is_required and self.unaudited_files is None and now < task.failed_since + self._unavailable_timeout:
+        if task.is_required and now < task.failed_since + self._unavailable_timeout:
             task.tried_roots, task.next_attempt_at = set(), now + RETRY_SECONDS
         else:
             self._abandon_task(task, task.error)
 
     def _abandon_task(self, task: Task, error: str) -> None:
         self.started_tasks.remove(task)
-        if self.unaudited_files is not None:
-            self._is_speculating = False
-            self._queued_tasks.clear()
-        elif isinstance(task.request, RecomputeChunk):
+        if isinstance(task.request, RecomputeChunk):
             reason = f"{LOST_FILES_REASON}, and they could not be recomputed: {error:.300}"
             self.failed_chunks_by_reason.setdefault(reason, BitMap()).add(task.request.chunk.index)
         elif task.group and task.is_required:
