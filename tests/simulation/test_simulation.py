@@ -53,13 +53,14 @@ def test_seeds_pass_and_reach_rare_paths():
 
 @pytest.mark.parametrize(
     "seed",
-    [32510, 78376, 92236, 5429, 39882],
+    [32510, 78376, 92236, 5429, 39882, 53610],
     ids=[
         "packet of an ended job",
         "chunks starved by repeated grants",
         "yielded claim",
         "repeated eviction",
         "all workers change sites",
+        "all workers deliver their outputs to change sites",
     ],
 )
 def test_regression_seed(seed):

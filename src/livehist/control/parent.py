@@ -15,6 +15,7 @@ from livehist.model.queries import Job
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
+DRAIN_TIMEOUT_SECONDS = 10.0  # A worker offers no slots for up to this long before it returns to its own site.
 MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chunks.
 MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
 MIN_REPORT_INTERVAL_SECONDS = 0.2  # These two limit only reports of mere progress.

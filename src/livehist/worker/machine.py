@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from livehist.control.commands import Send
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
-from livehist.control.parent import SILENCE_TIMEOUT_SECONDS
+from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
 from livehist.model.control_messages import (
     Capacity,
@@ -26,7 +26,6 @@ from livehist.worker.output_machine import OutputCommand, OutputMachine
 HEARTBEAT_SECONDS = 0.6
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
-DRAIN_TIMEOUT_SECONDS = 10.0
 
 Command = Send | SlotCommand | OutputCommand
 
