@@ -40,6 +40,7 @@ def open_notebook(build_notebook, tmp_path, page):
     options = ["--allow-root", "--no-browser", "--ip=127.0.0.1", "--port=0", "--LabApp.expose_app_in_browser=True"]
     options += ["--LabApp.news_url=None", "--LabApp.check_for_updates_class=jupyterlab.NeverCheckForUpdate"]
     options += ["--LabApp.extension_manager=readonly"]
+    options += ["--KernelManager.transport=ipc", "--KernelManager.ip=kernel"]  # Another test can take a TCP port.
 
     def open_notebook(*sources):
         nbformat.write(build_notebook(*sources), tmp_path / "analysis.ipynb")
@@ -53,6 +54,7 @@ def open_notebook(build_notebook, tmp_path, page):
 
     with subprocess.Popen([sys.executable, "-m", "jupyterlab", *options], cwd=tmp_path) as process:
         yield open_notebook
+        page.close()  # A kernel that is terminated during a cell can send truncated messages.
         process.terminate()
 
 
