@@ -398,3 +398,32 @@ the audit. No site was cut off and no node paused. Ten attempts rightly ended `i
 A rehearsal with 18,000 files gave 103 `contents` violations. Three chunks have a muon with a `Muon_pt` of exactly 128, which a `hist` axis
 without an overflow bin counts in its last bin, as `numpy.histogram` does. The reference dropped it. A model that did not write the
 correction reviewed it: the comparison is still bit for bit, and a new test against both libraries fails with the old reference.
+
+## 490 machines at cfeec5f: P2 violated
+
+The same 6 sites of 80 workers ran the long workload once, for 620 s. More than 500 machines were not available. A model that wrote no
+product code found **393 violations of `redone`**, in 5 queries, and none of another rule, in 513 queries and 9,916 views. 958,008 chunks
+were saved of 981,182 started, and the lag was at most 2.6 s. The query with the 20 MB result completed after 630 s, with at most 13.4 s
+between its views while all sites were reachable. No log has a traceback.
+
+| Target | Faults, 169 in all |
+| --- | --- |
+| Workers | 154 kills (72 while sending shards, judged by the traffic; 12 with an empty disk); a power loss; a slow disk |
+| Sub-masters | One cut off for at most 46 s; a power loss |
+| Sites | One slow; one cut off for at most 42 s |
+| Masters | 6 power losses, 5 of them of the leader; one of all three before the audit |
+
+After a leader's power loss, another master led within 1.0 to 1.2 s, and first committed after 3.0 to 3.4 s. 56 registrations failed during
+faults and changed nothing; only 12 succeeded, those of the setup included. The masters logged 11,384 lines about unreachable roots whose
+derived files they could not list.
+
+**Publications recomputed derived parts that were only temporarily unreachable.** 1da20b9 did so after 10 s, in response to the slow skims
+at 69d71a2. The outputs stayed correct, but P2 says that saved chunks are not redone.
+
+| Starts after the save | Circumstances |
+| --- | --- |
+| 383 | A friend and a skim, 20 to 25 s into the site's partition |
+| 7 | Two skims, while the worker that had first run the chunk was killed |
+| 3 | Two friends, 2 to 7 s after both holders of the part listened again |
+
+5312fcd reverts 1da20b9 and gives each file [its own deadline](derived-life-cycle.md). The rule was not changed.
