@@ -427,3 +427,20 @@ at 69d71a2. The outputs stayed correct, but P2 says that saved chunks are not re
 | 3 | Two friends, 2 to 7 s after both holders of the part listened again |
 
 5312fcd reverts 1da20b9 and gives each file [its own deadline](derived-life-cycle.md). The rule was not changed.
+
+## 34 machines at bfaf182
+
+The same plan ran once more, on 6 sites of 4 workers. A model that wrote no product code found **no violation** in 514 queries and 7,062
+views. 47,299 chunks were saved of 49,938 started, and the lag was at most 2.0 s. Eight chunks started after their save, on one worker and
+within 0.5 s, which the lease allows. The query with the 20 MB result completed after 628 s, with at most 14.3 s between its views while
+all sites were reachable. No log has a traceback. 22 attempts rightly ended `incomplete`; 46 registrations failed during faults.
+
+The 65 faults were 50 worker kills (25 while sending shards, judged by the traffic; 10 with an empty disk) and the other 15 of the table
+above. Three of the six single power losses hit the leader, and another master led within 1.0 to 1.7 s. The site that was cut off held
+the leader.
+
+**This run does not confirm 5312fcd.** No publication took over 8.5 s, so none reached the 10 s after which cfeec5f recomputed parts. In the
+skim and friend queries, no publication overlapped an outage of both a part's writer and the next worker by name; the same search finds
+such an overlap for all five violating queries of cfeec5f. The closest case is a skim that was published in 3.5 s while a sub-master was
+cut off and relayed calls to its four workers failed. The fix has a unit test in `tests/unit/test_publication.py`, but the run on
+490 machines was not repeated.
