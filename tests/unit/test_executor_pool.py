@@ -190,7 +190,8 @@ def test_unchanged_files_of_the_same_user_are_not_fetched_again(node, tmp_path):
     assert read_table("stranger", 3, is_available=False) is None
     table.write_text("new")
     assert read_table("editor", 4, is_available=True) == {("new", 4)}
-    shutil.rmtree(next(path for path in node.directory.rglob("files/table.txt") if path.read_text() == "new").parent)
+    paths = node.directory.glob("state/scratch/code/*/files/table.txt")
+    shutil.rmtree(next(path for path in paths if path.read_text() == "new").parent)
     assert read_table("editor", 5, is_available=True) == {("new", 5)}
 
 
