@@ -103,3 +103,8 @@ awaits derived files can release an oversized chunk that `_run_parts` still bise
 One of 100,000 seeds failed at aa02ef6. In seed 39882, every worker had moved to another site, and offered no slots while it finished a long
 run before its return. The leader saw no worker, and ended two queries `incomplete` although their data was available, which violates P4.
 `unavailable_timeout` no longer runs while the cluster has no slots but still has runs. A drained cluster has none, so its queries still end.
+
+Seed 53610 failed in the next 100,000, at cfeec5f, with another form of that fault: the workers had no run left, but still offered no slots
+while they delivered their outputs. While workers are attached and none offers a slot, the timeout is now at least 13 s, their drain
+timeout plus the silence timeout. Waiting indefinitely was rejected, since workers that an operator has drained look the same. Both
+rules infer a change of site, which `Capacity` should state. The repeat at bfaf182 was stopped after 55,000 seeds, without a failure.
