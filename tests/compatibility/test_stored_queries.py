@@ -1,4 +1,4 @@
-"""What releases 2d79583 and 0b0f531 stored on SQLite and on etcd, as `create_query_archive.py` archived it."""
+"""What releases 2d79583, 0b0f531 and 188a457 stored on SQLite and etcd, as `create_query_archive.py` archived it."""
 
 import fcntl
 import functools
@@ -19,10 +19,15 @@ from tests.package_index import write_wheel
 EVENT_COUNT = 200
 
 
-@pytest.fixture(scope="module", params=["2d79583", "0b0f531"])
-def directory(request, tmp_path_factory):
+@pytest.fixture(scope="module", params=["2d79583", "0b0f531", "188a457"])
+def release(request):
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def directory(release, tmp_path_factory):
     directory = tmp_path_factory.mktemp("stored")
-    shutil.unpack_archive(Path(__file__).with_name(f"queries-{request.param}.tar.xz"), directory, filter="data")
+    shutil.unpack_archive(Path(__file__).with_name(f"queries-{release}.tar.xz"), directory, filter="data")
     (directory / "wheels").mkdir(exist_ok=True)
     write_wheel(directory / "wheels", "tagger", "2.0")  # A resumed query must keep version 1.0.
     replace_library_versions(directory / "sqlite/masters/master-0/metadata.sqlite")
@@ -94,7 +99,9 @@ def test_stopped_query_resumes_to_the_stored_result(client, store, expected, nam
     assert outputs == expected["complete"][name]["outputs"] | {"stored_event_count": stored["event_count"]}
 
 
-def test_stored_skims_stay_public_and_a_resumed_one_is_private(cluster, client, store, expected, tmp_path):
+def test_stored_skims_keep_their_access_and_a_resumed_one_is_private(
+    cluster, client, release, store, expected, tmp_path
+):
     def read_column(client, dataset, name="x", **options):
         analysis = functools.partial(pickled_analyses.list_values, name)
         return client.submit(analysis, dataset, **options).result(120).outputs
@@ -102,15 +109,17 @@ def test_stored_skims_stay_public_and_a_resumed_one_is_private(cluster, client, 
     if "stopped_skim_id" not in expected:
         pytest.skip("this archive has no derived data")
     other_client, values = cluster.connect("user_b"), read_column(client, "dy")
-    assert read_column(other_client, "skim") == values
-    assert read_rows(other_client.download_dataset("skim", tmp_path)).x.tolist() == values
+    is_public = release != "188a457"
+    reader = other_client if is_public else client
+    assert read_column(reader, "skim") == values
+    assert read_rows(reader.download_dataset("skim", tmp_path)).x.tolist() == values
     assert read_column(client, "dy", "doubled", friends="friend") == [2 * value for value in values]
 
     write_skim = functools.partial(pickled_analyses.write_skim, "skim", "y")
     with pytest.raises(livehist.QueryFailedError, match="replace=True"):
         client.submit(write_skim, "dy", max_events=10).result(120)
     client.submit(write_skim, "dy").result(120)
-    assert read_column(other_client, "skim", "y") == values
+    assert read_column(reader, "skim", "y") == values
 
     if store == "etcd" and (changed_keys := list_changed_versions(expected)):
         pytest.skip(f"the stopped skim needs the stored versions of {sorted(changed_keys)}")
@@ -119,4 +128,4 @@ def test_stored_skims_stay_public_and_a_resumed_one_is_private(cluster, client, 
     query.result(120)
     assert read_column(client, "stopped") == values
     names = {info.name for info in other_client.list_datasets()}
-    assert {"dy", "dy+user_a+friend", "skim"} <= names and "stopped" not in names
+    assert names == ({"dy", "dy+user_a+friend", "skim"} if is_public else {"dy"})
