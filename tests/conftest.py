@@ -35,3 +35,9 @@ def require_program():
         return path
 
     return find_program
+
+
+@pytest.fixture(scope="session")
+def hadd_path(require_program):
+    """The path of ROOT's `hadd`. The `python` beside it can import ROOT."""
+    return Path(require_program("hadd")).resolve()

@@ -389,7 +389,7 @@ def test_compiled_and_coffea_analyses_read_friends_and_selected_entries(sites, t
     assert run(analysis, **options).outputs == {"skim": {"nano": 3}, "sum": 2016}
 
 
-def test_nested_records_are_stored_in_every_format_and_root_reads_them(sites, tmp_path):
+def test_nested_records_are_stored_in_every_format_and_root_reads_them(sites, tmp_path, request):
     encodings = [("ttree", "lzma"), ("ttree", "zstd"), ("rntuple", "zstd"), ("rntuple", "lz4"), ("parquet", "zlib")]
 
     def skim_records(events):
@@ -403,8 +403,7 @@ def test_nested_records_are_stored_in_every_format_and_root_reads_them(sites, tm
     for item in encodings:
         rows = read_rows(list((tmp_path / "-".join(item)).glob("part.*")))
         assert (rows.Jet_pt if item[0] == "ttree" else rows.Jet.pt).tolist() == expected.tolist()
-    if (hadd_path := shutil.which("hadd")) is None:
-        pytest.skip("ROOT's hadd is not on PATH")
+    hadd_path = request.getfixturevalue("hadd_path")
     program = (
         "import sys, ROOT\n"
         "for path in sys.argv[1:]:\n"
@@ -412,7 +411,7 @@ def test_nested_records_are_stored_in_every_format_and_root_reads_them(sites, tm
         "    names = ['id', 'Jet_high', 'Jet_pt' if 'ttree-' in path else 'Jet.pt']\n"
         "    print(*(round(frame.Stats(name).GetMean() * frame.Stats(name).GetN()) for name in names))"
     )
-    output = subprocess.check_output([Path(hadd_path).with_name("python"), "-c", program, *tmp_path.glob("*/*.root")])
+    output = subprocess.check_output([hadd_path.with_name("python"), "-c", program, *tmp_path.glob("*/*.root")])
     values = ak.flatten(expected).to_numpy().astype(int)
     assert list(map(int, output.split())) == [1999000, values[values > 1990].sum(), values.sum()] * 4
 

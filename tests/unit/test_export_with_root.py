@@ -1,24 +1,19 @@
 """Exported files against ROOT itself. These tests need its `hadd` on PATH, and its `python` in the same directory."""
 
 import json
-import shutil
 import subprocess
 from pathlib import Path
 
 import awkward as ak
 import hist
 import numpy as np
-import pytest
 import uproot
 
 from livehist import Column, Max, Min, export_view
 from tests.unit.test_export import create_view
 
-HADD_PATH = shutil.which("hadd")
-pytestmark = pytest.mark.skipif(HADD_PATH is None, reason="ROOT's hadd is not on PATH")
 
-
-def test_statistics_equal_those_of_root_fills(tmp_path):
+def test_statistics_equal_those_of_root_fills(tmp_path, hadd_path):
     x, y, z, sample = np.random.default_rng(0).integers(-1, 5, (4, 300)) + 0.5
     weight, new = x - 2, hist.Hist.new
     cases = {
@@ -33,14 +28,14 @@ def test_statistics_equal_those_of_root_fills(tmp_path):
     }
     export_view(create_view(lambda: {name: histogram for name, (histogram, _) in cases.items()}), tmp_path / "a.root")
     fills = json.dumps({name: np.transpose(columns).tolist() for name, (_, columns) in cases.items()})
-    command = [Path(HADD_PATH).with_name("python"), Path(__file__).with_name("root_export_probe.py"), "a.root"]
+    command = [hadd_path.with_name("python"), Path(__file__).with_name("root_export_probe.py"), "a.root"]
     descriptions = json.loads(subprocess.check_output(command, input=fills, text=True, cwd=tmp_path, timeout=100))
     for name in cases:
         actual, expected = descriptions[name]
         np.testing.assert_allclose(actual, expected, rtol=1e-12, atol=1e-12, err_msg=name)
 
 
-def test_hadd_merges_histograms_and_columns(tmp_path):
+def test_hadd_merges_histograms_and_columns(tmp_path, hadd_path):
     columns = {
         "flat, pt > 2.5": np.arange(100_000.0),
         "flags": np.array([True, False]),
@@ -57,7 +52,7 @@ def test_hadd_merges_histograms_and_columns(tmp_path):
     outputs["nested"]["count"] = 3
     outputs |= {"sumw": -2.5, "yield": hist.accumulators.WeightedSum(2, 1)}
     export_view(view := create_view(lambda: outputs), tmp_path / "a.root")
-    subprocess.run([HADD_PATH, "sum.root", "a.root", "a.root"], cwd=tmp_path, check=True, timeout=100)
+    subprocess.run([hadd_path, "sum.root", "a.root", "a.root"], cwd=tmp_path, check=True, timeout=100)
     with uproot.open(tmp_path / "sum.root") as file:
         for name, values in columns.items():
             assert file[name].arrays()["values"].tolist() == 2 * values.tolist()
@@ -67,11 +62,11 @@ def test_hadd_merges_histograms_and_columns(tmp_path):
         assert file["nested/records"].arrays()["run"].tolist() == [1, 2, 1, 2]
 
 
-def test_hadd_merges_the_copies_of_summed_arrays_and_extrema(tmp_path):
+def test_hadd_merges_the_copies_of_summed_arrays_and_extrema(tmp_path, hadd_path):
     for name, numbers in {"a.root": [1, 5], "b.root": [2.5, 3], "c.root": []}.items():
         outputs = {"sums": np.full((2, 2), sum(numbers), float), "range": {"low": Min(numbers), "high": Max(numbers)}}
         export_view(create_view(outputs.copy), tmp_path / name)
-    subprocess.run([HADD_PATH, "sum.root", "a.root", "b.root", "c.root"], cwd=tmp_path, check=True, timeout=100)
+    subprocess.run([hadd_path, "sum.root", "a.root", "b.root", "c.root"], cwd=tmp_path, check=True, timeout=100)
     with uproot.open({tmp_path / "sum.root": "livehist/mergeable"}) as copies:
         assert copies["sums"].values().tolist() == [11.5] * 4
         assert [copies[f"range/{name}"].arrays()["values"].tolist() for name in ("low", "high")] == [[1, 2.5], [5, 3]]

@@ -3,7 +3,6 @@
 import copy
 import itertools
 import json
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -21,7 +20,6 @@ FORMATS = ("rntuple", "ttree", "parquet")
 CHUNKS_BY_SELECTION = {"all": [0, 1, 2, 3], "late": [2, 3], "alternate": [0, 2], "none": []}
 CASES = list(itertools.product(FORMATS, CHUNKS_BY_SELECTION))
 DTYPES = ("bool", "int16", "uint16", "int32", "uint32", "int64", "uint64", "float32", "float64")
-HADD_PATH = shutil.which("hadd")
 
 
 def generate_events():
@@ -123,19 +121,18 @@ def test_coffea_reads_skims(skims):
             assert {name: [row for part in parts for row in part[name]] for name in expected} == expected, case
 
 
-@pytest.mark.skipif(HADD_PATH is None, reason="ROOT's hadd is not on PATH")
-def test_root_reads_skims_before_and_after_hadd(skims, tmp_path):
+def test_root_reads_skims_before_and_after_hadd(skims, tmp_path, hadd_path):
     requests, expected_results = [], []
     for case, (paths, expected) in skims.items():
         if case[0] != "parquet":
             merged_path = tmp_path / f"{'-'.join(case)}.root"
             inputs = [*paths, *paths]
-            subprocess.run([HADD_PATH, merged_path, *inputs], check=True, timeout=100, capture_output=True)
+            subprocess.run([hadd_path, merged_path, *inputs], check=True, timeout=100, capture_output=True)
             if case == ("rntuple", "none"):  # RDataFrame 6.38 crashes on any empty RNTuple, also on its own.
                 continue
             requests += [(paths, list(expected)), ([merged_path], list(expected))]
             expected_results += [expected, {name: 2 * rows for name, rows in expected.items()}]
-    command = [Path(HADD_PATH).with_name("python"), Path(__file__).with_name("root_skim_probe.py")]
+    command = [hadd_path.with_name("python"), Path(__file__).with_name("root_skim_probe.py")]
     output = subprocess.check_output(command, input=json.dumps(requests, default=str), text=True, timeout=300)
     assert json.loads(output) == expected_results
 
