@@ -40,6 +40,7 @@ from livehist.model.derived_values import SelectedEntries
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Origin
 from livehist.model.html import format_properties, format_table
 from livehist.model.message import Done, Message
+from livehist.model.metadata import decode_metadata
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.model.view import EventRange
@@ -78,6 +79,11 @@ def _build_options(options: Mapping[str, Any]) -> QueryOptions:
         return msgspec.convert(values | versions, QueryOptions, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid query option: {error}") from None
+
+
+def _list_dataset_infos(response: Response) -> list[DatasetInfo]:
+    infos = response.get_message(messages.Datasets).datasets
+    return [replace(info, metadata=decode_metadata(info.metadata)) for info in infos]
 
 
 def _get_origin(info: DatasetInfo) -> Origin:
@@ -133,7 +139,7 @@ class Client:
         request = messages.RegisterDataset(name, metadata, bool(allow_duplicates), bool(wait_for_hashes))
         payload = _encode_patterns([*specification.patterns, *parse_friend_patterns(friends or {}, tree)])
         response = self._run_scan(request, [payload], report_progress)
-        return response.get_message(messages.Datasets).datasets[0]
+        return _list_dataset_infos(response)[0]
 
     def refresh_dataset(
         self, name: str, *, allow_missing: bool = False, report_progress: ReportProgress | None = None
@@ -143,7 +149,7 @@ class Client:
         Without `allow_missing`, fail if all files of a directory have disappeared, as on an unmounted file system.
         """
         response = self._run_scan(messages.RefreshDataset(name, bool(allow_missing)), [], report_progress)
-        return response.get_message(messages.Datasets).datasets[0]
+        return _list_dataset_infos(response)[0]
 
     def verify_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> list[str]:
         """Return a message for each replica that is unreachable, unreadable or changed since registration."""
@@ -176,11 +182,11 @@ class Client:
         return {name: list(self._plans.get_manifest(blob).files) for name, blob in blobs.items()}
 
     def list_datasets(self) -> list[DatasetInfo]:
-        return self._connection.call(messages.ListDatasets()).get_message(messages.Datasets).datasets
+        return _list_dataset_infos(self._connection.call(messages.ListDatasets()))
 
     def get_dataset(self, name: str) -> DatasetInfo:
         request = messages.ListDatasets(check_string("name", name))
-        return self._connection.call(request).get_message(messages.Datasets).datasets[0]
+        return _list_dataset_infos(self._connection.call(request))[0]
 
     def list_files(self, name: str) -> list[FileRecord]:
         """Return the files of data set `name`, with their replicas, in sequential order."""

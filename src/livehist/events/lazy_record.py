@@ -13,18 +13,31 @@ import awkward as ak
 from awkward._backends.numpy import NumpyBackend
 from awkward._nplikes.shape import unknown_length
 from awkward._nplikes.virtual import VirtualNDArray
-from awkward.contents import Content, ListOffsetArray, NumpyArray, RecordArray
+from awkward.contents import Content, IndexedArray, ListOffsetArray, NumpyArray, RecordArray
 
 
 def _is_number(form: ak.forms.Form) -> bool:
     return bool(form.is_numpy and not form.inner_shape and not form.parameters)
 
 
+def _remove_index(layout: Content) -> Content:
+    return layout.project() if type(layout) is IndexedArray else layout
+
+
+def _index_entries(index: ak.index.Index, content: Content) -> Content:
+    """Select without copying, as awkward does, so that each conversion to numpy gives a new copy of the values."""
+    return content._carry(index, True) if _is_variable_list(content) else IndexedArray.simplified(index, content)
+
+
+def _is_variable_list(content: Content) -> bool:
+    return bool(content.is_list and not content.is_regular)
+
+
 def _build_virtual_layout(form: ak.forms.Form, length: int, load_layout: Callable[[], Content]) -> Content:
     """Return a layout that calls `load_layout` when its data is needed; at once, unless it holds numbers or lists."""
     nplike = NumpyBackend.instance().nplike
     if _is_number(form):
-        return NumpyArray(VirtualNDArray(nplike, (length,), form.primitive, lambda: load_layout().data))
+        return NumpyArray(VirtualNDArray(nplike, (length,), form.primitive, lambda: _remove_index(load_layout()).data))
     if isinstance(form, ak.forms.ListOffsetForm) and not form.parameters and _is_number(form.content):
         load_packed = functools.cache(lambda: load_layout().to_ListOffsetArray64(True))
         offsets = VirtualNDArray(nplike, (length + 1,), "int64", lambda: load_packed().offsets.data)
@@ -177,5 +190,5 @@ class LazyRecord(RecordArray):
         index = super()._carry(carry.to64(), allow_lazy or True).index
         if index.length and index.data.min() < 0:
             raise IndexError(f"index {index.data.min() - self._length} is out of range for {self._length} events")
-        contents = self._contents.select_entries(index.length, lambda content: content._carry(index, False))
-        return LazyRecord(contents, self._parameters)
+        select = functools.partial(_index_entries, index) if allow_lazy else lambda item: item._carry(index, False)
+        return LazyRecord(self._contents.select_entries(index.length, select), self._parameters)

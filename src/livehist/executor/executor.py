@@ -1,6 +1,5 @@
 """The executor process: executes the runs of one job."""
 
-import copy
 import functools
 import gc
 import itertools
@@ -9,7 +8,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +46,7 @@ from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
 from livehist.model.derived import Encoding, Target
+from livehist.model.metadata import decode_metadata
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.partial import Partial
 from livehist.shipping.query_environment import QueryEnvironment
@@ -63,7 +63,8 @@ class _UnreadableChunkError(BaseException):
 
 
 def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
-    return copy.deepcopy(job.metadata_by_dataset.get(chunk.dataset, {})) | {
+    metadata: dict[str, Any] = decode_metadata(job.metadata_by_dataset.get(chunk.dataset, {}))
+    return metadata | {
         "dataset": chunk.dataset,
         "filename": chunk.file.name,
         "treename": chunk.file.tree,
@@ -254,7 +255,8 @@ class Executor:
     ) -> Any:
         """Return the outputs of `part` of the chunk at `position`. Its files go to `channel`, which a probe lacks."""
         job, monitors = spec.job, iter([monitor])  # Not for the repeated calls, which only some executors make.
-        output_directory = job.options.output_directory
+        output_directory, call_indexes = job.options.output_directory, itertools.count()
+        columns: ChunkColumns
 
         def reset_state() -> None:
             if output_directory is not None:
@@ -263,6 +265,10 @@ class Executor:
                 self._loader.reset_state(compute_seed(part))
 
         def run_chunk() -> Any:
+            nonlocal columns
+            if next(call_indexes):  # The previous call may have modified its columns in place.
+                opened_part.close()
+                columns = opened_part.enter_context(self._open_part(spec, position, part, usage))
             events = columns.build_events(_build_metadata(job, part))
             with self._input_guard.check_reads():
                 return next(monitors, call_unmonitored)(self._loader.analysis, events)
@@ -276,7 +282,8 @@ class Executor:
             usage.startup_seconds += seconds
 
         self._collect_garbage()
-        with self._open_part(spec, position, part, usage) as columns:
+        with ExitStack() as opened_part:
+            columns = opened_part.enter_context(self._open_part(spec, position, part, usage))
             load_start = time.monotonic()
             reset_state()
             record_startup(time.monotonic() - load_start)

@@ -12,6 +12,7 @@ import os
 import secrets
 import sys
 import warnings
+import weakref
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, ClassVar
@@ -21,7 +22,7 @@ import numba
 from numba.core import bytecode, caching, errors, registry, target_extension, utils
 from numba.core.compiler_lock import global_compiler_lock
 
-from livehist.compiled.program import Program
+from livehist.compiled.program import Program, is_library_object
 from livehist.executor.bounds_checks import needs_bounds_checks
 from livehist.shipping.pickling import AnalysisPickler
 
@@ -99,6 +100,22 @@ class _CacheChain(caching.NullCache):
         self._writable.save_overload(signature, result)
 
 
+# By Python function, the keys of its programs that this process has compiled. A caller is linked with any of them.
+_compiled_keys: weakref.WeakKeyDictionary[Any, set[int | None]] = weakref.WeakKeyDictionary()
+
+
+def _compute_key_hash(function: Any) -> int | None:
+    try:
+        return hash(Program(function).key)
+    except (TypeError, ValueError):  # A value cannot be hashed, or an enclosing variable is not assigned yet.
+        return None
+
+
+def _has_stale_helper(program: Program) -> bool:
+    """Return whether a helper has machine code with other values than those in the key of `program`."""
+    return any(_compiled_keys[item] != {_compute_key_hash(item)} for item in program.helpers if item in _compiled_keys)
+
+
 class SharingDispatcher(registry.CPUDispatcher):
     """The class of every `@numba.jit` function in the template and the executors."""
 
@@ -120,6 +137,8 @@ class SharingDispatcher(registry.CPUDispatcher):
         directory = self.cache_directory
         if directory is None:
             return super().compile(signature)
+        if not is_library_object(self.py_func):
+            _compiled_keys.setdefault(self.py_func, set()).add(_compute_key_hash(self.py_func))
         if global_compiler_lock.is_locked():  # A callee is linked into its caller, and cached with it.
             return self._compile_with_cache(signature, caching.NullCache())
         with global_compiler_lock, (directory / "lock").open("w") as lock_file:
@@ -141,8 +160,10 @@ class SharingDispatcher(registry.CPUDispatcher):
         if Path(self._cache.cache_path or "/").is_relative_to(directory):
             return self._cache
         try:
+            if (program := Program(self.py_func)).has_extensions or _has_stale_helper(program):
+                return caching.NullCache()
             # A pickle has only the name of an importable function or module; the program's key has their values.
-            parts = (self.py_func, Program(self.py_func).key, self.locals, self.targetoptions)
+            parts = (self.py_func, program.key, self.locals, self.targetoptions)
             definition = AnalysisPickler().dump_bytes(parts)
         except Exception:
             return caching.NullCache()  # It refers to an object that cannot be hashed by value.

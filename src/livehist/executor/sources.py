@@ -1,8 +1,11 @@
 """An executor's access to files: directly or through its daemon."""
 
+import fcntl
+import os
+import socket
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -52,20 +55,34 @@ def _split_ranges(ranges: Sequence[ByteRange]) -> Iterator[list[ByteRange]]:
 
 
 class ReadChannel:
-    """The executor's channel for reads through its daemon. Threads of the analysis use it in turn."""
+    """The executor's channel for reads through its daemon. Threads and forked children of the analysis take turns."""
 
     def __init__(self, channel: BlockingChannel) -> None:
         self._channel = channel
-        self._lock = threading.Lock()
+        self._lock_by_pid: dict[int, threading.Lock] = {}  # A child must not inherit a lock that a thread holds.
+        self._lock_descriptor = os.memfd_create("read-channel")  # The file is not empty while a reply is due.
+
+    @contextmanager
+    def _acquire_channel(self) -> Iterator[None]:
+        with self._lock_by_pid.setdefault(os.getpid(), threading.Lock()):
+            fcntl.lockf(self._lock_descriptor, fcntl.LOCK_EX)
+            try:
+                if os.lseek(self._lock_descriptor, 0, os.SEEK_END):
+                    raise ConnectionAbortedError("a child process or thread of the analysis was ended during a read")
+                os.ftruncate(self._lock_descriptor, 1)
+                yield
+                os.ftruncate(self._lock_descriptor, 0)
+            except BaseException:
+                with suppress(OSError):  # The rest of a reply must not be taken for the next one.
+                    self._channel.socket.shutdown(socket.SHUT_RDWR)
+                raise
+            finally:
+                fcntl.lockf(self._lock_descriptor, fcntl.LOCK_UN)
 
     def call_daemon(self, request: FileRequest) -> list[Buffer]:
-        with self._lock:
-            try:
-                self._channel.send(request)
-                reply, payload = self._channel.receive(ReadReply)
-            except BaseException:
-                self._channel.socket.close()  # The rest of this reply must not be taken for the next one.
-                raise
+        with self._acquire_channel():
+            self._channel.send(request)
+            reply, payload = self._channel.receive(ReadReply)
         if reply.error is not None:
             raise ReadError(reply.error)
         return split_content(payload, reply.sizes)

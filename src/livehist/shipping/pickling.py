@@ -5,6 +5,7 @@ import inspect
 import io
 import os
 import pickle
+import random
 import re
 import sys
 from collections.abc import Callable, Mapping
@@ -14,7 +15,13 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
-from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _code_reduce, _dynamic_class_reduce
+import numpy as np
+from cloudpickle.cloudpickle import (
+    _DYNAMIC_CLASS_TRACKER_BY_CLASS,
+    _code_reduce,
+    _dynamic_class_reduce,
+    dynamic_subimport,
+)
 
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.local_modules import is_local_path
@@ -39,6 +46,21 @@ def is_importable(value: Any) -> bool:
     for name in getattr(value, "__qualname__", "").split("."):
         found = inspect.getattr_static(found, name, None)
     return found is value
+
+
+def list_global_generators() -> list[Any]:
+    """Return the objects behind the functions of `random` and `numpy.random`. Pickles refer to them by index."""
+    return [random._inst, np.random.mtrand._rand, np.random.mtrand.get_bit_generator()]
+
+
+def _get_global_generator(index: int) -> Any:
+    return list_global_generators()[index]
+
+
+def _is_replaced_module(module: ModuleType) -> bool:
+    """Return whether `module` is a local one whose name now stands for another."""
+    path = vars(module).get("__file__")
+    return sys.modules.get(module.__name__) is not module and bool(path) and is_local_path(module.__name__, str(path))
 
 
 def _rebuild_code(arguments: tuple[Any, ...], filename: str) -> CodeType:
@@ -88,7 +110,9 @@ class AnalysisPickler(cloudpickle.Pickler):
         self.absolute_paths: set[str] = set()
         self.functions: list[FunctionType] = []
         self.objects: dict[int, Any] = {}
-        self._reductions = reductions or {}
+        self._reductions = dict(reductions or {})
+        for index, generator in enumerate(list_global_generators()):
+            self._reductions[id(generator)] = _get_global_generator, (index,)
         self._source_names: dict[str, str] = {}
         self._sorted_sets: dict[int, tuple[object, tuple[type, list[str]]]] = {}
 
@@ -117,6 +141,9 @@ class AnalysisPickler(cloudpickle.Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
+            if _is_replaced_module(value):
+                members = {name: item for name, item in vars(value).items() if name != "__builtins__"}
+                return dynamic_subimport, (value.__name__, {}), members
             self.module_names.add(value.__name__)
         elif isinstance(value, CodeType):
             return _rebuild_code, (_code_reduce(value)[1], self.get_source_name(value.co_filename))
