@@ -15,7 +15,9 @@ ORDERS_PATH = Path(__file__).parents[1] / "root_files/entry_orders.root"
 def list_files(names, is_explicit=False, entry_counts=(5, 5, 5)):
     files = [FileRecord(name, "T", 1, count, b"", ()) for name, count in zip(names.split(), entry_counts, strict=False)]
     patterns = [FilePattern(f"/store/{name}", "T") for name in (names.split() if is_explicit else "*")]
-    return ListedFiles(patterns, sorted(files, key=lambda file: file.name))
+    sorted_files = sorted(files, key=lambda file: file.name)
+    file_indexes = [[sorted_files.index(file)] for file in files] if is_explicit else [range(len(files))]
+    return ListedFiles(patterns, sorted_files, file_indexes)
 
 
 @pytest.mark.parametrize(
@@ -26,6 +28,7 @@ def list_files(names, is_explicit=False, entry_counts=(5, 5, 5)):
         ("a/1_2 b/2_1", "z/1_2 y/2_1", {}),
         ("a b c", "z x y", {"entry_counts": (1, 2, 3)}),
         ("a b c", "z x y", {"is_explicit": True}),
+        ("a b/a", "y x", {"is_explicit": True}),
     ],
 )
 def test_files_are_paired_by_evidence_or_explicit_order(names, friend_names, options):
@@ -37,7 +40,8 @@ def test_files_are_paired_by_evidence_or_explicit_order(names, friend_names, opt
 
 
 @pytest.mark.parametrize(
-    ("friend_names", "is_explicit", "message"), [("f_1 f_2", False, "one by one"), ("f_1 f_0", True, "other pairs")]
+    ("friend_names", "is_explicit", "message"),
+    [("f_1 f_2", False, "one by one"), ("f_1 f_0", True, "other pairs"), ("f/1 f/0", True, "other pairs")],
 )
 def test_ambiguous_pairs_are_refused(friend_names, is_explicit, message):
     with pytest.raises(livehist.RegistrationError, match=message):

@@ -26,6 +26,7 @@ from livehist.model.client_messages import (
     GetManifest,
     RefreshDataset,
     RegisterDataset,
+    ResolveFiles,
     VerifyDataset,
 )
 from livehist.model.codec import decode, encode
@@ -127,7 +128,7 @@ async def test_long_registration_is_spread_over_servers_and_joined_by_a_repeated
     await cluster.start_leader()
     first = asyncio.create_task(cluster.register_dataset("first"))
     await asyncio.sleep(600)
-    assert await cluster.register_dataset("second") == await first
+    assert await cluster.register_dataset("first") == await first
     assert list(cluster.described_counts.values()) == [50] * 4
 
 
@@ -185,16 +186,40 @@ async def test_repeated_registration_undoes_no_later_change():
 
 
 @run_with_virtual_clock
-async def test_registration_that_joined_a_scan_has_the_same_result_after_a_failover():
+async def test_registration_finds_a_file_that_was_added_during_an_equal_one():
     cluster = SimulatedCluster()
     cluster.add_root("cern", "eos", file_count=10)
     await cluster.start_leader()
-    first, joined = await asyncio.gather(cluster.register_dataset("first"), cluster.register_dataset("joined"))
-    assert first == joined
-    assert cluster.described_counts.total() == 10
-    cluster.servers_by_site["cern"] = None
+    for file_count, request_type in enumerate([RegisterDataset, RefreshDataset, ResolveFiles], 11):
+        first = asyncio.create_task(cluster.send_request(request_type("dy")))
+        await asyncio.sleep(1)
+        cluster.add_root("cern", "eos", file_count)
+        assert (await cluster.send_request(request_type("dy"))).datasets[0].file_count == file_count
+        await first
+
+
+@pytest.mark.parametrize(
+    "later_request", [RegisterDataset("dy", {"version": 2}), RegisterDataset("dy"), DeleteDataset("dy")]
+)
+@run_with_virtual_clock
+async def test_slow_registration_undoes_no_later_request(later_request):
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=1)
     await cluster.start_leader()
-    assert await cluster.register_dataset("joined") == first
+    await cluster.register_dataset()
+    cluster.add_root("cern", "eos", file_count=100)
+    slow = asyncio.create_task(cluster.register_dataset())
+    await asyncio.sleep(1)
+    cluster.add_root("cern", "eos", file_count=2)
+    await cluster.send_request(later_request)
+    expected = cluster.catalog.list_entries()
+    assert not slow.done()
+    if isinstance(later_request, RegisterDataset) and not later_request.metadata:
+        assert await slow == expected[0].info
+    else:
+        with pytest.raises(RegistrationError, match="deleted or changed by another call"):
+            await slow
+    assert cluster.catalog.list_entries() == expected
 
 
 @run_with_virtual_clock

@@ -166,7 +166,7 @@ def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, mo
         first_result = asyncio.create_task(pool.run_task(task))
         (await wait_for_scanners(1)).pop().kill()
         assert "ended with status" in (await first_result).error
-        assert (await pool.run_task(task)).matches == [(0, "a.root")]
+        assert (await pool.run_task(task)).listing.matches == [(0, "a.root")]
         await wait_for_scanners(1)  # The fork server.
         pool.close()
         await wait_for_scanners(0)
@@ -197,7 +197,7 @@ def test_killed_or_hung_scanner_fails_only_its_running_task(file, tmp_path, monk
             assert expected_error in (await pool.run_task(task)).error
         while process.is_running():
             await asyncio.sleep(0.01)
-        assert (await pool.run_task(task)).matches == [(0, "a.root")]
+        assert (await pool.run_task(task)).listing.matches == [(0, "a.root")]
         assert len(fork_server.children()) == 1
         pool.close()
         while fork_server.is_running():

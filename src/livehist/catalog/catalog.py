@@ -32,6 +32,7 @@ from livehist.catalog.names import (
     CatalogEntry,
     EntryTable,
 )
+from livehist.catalog.root_history import POPULATED_ROOT_PREFIX, ROOTS_PER_COMMIT, RootHistory
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.catalog.skim_patterns import match_skim
 from livehist.catalog.url_indexes import RETENTION_SECONDS, UrlCache, UrlIndexes
@@ -92,7 +93,6 @@ ROOT_PREFIX = "storage_roots/"
 MAX_METADATA_BYTES = 64 << 10
 MAX_VERIFICATION_PROBLEMS = 1000
 MAX_UNREGISTERED_COUNT = 10_000
-ROOTS_PER_COMMIT = 50
 USAGE_CACHE_SECONDS = 5.0  # Every commit of a query needs its user's usage.
 # A submission that has looked up a manifest gets this long to pin it before a replacement lets it be collected.
 SUPERSEDED_RETENTION_SECONDS = 120.0
@@ -117,11 +117,24 @@ def _normalize_item(item: FilePattern) -> FilePattern:
     return FilePattern(normalize_pattern(item.pattern), item.tree, local_path, item.friend)
 
 
-def _decode_patterns(content: Buffer) -> list[FilePattern]:
+def _decode_all_patterns(content: Buffer) -> list[FilePattern]:
     patterns = decode(content, list[FilePattern])
     if not 0 < len(patterns) <= MAX_FILE_COUNT:
         raise InvalidRequestError(f"a data set needs 1 to {MAX_FILE_COUNT} patterns, not {len(patterns)}")
-    return list(dict.fromkeys(map(_normalize_item, patterns)))
+    return list(map(_normalize_item, patterns))
+
+
+def _decode_patterns(content: Buffer) -> list[FilePattern]:
+    return list(dict.fromkeys(_decode_all_patterns(content)))
+
+
+def _repeat_patterns(encoded_patterns: Buffer, patterns: list[FilePattern]) -> bool:
+    """Neither the order of the patterns nor the client's working directory makes them another registration."""
+    previous, current = (
+        {replace(item, local_path=None) for item in items}
+        for items in (decode(encoded_patterns, list[FilePattern]), patterns)
+    )
+    return previous == current
 
 
 class Catalog:
@@ -137,7 +150,9 @@ class Catalog:
     ) -> None:
         self._store = store
         self._blobs = blobs
-        self.create_scan = functools.partial(ClusterScan, network, get_sites)
+        self._manifests = ManifestStore(blobs)
+        self._history = RootHistory(store, self._manifests, self.list_entries)
+        self.create_scan = functools.partial(ClusterScan, network, get_sites, self._history)
         self._scans = ScanTable(store.term, requests, self.create_scan)
         self.url_indexes = UrlIndexes(blobs)
         self._entries = EntryTable()
@@ -146,11 +161,14 @@ class Catalog:
         self._requests = requests
         self._known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
-        self._manifests = ManifestStore(blobs)
+        self._request_numbers = itertools.count()
+        self._last_change_by_name: dict[str, int] = {}  # The number of the request, in their order of arrival.
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
-        datasets, roots = await asyncio.gather(*map(self._store.get_prefix, (DATASET_PREFIX, ROOT_PREFIX)))
+        datasets, roots, _ = await asyncio.gather(
+            self._store.get_prefix(DATASET_PREFIX), self._store.get_prefix(ROOT_PREFIX), self._history.load()
+        )
         for key, value in datasets.items():
             entry = decode(value, CatalogEntry)
             self._entries[entry.key] = entry
@@ -187,9 +205,9 @@ class Catalog:
                 handler = functools.partial(self._forget_root, message.name, user)
                 return Reply(await self._requests.execute_once(user, message, handler))
             case AwaitScan(scan_id):
-                return Reply(await self._scans.await_scan(scan_id, request.user))
+                return await self._scans.await_scan(scan_id, request.user)
         scan_id = self._scans.start_scan(request, self._prepare_scan(request, user))
-        return Reply(await self._scans.await_scan(scan_id, request.user))
+        return await self._scans.await_scan(scan_id, request.user)
 
     def get_dataset(self, name: str, user: str) -> DatasetInfo:
         return self._entries.describe_entry(self._entries.resolve_name(name, user), user)
@@ -360,6 +378,8 @@ class Catalog:
     async def _delete_dataset(self, name: str, user: str, commit: Commit) -> None:
         async with self._lock_own_entry(name, user) as entry:
             await commit({entry.key: None})
+            if entry.info.origin is None:
+                self._last_change_by_name[entry.info.name] = next(self._request_numbers)
             self._remove_entry(entry.key)
 
     async def _share_dataset(self, request: ShareDataset, user: str, commit: Commit) -> None:
@@ -377,7 +397,8 @@ class Catalog:
     async def _forget_root(self, root: str, user: str, commit: Commit) -> None:
         if user != ADMIN_USER:
             raise AuthenticationError("only the administrator may forget a storage root")
-        await commit({ROOT_PREFIX + root[:MAX_NAME_LENGTH]: None})
+        await commit({prefix + root[:MAX_NAME_LENGTH]: None for prefix in (ROOT_PREFIX, POPULATED_ROOT_PREFIX)})
+        self._history.forget_root(root)
         self._known_roots.discard(root)
 
     def _authorize_registration(self, name: str, user: str) -> str:
@@ -394,13 +415,15 @@ class Catalog:
         """Return the function that carries out `request`. Mutations are checked there, as they may be repetitions."""
         match request.message:
             case RegisterDataset() as message:
-                return functools.partial(self._register_dataset, message, request.payload, user, None)
+                return functools.partial(
+                    self._register_dataset, message, request.payload, user, next(self._request_numbers), None
+                )
             case RefreshDataset() as refresh:
-                return functools.partial(self._refresh_dataset, refresh, user)
+                return functools.partial(self._refresh_dataset, refresh, user, next(self._request_numbers))
             case ResolveFiles(name):
                 return functools.partial(self._resolve_files, name, request.payload, user)
             case CheckFiles():
-                return functools.partial(self._check_files, request.payload)
+                return functools.partial(self._check_files, request.payload, user)
             case VerifyDataset(name):
                 return functools.partial(self._verify_dataset, self.get_dataset(name, user))
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
@@ -410,12 +433,13 @@ class Catalog:
         message: RegisterDataset,
         payload: Buffer,
         user: str,
+        request_number: int,
         expected: CatalogEntry | None,
         scan: ClusterScan,
         commit: Commit,
         allow_missing: bool = False,
     ) -> Datasets:
-        """With `expected`, fail if another registration has replaced that entry during the scan."""
+        """A scan never undoes a request that arrived later. A refresh has the entry that it repeats as `expected`."""
         name, allow_duplicates = message.name, message.allow_duplicates
         _check_registration(message)
         self._authorize_registration(name, user)
@@ -427,32 +451,60 @@ class Catalog:
             files = await find_files_with_friends(
                 patterns,
                 lambda items: scan.find_files(
-                    items, self._known_roots, allow_duplicates or bool(items[0].friend), url_cache, depth
+                    items,
+                    self._known_roots,
+                    allow_duplicates or bool(items[0].friend),
+                    url_cache,
+                    depth,
+                    allow_missing=allow_missing,
                 ),
             )
             files = await run_gil_bound(inherit_revisions, previous_files, files)
             if not allow_missing:
                 raise_problems(await run_gil_bound(find_missing_directories, previous_files, files, scan.list_roots()))
             async with self.lock_names([name]):
-                if expected is not None and not self.is_current(expected):
-                    raise RegistrationError(f"data set {name!r} was deleted or registered again during the refresh")
+                is_superseded = self._last_change_by_name.get(name, -1) > request_number
+                if is_superseded or (expected is not None and not self.is_current(expected)):
+                    current = await self._find_equal_registration(message, patterns)
+                    if current is None:
+                        raise RegistrationError(
+                            f"data set {name!r} was deleted or changed by another call during the scan"
+                        )
+                    if is_superseded:
+                        return Datasets([current.info], sorted(scan.unlisted_roots))
                 owner = self._authorize_registration(name, user)
                 table_blob = await self.url_indexes.store_table(url_cache, files)
                 info = await self.add_dataset(
                     name, owner, files, message.metadata, patterns, allow_duplicates, commit, table_blob
                 )
-        return Datasets([info])
+                self._last_change_by_name[name] = request_number
+        return Datasets([info], sorted(scan.unlisted_roots))
+
+    async def _find_equal_registration(
+        self, message: RegisterDataset, patterns: list[FilePattern]
+    ) -> CatalogEntry | None:
+        entry = self._entries.find_public_entry(message.name)
+        if entry is None or (entry.info.metadata, entry.allow_duplicates) != (
+            message.metadata,
+            message.allow_duplicates,
+        ):
+            return None
+        if message.wait_for_hashes and entry.info.unhashed_file_count:
+            return None
+        return entry if await self._blobs.get(entry.patterns_blob) == await run_gil_bound(encode, patterns) else None
 
     async def _load_previous_files(self, entry: CatalogEntry, patterns: list[FilePattern]) -> list[FileRecord]:
         """Return the files of `entry` if `patterns` repeat its registration, and otherwise none."""
         try:
-            if await self._blobs.get(entry.patterns_blob) != await run_gil_bound(encode, patterns):
+            if not await run_gil_bound(_repeat_patterns, await self._blobs.get(entry.patterns_blob), patterns):
                 return []
             return (await self.get_manifest(entry.info.manifest_blob)).files
         except UnavailableError:  # Registering again is the only way to replace a lost blob.
             return []
 
-    async def _refresh_dataset(self, request: RefreshDataset, user: str, scan: ClusterScan, commit: Commit) -> Datasets:
+    async def _refresh_dataset(
+        self, request: RefreshDataset, user: str, request_number: int, scan: ClusterScan, commit: Commit
+    ) -> Datasets:
         entry = self._entries.resolve_name(request.name, user)
         if entry.info.origin is not None:
             raise InvalidRequestError(
@@ -460,26 +512,32 @@ class Catalog:
             )
         message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
         patterns = await self._blobs.get(entry.patterns_blob)
-        return await self._register_dataset(message, patterns, user, entry, scan, commit, request.allow_missing)
+        return await self._register_dataset(
+            message, patterns, user, request_number, entry, scan, commit, request.allow_missing
+        )
 
-    async def _resolve_files(self, name: str, payload: Buffer, user: str, scan: ClusterScan) -> Datasets:
+    async def _resolve_files(self, name: str, payload: Buffer, user: str, scan: ClusterScan) -> Reply:
         _check_registration(RegisterDataset(name))
-        patterns = await run_gil_bound(_decode_patterns, payload)
+        patterns = await run_gil_bound(_decode_all_patterns, payload)
         datasets = self._entries.list_datasets(user)
+        files: Sequence[FileRecord]
         files, origin = await match_skim(patterns, datasets, self.get_manifest)
+        file_indexes: Sequence[Sequence[int]] = [[]] * len(patterns)
         if origin is None:
             with self.url_indexes.open_cache() as url_cache:
-                files = await scan.find_files(
+                _, files, file_indexes = await scan.find_files(
                     patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache, needs_all_replicas=False
                 )
                 self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
         async with self._manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as info:
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         self._blob_bytes_by_user.pop(user, None)
-        return Datasets([info])
+        return Reply(Datasets([info], sorted(scan.unlisted_roots)), [await run_gil_bound(encode, file_indexes)])
 
-    async def _check_files(self, payload: Buffer, scan: ClusterScan) -> CheckedFiles:
-        return await scan.check_files(await run_gil_bound(_decode_patterns, payload), self._known_roots)
+    async def _check_files(self, payload: Buffer, user: str, scan: ClusterScan) -> CheckedFiles:
+        patterns = await run_gil_bound(_decode_patterns, payload)
+        _, origin = await match_skim(patterns, self._entries.list_datasets(user), self.get_manifest)
+        return CheckedFiles(patterns, []) if origin else await scan.check_files(patterns, self._known_roots)
 
     async def _verify_dataset(self, info: DatasetInfo, scan: ClusterScan) -> Verification:
         manifest = await self.get_manifest(info.manifest_blob)

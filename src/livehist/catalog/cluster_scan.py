@@ -3,16 +3,19 @@
 import asyncio
 import glob
 import itertools
+import posixpath
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from livehist.catalog.friend_pairing import ListedFiles
 from livehist.catalog.manifests import (
     assign_trees,
     combine_replicas,
     find_changes,
+    index_matches,
     list_read_problems,
     list_replicas,
     list_uncompared_files,
@@ -20,9 +23,11 @@ from livehist.catalog.manifests import (
     raise_problems,
     select_readable_files,
 )
+from livehist.catalog.root_history import RootHistory
 from livehist.catalog.url_indexes import UrlCache
 from livehist.errors import RegistrationError, UnavailableError
-from livehist.file_service.patterns import is_absolute, prefer_literal_names
+from livehist.events.wildcards import remove_escapes
+from livehist.file_service.patterns import is_absolute, matches_name, prefer_literal_names
 from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanDepth, ScanSite
 from livehist.model.client_messages import CheckedFiles
@@ -80,6 +85,10 @@ def _narrow_matches(patterns: Sequence[str], listings: Mapping[str, Listing]) ->
         listing.matches = [match for match in listing.matches if match not in excluded_matches]
 
 
+def _match_names(globs: Mapping[int, str], names: Collection[str]) -> set[tuple[int, str]]:
+    return {(index, name) for index, pattern in globs.items() for name in names if matches_name(pattern, name)}
+
+
 def _group_files(patterns: Sequence[FilePattern], listings: Mapping[str, Listing]) -> FilesByRoot:
     tree_by_name = assign_trees(patterns, _list_matches(listings))
     return {
@@ -88,15 +97,20 @@ def _group_files(patterns: Sequence[FilePattern], listings: Mapping[str, Listing
 
 
 class ClusterScan:
-    """One registration or verification. `described_count` and `total_count` report its progress in replicas."""
+    """One registration or verification. `described_count` and `total_count` report its progress in replicas.
 
-    def __init__(self, network: Network, get_sites: GetSites) -> None:
+    `unlisted_roots` are the storage roots without a directory listing under which a glob may have further matches.
+    """
+
+    def __init__(self, network: Network, get_sites: GetSites, history: RootHistory) -> None:
+        self._history = history
         self._network = network
         self._get_sites = get_sites
         self._site_by_root: dict[str, str] = {}
         self._max_index_bytes = 0
         self.described_count = 0
         self.total_count = 0
+        self.unlisted_roots: set[str] = set()
 
     def list_roots(self) -> set[str]:
         """Return the storage roots that were scanned. One that the administrator has forgotten is not among them."""
@@ -110,12 +124,15 @@ class ClusterScan:
         url_cache: UrlCache,
         depth: ScanDepth = ScanDepth.HEADER,
         needs_all_replicas: bool = True,
-    ) -> list[FileRecord]:
+        allow_missing: bool = False,
+    ) -> ListedFiles:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
         listings = None if needs_all_replicas else await self._match_named_files(patterns)
         if listings is None:
             raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
             listings = await self._match_patterns(patterns)
+        if not allow_missing:
+            raise_problems(await self._history.find_emptied_directories(listings))
         raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, depth, url_cache)
@@ -124,12 +141,15 @@ class ClusterScan:
             names = {name for name, _ in uncompared[root]}
             descriptions[root].files = [file for file in descriptions[root].files if file.name not in names]
             descriptions[root].extend(hashed)
-        return await run_gil_bound(combine_replicas, descriptions, allow_duplicates)
+        files = await run_gil_bound(combine_replicas, descriptions, allow_duplicates)
+        file_indexes = await run_gil_bound(index_matches, len(patterns), _list_matches(listings), files)
+        return ListedFiles(patterns, files, file_indexes)
 
     async def check_files(self, patterns: Sequence[FilePattern], known_roots: Collection[str]) -> CheckedFiles:
         """Separate the readable matches of `patterns` from the others. An unreachable root is a `RegistrationError`."""
         raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
         listings = await self._match_patterns(patterns)
+        raise_problems(await self._history.find_emptied_directories(listings))
         problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, ScanDepth.INDEX)
@@ -186,16 +206,27 @@ class ClusterScan:
             return None
         if await self._locate_roots((), require_all_sites=False):
             return None
-        listings = await self._match_patterns(patterns)
+        try:
+            listings = await self._match_patterns(patterns)
+        except RegistrationError:  # A node may be reachable while the storage behind one of its roots is not.
+            await run_all(self._drop_failing_root(root, patterns) for root in self.list_roots() - {EXTERNAL_ROOT})
+            listings = await self._match_patterns(patterns)
         return None if await run_gil_bound(list_unmatched_patterns, patterns, listings) else listings
+
+    async def _drop_failing_root(self, root: str, items: Sequence[FilePattern]) -> None:
+        base_name = posixpath.basename(strip_credentials(items[0].pattern))  # Every root must look it up.
+        try:
+            await self._list_files([base_name, *(item.pattern for item in items)], [root])
+        except RegistrationError:
+            del self._site_by_root[root]
 
     async def _match_patterns(self, items: Sequence[FilePattern]) -> dict[str, Listing]:
         patterns = [item.pattern for item in items]
         roots = sorted(self._site_by_root.keys() - {EXTERNAL_ROOT})
         listings = await self._list_files(patterns, roots)
-        if unlisted_roots := [root for root in roots if not listings[root].supports_globs]:
-            globbed = sorted({match for match in _list_matches(listings) if glob.has_magic(patterns[match[0]])})
-            await self._add_matches(listings, [(index, glob.escape(name)) for index, name in globbed], unlisted_roots)
+        await self._history.record_listings(listings)
+        for root in [root for root in roots if not listings[root].supports_globs]:
+            await self._probe_unlisted_root(patterns, listings, root)
         matched_indexes = {index for index, _ in _list_matches(listings)}
         local_paths = {
             index: item.local_path
@@ -203,27 +234,65 @@ class ClusterScan:
             if item.local_path and index not in matched_indexes
         }
         await self._add_matches(listings, list(local_paths.items()), roots)
+        await self._add_outside_matches(patterns, listings, roots)
         absolute_indexes = local_paths.keys() | {
             index for index, pattern in enumerate(patterns) if is_absolute(pattern)
         }
         matches = sorted({match for match in _list_matches(listings) if match[0] in absolute_indexes})
         unmatched_indexes = sorted(absolute_indexes - {index for index, _ in matches})
         # An absolute pattern names one replica, and the logical name finds the others.
-        await self._add_matches(listings, [(index, glob.escape(name)) for index, name in matches], roots)
+        await self._add_matches(
+            listings, [(index, glob.escape(name)) for index, name in matches if not is_url(name)], roots
+        )
         urls = [(index, patterns[index]) for index in unmatched_indexes if is_url(patterns[index])]
         await self._add_matches(listings, urls, [EXTERNAL_ROOT])
         await run_gil_bound(_narrow_matches, patterns, listings)
         return listings
 
+    async def _probe_unlisted_root(self, patterns: list[str], listings: dict[str, Listing], root: str) -> None:
+        """Ask `root` for each match of a glob that another root lists, or that was registered under `root`."""
+        globs = {index: item for index, item in enumerate(patterns) if glob.has_magic(item) and not is_absolute(item)}
+        matches = {match for match in _list_matches(listings) if match[0] in globs}
+        if wildcard_globs := {index: item for index, item in globs.items() if glob.has_magic(remove_escapes(item))}:
+            self.unlisted_roots.add(root)
+            names = await self._history.list_registered_names(root)
+            matches |= await run_gil_bound(_match_names, wildcard_globs, names)
+        await self._add_matches(listings, [(index, glob.escape(name)) for index, name in sorted(matches)], [root])
+
+    async def _add_outside_matches(self, patterns: list[str], listings: dict[str, Listing], roots: list[str]) -> None:
+        """A match of a wildcard above a storage root is under another root, or is a URL, or fails the scan."""
+        matches = sorted({match for listing in listings.values() for match in listing.outside_matches})
+        if globs := [match for match in matches if is_url(match[1])]:
+            listing = (await self._list_files([url for _, url in globs], [EXTERNAL_ROOT]))[EXTERNAL_ROOT]
+            listings[EXTERNAL_ROOT] = replace(listing, matches=[])
+            matches = [match for match in matches if not is_url(match[1])]
+            matches += [(globs[index][0], url) for index, url in listing.matches]
+        variants = [(index, item if is_url(item) else glob.escape(item)) for index, item in matches]
+        for index, location in await self._add_matches(listings, variants, roots):
+            if not is_url(location):  # The message has no path, since users may not list the node's other directories.
+                raise RegistrationError(
+                    f"pattern {patterns[index]!r} also matches files outside the storage roots; "
+                    "use logical names, or a pattern without a wildcard above a storage root"
+                )
+            listings[EXTERNAL_ROOT].matches.append((index, location))
+
     async def _add_matches(
         self, listings: dict[str, Listing], variants: list[tuple[int, str]], roots: list[str]
-    ) -> None:
-        """Extend `listings` with the matches of `variants`: (index of the user's pattern, pattern derived from it)."""
+    ) -> list[tuple[int, str]]:
+        """Extend `listings` with the matches of `variants`: (index of the user's pattern, pattern derived from it).
+
+        Return the variants without a match.
+        """
         if not variants:
-            return
-        for root, listing in (await self._list_files([pattern for _, pattern in variants], roots)).items():
-            matches = [(variants[index][0], name) for index, name in listing.matches]
-            listings.setdefault(root, replace(listing, matches=[])).matches.extend(matches)
+            return []
+        new_listings = await self._list_files([pattern for _, pattern in variants], roots)
+        for root, listing in new_listings.items():
+            extended = listings.setdefault(root, replace(listing, matches=[], empty_directories=[], outside_matches=[]))
+            extended.matches += [(variants[index][0], name) for index, name in listing.matches]
+            extended.outside_matches += [(variants[index][0], item) for index, item in listing.outside_matches]
+            extended.empty_directories += listing.empty_directories
+        matched_indexes = {index for index, _ in _list_matches(new_listings)}
+        return [variant for index, variant in enumerate(variants) if index not in matched_indexes]
 
     def _group_by_site(self, roots: Collection[str]) -> dict[str, list[str]]:
         roots_by_site = defaultdict(list)

@@ -13,7 +13,8 @@ import msgspec
 from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, RegistrationError
-from livehist.file_service.patterns import is_absolute
+from livehist.events.wildcards import resolve_parent_directories, translate_brackets
+from livehist.file_service.patterns import is_absolute, is_explicit_path
 from livehist.model.files import FilePattern, is_url
 from livehist.model.urls import strip_credentials
 
@@ -52,11 +53,11 @@ def check_metadata(dataset: object, metadata: Mapping[str, Any] | None) -> dict[
 
 def add_local_path(item: FilePattern) -> FilePattern:
     """Add the absolute form of a relative pattern whose first component exists in the working directory."""
-    pattern = os.path.normpath(item.pattern)
-    if is_absolute(item.pattern) or not glob.glob(pattern.partition("/")[0]):
+    pattern = item.pattern if is_explicit_path(item.pattern) else os.path.normpath(item.pattern)
+    if is_absolute(pattern) or not glob.glob(translate_brackets(pattern.partition("/")[0])):
         return item
-    path = os.path.normpath(os.path.join(glob.escape(os.getcwd()), pattern))
-    if pattern.startswith("../") and any(glob.iglob(path, recursive=True)):  # It cannot be a logical name.
+    path = resolve_parent_directories(os.path.join(glob.escape(os.getcwd()), pattern))
+    if is_explicit_path(pattern) and any(glob.iglob(translate_brackets(path), recursive=True)):
         return replace(item, pattern=path, local_path=None)
     return replace(item, local_path=path)
 

@@ -8,17 +8,18 @@ from typing import NamedTuple
 
 from livehist.catalog.manifests import raise_problems
 from livehist.errors import RegistrationError
+from livehist.file_service.patterns import is_literal_match
 from livehist.model.files import FilePattern, FileRecord
-from livehist.model.urls import strip_credentials
 
 _TOKEN = re.compile(r"0*(\d+)|([^\W\d_]+)")  # A number without its leading zeros, or a word.
 
 
 class ListedFiles(NamedTuple):
-    """The `files` that `patterns` match."""
+    """The `files` that `patterns` match. `file_indexes` has the matches of each pattern."""
 
     patterns: Sequence[FilePattern]
     files: Sequence[FileRecord]
+    file_indexes: Sequence[Sequence[int]]
 
     def list_base_names(self) -> list[str]:
         return [posixpath.basename(file.name) for file in self.files]
@@ -36,14 +37,13 @@ class ListedFiles(NamedTuple):
         return [tuple(token for token in tokens if token not in constant) for tokens in token_lists]
 
     def list_pattern_indexes(self) -> list[int | None]:
-        """Return the index of the shortest pattern that ends with each file's name. A glob's matches have none."""
-        paths = [posixpath.normpath(strip_credentials(item.pattern)).split("/") for item in self.patterns]
-        index_by_suffix = {
-            "/".join(parts[start:]): index
-            for index, parts in sorted(enumerate(paths), key=lambda item: -len(item[1]))
-            for start in range(len(parts))
-        }
-        return [index_by_suffix.get(posixpath.normpath(file.name)) for file in self.files]
+        """Return the index of the first pattern that names each file. A glob's matches have none."""
+        indexes: list[int | None] = [None] * len(self.files)
+        for pattern_index in reversed(range(len(self.patterns))):
+            for index in self.file_indexes[pattern_index]:
+                if is_literal_match(self.patterns[pattern_index].pattern, self.files[index].name):
+                    indexes[index] = pattern_index
+        return indexes
 
 
 def _pair_by_keys(
@@ -69,11 +69,10 @@ def pair_files(main: ListedFiles, name: str, friend: ListedFiles) -> list[FileRe
         raise RegistrationError(
             f"friend {name!r} has {len(friend.files)} files, but the data set has {len(main.files)}"
         )
-    if by_base_name := _pair_by_keys(main, friend, ListedFiles.list_base_names):
-        raise_problems(_list_misalignments(main, name, by_base_name))
-        return by_base_name
+    by_base_name = _pair_by_keys(main, friend, ListedFiles.list_base_names)
+    raise_problems(_list_misalignments(main, name, by_base_name))
     rules = ListedFiles.list_distinctive_tokens, ListedFiles.list_pattern_indexes, ListedFiles.list_entry_counts
-    pairings = [pairing for list_keys in rules if (pairing := _pair_by_keys(main, friend, list_keys))]
+    pairings = list(filter(None, [by_base_name, *(_pair_by_keys(main, friend, list_keys) for list_keys in rules)]))
     aligned = [pairing for pairing in pairings if not _list_misalignments(main, name, pairing)]
     if pairings and not aligned:
         raise_problems(_list_misalignments(main, name, pairings[0]))

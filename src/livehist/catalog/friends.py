@@ -34,15 +34,14 @@ def attach_files(main: ListedFiles, name: str, friend: ListedFiles) -> list[File
 
 
 async def find_files_with_friends(
-    patterns: Sequence[FilePattern], find_files: Callable[[list[FilePattern]], Awaitable[list[FileRecord]]]
+    patterns: Sequence[FilePattern], find_files: Callable[[list[FilePattern]], Awaitable[ListedFiles]]
 ) -> list[FileRecord]:
     patterns_by_friend = defaultdict[str, list[FilePattern]](list)
     for pattern in patterns:
         patterns_by_friend[pattern.friend].append(pattern)
     if "" not in patterns_by_friend:
         raise InvalidRequestError("a data set needs patterns other than those of its friends")
-    files = await find_files(main_patterns := patterns_by_friend.pop(""))
+    main = await find_files(patterns_by_friend.pop(""))
     for name, friend_patterns in patterns_by_friend.items():
-        friend = ListedFiles(friend_patterns, await find_files(friend_patterns))
-        files = await run_gil_bound(attach_files, ListedFiles(main_patterns, files), name, friend)
-    return files
+        main = main._replace(files=await run_gil_bound(attach_files, main, name, await find_files(friend_patterns)))
+    return list(main.files)

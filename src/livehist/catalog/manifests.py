@@ -3,7 +3,7 @@
 import glob
 import posixpath
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -56,6 +56,18 @@ def assign_trees(patterns: Sequence[FilePattern], matches: Sequence[tuple[int, s
         problems.append(f"the patterns match {len(tree_by_name)} files; the limit is {MAX_FILE_COUNT} per data set")
     raise_problems([*problems, *conflicts.values()])
     return tree_by_name
+
+
+def index_matches(
+    pattern_count: int, matches: Iterable[tuple[int, str]], files: Sequence[FileRecord]
+) -> list[list[int]]:
+    """Return, for each pattern, the indexes in `files` of its `matches`."""
+    index_by_name = {name: index for index, file in enumerate(files) for _, name in list_replicas(file)}
+    file_indexes: list[set[int]] = [set() for _ in range(pattern_count)]
+    for pattern_index, name in matches:
+        if name in index_by_name:
+            file_indexes[pattern_index].add(index_by_name[name])
+    return list(map(sorted, file_indexes))
 
 
 def _have_equal_content(first: FileRecord, second: FileRecord) -> bool:

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError, UnavailableError
 from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import (
@@ -37,7 +39,7 @@ async def _list_root(network: Network, root: str, servers: list[str], encoded_pa
         listing = decode(await _call_any_server(network, servers, ListFiles(root), encoded_patterns), Listing)
     except ReadError as error:
         raise RegistrationError(f"cannot list storage root {root}: {error}" if root else str(error)) from error
-    return Listing(listing.matches, listing.batch_size * len(servers), listing.supports_globs, len(servers))
+    return replace(listing, batch_size=listing.batch_size * len(servers), server_count=len(servers))
 
 
 async def _describe_root(

@@ -1,22 +1,22 @@
 """Logical names, globs and URL patterns, resolved to files."""
 
-import fnmatch
+import contextlib
 import functools
 import glob
 import os
 import posixpath
-import re
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import DirectoryEntry, get_backend
+from livehist.events.wildcards import matches_part, remove_escapes, unescape_wildcards
 from livehist.model.files import is_url
 from livehist.model.urls import has_wildcards, is_http_url, is_xrootd_url, split_parameters, strip_credentials
 
 MAX_DIRECTORY_DEPTH = 32
 
-_ESCAPED_WILDCARD = re.compile(r"\[([*?[])]")
+ReportDirectory = Callable[[str], None]
 
 
 def join_location(root_location: str, name: str) -> str:
@@ -36,17 +36,18 @@ def join_location(root_location: str, name: str) -> str:
     return f"{path.removesuffix('/')}/{name}{parameters}"
 
 
-def _matches_part(name: str, pattern_part: str) -> bool:
-    """As in a shell, a wildcard does not match a leading dot. A name with brackets matches itself."""
-    is_hidden = name.startswith(".") and not pattern_part.startswith(".")
-    return name == pattern_part or (not is_hidden and fnmatch.fnmatchcase(name, pattern_part))
-
-
-def list_files(location: str, pattern: str, data_server_count: int | None = None) -> list[str]:
+def list_files(
+    location: str,
+    pattern: str,
+    data_server_count: int | None = None,
+    report_empty_directory: ReportDirectory = lambda _: None,
+) -> list[str]:
     """Return the sorted logical names under the storage root `location` that match a glob or equal a name.
 
     An entry that cannot be stat'ed is returned if it may be a match or contain one, so that opening it reports it.
     An HTTP root has no listing, and only names match there.
+    `report_empty_directory` receives each directory without visible entries in which a glob looks for files, or for
+    an ancestor of them. The mount point of an unmounted file system is such a directory.
     """
     join_location(location, pattern.replace("?", "*"))  # Refuses a pattern that leaves the root.
     if not is_url(location) and not os.path.isdir(location):
@@ -55,21 +56,42 @@ def list_files(location: str, pattern: str, data_server_count: int | None = None
     parts = [part for part in pattern.split("/") if part not in ("", ".")]
     if parts[-1:] == ["**"]:
         parts.append("*")
-    literal_name = _ESCAPED_WILDCARD.sub(r"\1", "/".join(parts))
-    may_be_name = "*" not in _ESCAPED_WILDCARD.sub("", pattern) and not (is_xrootd_url(location) and "?" in pattern)
+    literal_name = unescape_wildcards("/".join(parts))
+    may_be_name = "*" not in remove_escapes(pattern) and not (is_xrootd_url(location) and "?" in pattern)
     if parts and may_be_name and backend.is_file(join_location(location, literal_name)):
         return [literal_name]
-    if is_http_url(location) or not glob.has_magic(_ESCAPED_WILDCARD.sub("", pattern)):
+    if is_http_url(location) or not glob.has_magic(remove_escapes(pattern)):
         return []
-    return _expand_glob(location, parts, data_server_count)
+    return _expand_glob(location, parts, data_server_count, report_empty_directory)
 
 
-def _expand_glob(location: str, parts: list[str], data_server_count: int | None) -> list[str]:
+def _expand_glob(
+    location: str, parts: list[str], data_server_count: int | None, report_empty_directory: ReportDirectory
+) -> list[str]:
     backend, visited = get_backend(location), set[tuple[str, int]]()
 
     @functools.lru_cache(maxsize=MAX_DIRECTORY_DEPTH)
     def list_directory(directory: str) -> list[DirectoryEntry]:
         return backend.list_directory(join_location(location, directory), data_server_count)
+
+    def find_empty_directory(directory: str) -> None:
+        """Report `directory` or, if it does not exist, its closest existing ancestor, unless that has entries."""
+        if any(not entry.name.startswith(".") for entry in list_directory(directory)):
+            return
+        parent, name = posixpath.split(directory)
+        with contextlib.suppress(ReadError):  # A glob needs no permission to list the parent.
+            if name and all(entry.name != name for entry in list_directory(parent)):
+                return find_empty_directory(parent)
+        report_empty_directory(directory)
+
+    def has_file(directory: str, name: str) -> bool:
+        if backend.is_file(join_location(location, posixpath.join(directory, name))):
+            return True
+        with contextlib.suppress(ReadError):
+            find_empty_directory(directory)
+        # A redirector caches the absence of a file, whereas a listing asks each data server.
+        entries = list_directory(directory) if is_xrootd_url(location) else []
+        return any(entry.name == name and not entry.is_directory for entry in entries)
 
     def match_parts(directory: str, index: int) -> Iterator[str]:
         if (directory, index) in visited:
@@ -82,12 +104,16 @@ def _expand_glob(location: str, parts: list[str], data_server_count: int | None)
         if part == "**":
             yield from match_parts(directory, index + 1)
         if glob.has_magic(part):
-            entries = [entry for entry in list_directory(directory) if _matches_part(entry.name, part)]
+            entries = [
+                entry
+                for entry in list_directory(directory)
+                if matches_part(entry.name, part) and not (part == "**" and entry.links_to_ancestor)
+            ]
+            find_empty_directory(directory)
             yield from (posixpath.join(directory, entry.name) for entry in entries if entry.is_directory is None)
             names = [posixpath.join(directory, entry.name) for entry in entries if entry.is_directory is (not is_last)]
         else:
-            name = posixpath.join(directory, part)
-            names = [name] if not is_last or backend.is_file(join_location(location, name)) else []
+            names = [posixpath.join(directory, part)] if not is_last or has_file(directory, part) else []
         for name in names:
             yield from [name] if is_last else match_parts(name, index if part == "**" else index + 1)
 

@@ -5,11 +5,11 @@ import posixpath
 import re
 import urllib.parse
 from collections.abc import Collection, Iterator
-from fnmatch import fnmatchcase
 
 from livehist.errors import InvalidRequestError, RegistrationError
+from livehist.events.wildcards import matches_part, remove_escapes
 from livehist.model.files import is_url
-from livehist.model.urls import is_http_url, split_parameters, strip_credentials
+from livehist.model.urls import has_wildcards, is_http_url, split_parameters, strip_credentials
 
 URL_SCHEMES = ("root", "roots", "http", "https")
 MAX_PATTERN_LENGTH = 4096
@@ -22,8 +22,13 @@ def is_absolute(pattern: str) -> bool:
     return pattern.startswith("/") or is_url(pattern)
 
 
+def is_explicit_path(pattern: str) -> bool:
+    """Return whether the relative `pattern` is spelled as no logical name is."""
+    return pattern.startswith("./") or ".." in pattern.split("/")
+
+
 def normalize_pattern(pattern: str) -> str:
-    """Validate `pattern` and remove redundant separators from a path."""
+    """Validate `pattern` and remove redundant separators from a path. Only a storage root can resolve its `..`."""
     if not 0 < len(pattern) <= MAX_PATTERN_LENGTH or "\0" in pattern:
         prefix = strip_credentials(pattern)[:100]
         raise InvalidRequestError(f"pattern {prefix!r} must have 1 to {MAX_PATTERN_LENGTH} characters, no NUL")
@@ -33,10 +38,13 @@ def normalize_pattern(pattern: str) -> str:
         if url.partition("://")[0] not in URL_SCHEMES or "::" in _IPV6_HOST.sub("", url):
             raise InvalidRequestError(f"URL {url!r} must use exactly one of the schemes {', '.join(URL_SCHEMES)}")
         return pattern
-    path = posixpath.normpath(pattern)
-    if ".." in path.split("/"):
-        raise InvalidRequestError(f"pattern {pattern!r} leads outside the storage roots")
-    return path
+    if ".." not in pattern.split("/"):
+        return posixpath.normpath(pattern)
+    if not is_absolute(pattern):
+        raise InvalidRequestError(
+            f"pattern {pattern!r} matches no file from the working directory, and a logical name has no '..'"
+        )
+    return pattern
 
 
 def _strip_prefix(parts: list[str], prefix: list[str]) -> Iterator[str]:
@@ -48,9 +56,9 @@ def _strip_prefix(parts: list[str], prefix: list[str]) -> Iterator[str]:
             if index not in indexes:
                 continue
             if part == "**":
-                next_indexes.add(index)
+                next_indexes.update([index] if matches_part(directory, part) else [])
                 indexes.add(index + 1)
-            elif part == directory or fnmatchcase(directory, part):
+            elif matches_part(directory, part):
                 next_indexes.add(index + 1)
         indexes = next_indexes
     return ("/".join(parts[index:]) for index in sorted(indexes) if index < len(parts))
@@ -71,6 +79,27 @@ def make_relative(pattern: str, location: str) -> list[str]:
         return []
     parts, prefix = _split_location(pattern), _split_location(location)
     return list(_strip_prefix(list(map(glob.escape, parts)) if is_http_url(pattern) else parts, prefix))
+
+
+def has_wildcard_above(pattern: str, location: str) -> bool:
+    """Return whether the absolute `pattern`, which matches files under `location`, may also match others."""
+    pairs = zip(_split_location(pattern), _split_location(location), strict=False)
+    return not is_http_url(pattern) and any(
+        part != directory and glob.has_magic(remove_escapes(part)) for part, directory in pairs
+    )
+
+
+def matches_name(pattern: str, name: str) -> bool:
+    """Return whether the relative glob `pattern` matches the logical name `name`."""
+    parts = pattern.split("/") + ["*"] * (posixpath.basename(pattern) == "**")
+    return "." in _strip_prefix([*parts, "."], name.split("/"))
+
+
+def is_literal_match(pattern: str, name: str) -> bool:
+    """Return whether `pattern`, which has matched the logical name `name`, spells it out and is no glob."""
+    path = strip_credentials(pattern)
+    is_glob = has_wildcards(pattern) if is_url(pattern) else glob.has_magic(path)
+    return not is_glob or f"/{path}".endswith(f"/{name}")
 
 
 def prefer_literal_names(pattern: str, names: Collection[str]) -> Collection[str]:

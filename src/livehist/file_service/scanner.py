@@ -5,7 +5,6 @@ socket and writes one JSON result per line.
 """
 
 import contextlib
-import functools
 import gc
 import importlib
 import math
@@ -14,7 +13,6 @@ import socket
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import msgspec
 
@@ -24,53 +22,17 @@ from livehist.events.files import scan_file
 from livehist.events.identity import has_content_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex
 from livehist.events.index.store import IndexStore, decode_record, encode_record
-from livehist.events.listing import expand_url, join_location, list_files
+from livehist.events.listing import join_location
 from livehist.events.sources import BuildIndex
-from livehist.file_service.patterns import is_absolute, make_relative
+from livehist.file_service.matching import match_patterns
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
-from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
-from livehist.model.derived import STORE_VERSION_FILE, is_derived_root
-from livehist.model.files import StorageRoot, is_url
+from livehist.model.catalog_messages import ScanDepth
+from livehist.model.derived import is_derived_root
+from livehist.model.files import is_url
 from livehist.system.fork_server import ForkServer
 
 _BACKGROUND_NICE_INCREMENT = 19
 _STAMP_PREFIX = b"%d " % INTERPRETATION_VERSION  # A refresh replaces an index of another version.
-
-
-def _match_patterns(root: StorageRoot | None, patterns: list[str]) -> list[tuple[int, str]]:
-    if root is None:
-        return [(index, name) for index, url in enumerate(patterns) for name in expand_url(url)]
-    is_local = not is_url(root.location)
-    location = os.path.abspath(root.location) if is_local else root.location
-    if is_local and not os.path.isdir(location):
-        raise ReadError(f"{location} is not a directory")
-    resolve_links = functools.cache(os.path.realpath)
-
-    def translate_pattern(pattern: str) -> list[str]:
-        if not is_absolute(pattern):
-            return [pattern]
-        if (relative := make_relative(pattern, location)) or not is_local or is_url(pattern):
-            return relative
-        directory, base_name = os.path.split(pattern)
-        return make_relative(f"{resolve_links(directory)!s}/{base_name}", str(resolve_links(location)))
-
-    @functools.cache
-    def is_private(directory: str) -> bool:
-        """A storage root may contain the derived store of this node, or of another on a shared file system."""
-        if not is_local or is_derived_root(root.name):
-            return False
-        path = Path(location, directory).resolve()
-        return any(os.path.exists(parent / STORE_VERSION_FILE) for parent in path.parents[:2])
-
-    def match_pattern(pattern: str) -> list[str]:
-        names = (
-            name for item in translate_pattern(pattern) for name in list_files(location, item, root.data_server_count)
-        )
-        return [name for name in names if not is_private(os.path.dirname(name))]
-
-    with ThreadPoolExecutor(MAX_CONCURRENT_URL_SCANS) as pool:
-        matches = map(match_pattern, patterns) if is_local else pool.map(match_pattern, patterns)
-        return [(index, name) for index, names in enumerate(matches) for name in names]
 
 
 def _describe_url(task: DescribeTask) -> TaskResult:
@@ -121,7 +83,7 @@ def _describe_file(task: DescribeTask) -> TaskResult:
 def run_task(task: ListTask | DescribeTask) -> TaskResult:
     try:
         if isinstance(task, ListTask):
-            return TaskResult(matches=_match_patterns(task.root, task.patterns))
+            return TaskResult(match_patterns(task.root, task.patterns))
         if task.depth is not ScanDepth.BACKGROUND_CONTENT:
             return _describe_file(task)
         # On Linux the nice value, which also sets the I/O priority, belongs to a thread. It cannot be lowered again.

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from livehist.file_service.fork_client import ForkClient
-from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
+from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Listing, ScanDepth
 from livehist.model.files import FileRecord, StorageRoot, is_url
 from livehist.system.channel import poll_socket
 
@@ -37,7 +37,7 @@ class DescribeTask(Struct, tag=True):
 
 
 class TaskResult(Struct):
-    matches: list[tuple[int, str]] = []
+    listing: Listing | None = None
     file: FileRecord | None = None
     error: str | None = None
     is_internal_error: bool = False

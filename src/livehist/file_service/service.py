@@ -131,11 +131,13 @@ class FileService:
         elif any(map(has_wildcards, patterns)):
             (result,) = await self._url_scanner.run_tasks([task])
         else:
-            result = TaskResult(matches=list(enumerate(patterns)))
-        if result.error is not None:
+            result = TaskResult(Listing(list(enumerate(patterns)), 0))
+        if result.listing is None:
             raise ReadError(result.error)
         batch_size = self._count_scanners(task.root) * (FILES_PER_PROCESS if task.root else URLS_PER_PROCESS)
-        return Listing(result.matches, batch_size, task.root is None or not is_http_url(task.root.location))
+        if task.root is None:  # A scanner of URLs is trusted only with its matches.
+            return Listing(result.listing.matches, batch_size)
+        return replace(result.listing, batch_size=batch_size, supports_globs=not is_http_url(task.root.location))
 
     async def _describe_files(self, root_name: str, files: list[FileRequest], depth: ScanDepth) -> Descriptions:
         root = self._get_scan_root(root_name, [file.name for file in files])

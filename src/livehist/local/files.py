@@ -10,13 +10,14 @@ from typing import Any
 from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, parse_fileset
 from livehist.catalog.friend_pairing import ListedFiles
 from livehist.catalog.friends import attach_files
-from livehist.catalog.manifests import assign_trees, combine_replicas, list_uncompared_files
+from livehist.catalog.manifests import assign_trees, combine_replicas, index_matches, list_uncompared_files
 from livehist.catalog.selections import FilesByDataset
 from livehist.errors import InvalidRequestError, ReadError, RegistrationError
 from livehist.events.files import scan_file
 from livehist.events.identity import awaits_hashing
 from livehist.events.listing import expand_url, join_location, list_files
-from livehist.file_service.patterns import make_relative, prefer_literal_names
+from livehist.events.wildcards import resolve_parent_directories
+from livehist.file_service.patterns import has_wildcard_above, is_explicit_path, make_relative, prefer_literal_names
 from livehist.model.catalog_messages import EXTERNAL_ROOT, MAX_CONCURRENT_URL_SCANS, Descriptions, ScanDepth
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
@@ -48,11 +49,13 @@ def _expand_pattern(pattern: str, root: str | None) -> list[str]:
     if root is not None and is_url(root):
         relative_patterns = make_relative(pattern, root) if is_url(pattern) else [pattern]
         if (names := [name for item in relative_patterns for name in list_files(root, item)]) or not is_url(pattern):
-            return names
+            urls = expand_url(pattern) if is_url(pattern) and has_wildcard_above(pattern, root) else []
+            return names + [url for url in urls if not make_relative(url, root)]
     if is_url(pattern):
         return expand_url(pattern)
-    pattern = os.path.normpath(os.path.expanduser(pattern))
-    if root is not None and not pattern.startswith(("/", "../")) and (names := list_files(root, pattern)):
+    is_path, pattern = is_explicit_path(pattern), resolve_parent_directories(os.path.expanduser(pattern))
+    may_be_name = not pattern.startswith(("/", "../")) and not (is_path and _expand_local_glob(pattern))
+    if root is not None and may_be_name and (names := list_files(root, pattern)):
         return names
     paths = [pattern] if os.path.isfile(pattern) else _expand_local_glob(pattern)
     names = paths if root is None else [os.path.relpath(path, root) for path in paths]
@@ -61,15 +64,19 @@ def _expand_pattern(pattern: str, root: str | None) -> list[str]:
     return names
 
 
-def _find_files(patterns: list[FilePattern], root: str | None) -> dict[str, str]:
-    """Return the tree of each logical name."""
+def _match_patterns(patterns: list[FilePattern], root: str | None) -> list[tuple[int, str]]:
+    """Return (index of the pattern, logical name) for each match."""
     name_by_location: dict[str, str] = {}
     matches = []
     for index, item in enumerate(patterns):
         if not (names := prefer_literal_names(item.pattern, _expand_pattern(item.pattern, root))):
             raise RegistrationError(f"pattern {strip_credentials(item.pattern)!r} matches no file")
         matches += [(index, name_by_location.setdefault(locate_file(name, root), name)) for name in names]
-    return assign_trees(patterns, matches)
+    return matches
+
+
+def _list_files(patterns: list[FilePattern], files: list[FileRecord], root: str | None) -> ListedFiles:
+    return ListedFiles(patterns, files, index_matches(len(patterns), _match_patterns(patterns, root), files))
 
 
 def parse_paths(paths: Patterns | Mapping[str, Any], tree: str) -> dict[str, DatasetSpec]:
@@ -104,7 +111,8 @@ def describe_datasets(
     files_by_dataset = {}
     for dataset, specification in datasets.items():
         try:
-            descriptions = _describe_files(_find_files(specification.patterns, root), root, index_directory)
+            trees = assign_trees(specification.patterns, _match_patterns(specification.patterns, root))
+            descriptions = _describe_files(trees, root, index_directory)
         except ReadError as error:
             raise RegistrationError(str(error)) from error
         files_by_dataset[dataset] = combine_replicas(descriptions, allow_duplicates)
@@ -124,6 +132,6 @@ def attach_existing_friends(
     ((dataset, files),) = files_by_dataset.items()
     specifications = {name: parse_dataset(name, patterns, tree) for name, patterns in friends.items()}
     for name, friend_files in describe_datasets(specifications, root, index_directory, allow_duplicates=True).items():
-        friend = ListedFiles(specifications[name].patterns, friend_files)
-        files = attach_files(ListedFiles(datasets[dataset].patterns, files), name, friend)
+        friend = _list_files(specifications[name].patterns, friend_files, root)
+        files = attach_files(_list_files(datasets[dataset].patterns, files, root), name, friend)
     return {dataset: files}

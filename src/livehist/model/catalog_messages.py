@@ -32,12 +32,19 @@ class ListFiles(Message):
 
 
 class Listing(Struct):
-    """`matches` has (index of the pattern, logical name). A request for `batch_size` files occupies all scanners."""
+    """`matches` has (index of the pattern, logical name). A request for `batch_size` files occupies all scanners.
+
+    `empty_directories` are those of `events.listing.list_files`. A pattern may have a wildcard above the storage root.
+    `outside_matches` then has its index with each path that it matches elsewhere, or with the pattern if it is a URL.
+    """
 
     matches: list[tuple[int, str]]
     batch_size: int
     supports_globs: bool = True
     server_count: int = 1
+    is_populated: bool = False
+    empty_directories: list[str] = []
+    outside_matches: list[tuple[int, str]] = []
 
 
 class FileRequest(NamedTuple):

@@ -47,7 +47,10 @@ class DeleteDataset(Mutation):
 
 
 class ResolveFiles(Message):
-    """Scan like `RegisterDataset`, with the same payload and answer, but only for use in a `Submit` to this leader."""
+    """Scan like `RegisterDataset`, with the same payload and answer, but only for use in a `Submit` to this leader.
+
+    The response's payload is an encoded `list[list[int]]`: for each pattern, the manifest's files that it matches.
+    """
 
     name: str
 
@@ -80,7 +83,10 @@ class ListDatasets(Message):
 
 
 class Datasets(Message):
+    """After a scan, `unlisted_roots` are the HTTP storage roots under which a glob may have missed files."""
+
     datasets: list[DatasetInfo]
+    unlisted_roots: list[str] = []
 
 
 class GetManifest(Message):

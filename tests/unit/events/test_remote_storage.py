@@ -205,7 +205,7 @@ def test_glob_at_a_redirector_fails_without_one_of_its_data_servers(require_prog
         with pytest.raises(ReadError, match=r"2 connected data servers.*data_server_count"):
             list_files(redirector.url, "*")
         assert list_files(redirector.url, "a") == ["a"]
-        assert list_root(2).matches == [(0, "a")]
+        assert list_root(2).listing.matches == [(0, "a")]
         assert "data_server_count is 3" in list_root(3).error
 
 

@@ -22,6 +22,7 @@ class StaleHandleError(ReadError):
 class DirectoryEntry(NamedTuple):
     name: str
     is_directory: bool | None  # None if the storage cannot stat the entry, as for a broken symbolic link.
+    links_to_ancestor: bool = False
 
 
 class FileHandle(Protocol):

@@ -99,13 +99,13 @@ def _links_to_ancestor(entry: os.DirEntry[str]) -> bool:
 
 def _build_entry(entry: os.DirEntry[str]) -> DirectoryEntry:
     is_broken_link = entry.is_symlink() and not os.path.exists(entry.path)
-    return DirectoryEntry(entry.name, None if is_broken_link else entry.is_dir())
+    return DirectoryEntry(entry.name, None if is_broken_link else entry.is_dir(), _links_to_ancestor(entry))
 
 
 def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:
     try:
         with os.scandir(location) as entries:
-            return [_build_entry(entry) for entry in entries if not _links_to_ancestor(entry)]
+            return list(map(_build_entry, entries))
     except (FileNotFoundError, NotADirectoryError):
         _check_ancestors(location)
         return []
