@@ -1,3 +1,6 @@
+import operator
+import random
+
 import awkward as ak
 import numpy as np
 import pytest
@@ -13,6 +16,13 @@ EVENTS = ak.Array(
         "Muon_charge": [[1, -1], [], [-1]],
         "MET.pt": [5.0, 6.0, 7.0],
         "trigger": [True, True, False],
+        "Muon_tightId": [[True, False], [], [False]],
+        "Jet_pt": [[40.0], [20.0, 60.0], []],
+        "score": np.array([0.1, 0.3, 0.5], np.float32),
+        "position": np.arange(9).reshape(3, 3),
+        "event": np.array([2**63 + 1, 2**53 + 1, 0], np.uint64),
+        "nullable": [None, 1.5, 2.5],
+        "label": ["a", "b", "c"],
     }
 )
 
@@ -41,12 +51,85 @@ EVENTS = ak.Array(
         ("max(abs(Muon_pt * Muon_charge))", "1", [30, 50]),
         ("1", "trigger", [1, 1]),
         ("Muon_pt[7]", "1", []),
+        ("MET.pt", "~((MET.pt > 5) & trigger)", [5, 7]),
+        ("MET.pt", "~((MET.pt < 6) | (MET.pt > 6))", [6]),
+        ("MET.pt", "~((MET.pt > 5) * trigger)", [5, 7]),
+        ("MET.pt", "~max(Muon_tightId)", [6, 7]),
+        ("MET.pt", "~Muon_tightId[0]", [6, 7]),
+        ("MET.pt", "!(Muon_pt[0] > 40)", [5, 6]),
+        ("MET.pt", "Muon_tightId[0] == 0", [7]),
+        ("Muon_tightId[0]", "1", [1, 0]),
+        ("MET.pt", "(Muon_pt[0] > 20) | (Jet_pt[0] > 10)", [5, 6, 7]),
+        ("MET.pt", "(Muon_pt[0] > 20) + (Jet_pt[0] > 10) == 1", [6, 7]),
+        ("MET.pt", "Muon_tightId[0] + trigger == 1", [6]),
+        ("MET.pt", "(Muon_charge[0] & 1) | trigger", [5, 6, 7]),
+        ("MET.pt", "(nullable > 2) | trigger", [5, 6, 7]),
+        ("Jet_pt", "Jet_pt - Muon_pt[0] > 0 || Jet_pt > 50", [40, 60]),
+        ("sum(Jet_pt > Muon_pt[0])", "1", [1, 0, 0]),
+        ("sum(Jet_pt * Muon_pt[0])", "1", [1200, 0]),
+        ("MET.pt", "score > 0.3", [6, 7]),
+        ("position * MET.pt", "position < MET.pt", [0, 5, 10, 18, 24, 30, 42]),
+        ("position[2] + sum(position)", "1", [5, 17, 29]),
+        ("position[3]", "1", []),
+        ("event", "event > 0", [2**63 + 1, 2**53 + 1]),
+        ("event % 2 + (event & 1) + (event >> 63) + event % 0", "1", [3, 2, 0]),
+        ("MET.pt", "event == 9223372036854775809 || event & ~1 == 9007199254740992", [5, 6]),
+        ("MET.pt", "(trigger & nMuon) == 0", [5, 6, 7]),
     ],
 )
 def test_expression_selects_expected_values(expression, cut, expected):
     values, weights = select_values(EVENTS, expression, cut, "1")
     assert values.tolist() == expected
     assert weights.tolist() == [1] * len(expected)
+
+
+@pytest.mark.parametrize(
+    ("cut", "message"),
+    [
+        ("~nMuon", "negate with !"),
+        ("trigger | ~(trigger + trigger)", "negate with !"),
+        ("trigger & nMuon > 1", "&& and"),
+        ("nMuon > 1 & trigger", "&& and"),
+        ("event * event > 0", "exceeds 64 bits"),
+        ("nMuon << 70", "exceeds 64 bits"),
+        ("label", "non-numeric"),
+    ],
+)
+def test_cut_without_a_meaningful_value_is_refused(cut, message):
+    with pytest.raises(ValueError, match=message):
+        select_values(EVENTS, "1", cut, "1")
+
+
+def create_condition(generator, depth):
+    """Return a random condition as text, and as a function of one event's dict."""
+    if not depth:
+        name, index = generator.choice(["Muon_pt", "Jet_pt"]), generator.randrange(2)
+        return generator.choice(
+            [
+                (f"({name}[{index}] > 25)", lambda event: len(event[name]) > index and event[name][index] > 25),
+                (f"any({name} > 45)", lambda event: any(value > 45 for value in event[name])),
+                (f"Muon_tightId[{index}]", lambda event: event["Muon_tightId"][index : index + 1] == [True]),
+                ("trigger", lambda event: event["trigger"]),
+            ]
+        )
+    (left_text, left), (right_text, right) = (create_condition(generator, generator.randrange(depth)) for _ in range(2))
+    template, combine = generator.choice(
+        [
+            *((f"({{}} {symbol} {{}})", operator.and_) for symbol in ("&", "&&", "and", "*")),
+            *((f"({{}} {symbol} {{}})", operator.or_) for symbol in ("|", "||", "or")),
+            *((f"({symbol}{{}})", lambda value, _: not value) for symbol in ("~", "!", "not ")),
+            ("({} + {} == 1)", operator.xor),
+        ]
+    )
+    return template.format(left_text, right_text), lambda event: combine(left(event), right(event))
+
+
+def test_random_conditions_equal_a_loop_over_events():
+    generator = random.Random(0)
+    for _ in range(200):
+        text, evaluate = create_condition(generator, 5)
+        expected = [event["MET.pt"] for event in EVENTS.tolist() if evaluate(event)]
+        assert select_values(EVENTS, "MET.pt", text, "1")[0].tolist() == expected, text
 
 
 def test_event_weight_applies_to_each_object():
@@ -61,6 +144,8 @@ def test_event_weight_applies_to_each_object():
         ("print(1)", "not a valid call"),
         ("sqrt(1, Muon_pt)", "not a valid call"),
         ("nMuon = 2", "invalid syntax"),
+        ("nMuon !trigger", "invalid syntax"),
+        ("trigger # first\n&& nMuon", "not supported"),
         pytest.param("-" * 3000 + "1", "invalid expression", id="deep nesting"),
         pytest.param("1+" * 3000, "limited to", id="too long"),
     ],

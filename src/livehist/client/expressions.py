@@ -5,17 +5,22 @@ import functools
 import itertools
 import re
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import awkward as ak
 import numpy as np
 
+from livehist.client.expression_arithmetic import compute_operation, widen_numbers
 from livehist.errors import InvalidRequestError
+from livehist.events.decoding.elementwise import apply_elementwise, get_number_dtype
 from livehist.events.decoding.formulas import COMMON_OPERATORS
 
 MAX_EXPRESSION_LENGTH = 4000
 
-_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = COMMON_OPERATORS | {
+_NOT_TRANSLATION = "~+~"  # Unlike `not`, it has the precedence of C's `!`.
+_PRECEDENCE_MESSAGE = "& and | bind more tightly than comparisons; combine conditions with && and ||"
+
+_OPERATORS: dict[type[ast.AST], Any] = COMMON_OPERATORS | {
     ast.Div: np.true_divide,
     ast.FloorDiv: np.floor_divide,
     ast.Mod: np.mod,
@@ -24,7 +29,6 @@ _OPERATORS: dict[type[ast.AST], Callable[..., Any]] = COMMON_OPERATORS | {
     ast.BitOr: np.bitwise_or,
     ast.LShift: np.left_shift,
     ast.RShift: np.right_shift,
-    ast.Not: np.logical_not,
 }
 _FUNCTIONS: dict[str, np.ufunc] = {
     name: getattr(np, name)
@@ -37,99 +41,169 @@ _FUNCTIONS: dict[str, np.ufunc] = {
 _REDUCERS = {name: getattr(ak, name) for name in ("sum", "count", "min", "max", "any", "all")}
 
 
-def _widen(values: Any) -> Any:
-    """Convert to int64 or float64, so that `nMuon - 1` does not wrap around and `true + true` is 2."""
-    if not isinstance(values, ak.Array):
-        return values * 1
-    return ak.values_astype(values, np.float64 if flatten_values(values[:0]).dtype.kind == "f" else np.int64)
+class _Operand(NamedTuple):
+    """The events in `is_absent` lack an object. Their `values` are placeholders, which preserve the list sizes."""
+
+    values: ak.Array
+    is_absent: np.ndarray
+
+    @property
+    def is_boolean(self) -> bool:
+        return bool(get_number_dtype(self.values.layout, "") == np.bool_)
 
 
-def flatten_values(values: ak.Array) -> np.ndarray:
-    return np.asarray(ak.to_numpy(ak.flatten(values, axis=None)))
+Evaluate = Callable[[ak.Array], _Operand]
 
 
-def _convert_to_mask(values: Any) -> Any:
+def _create_operand(values: ak.Array, *masks: np.ndarray) -> _Operand:
+    is_absent = functools.reduce(np.logical_or, masks, np.zeros(len(values), bool))
+    if values.ndim == 1 and values.layout.is_option:
+        items = ak.to_numpy(values)
+        return _Operand(ak.Array(np.ma.filled(items, 0)), is_absent | np.ma.getmaskarray(items))
+    return _Operand(values, is_absent)
+
+
+def _read_branch(events: ak.Array, name: str) -> _Operand:
+    values = events[name]
+    get_number_dtype(values.layout, name)
+    return _create_operand(values)
+
+
+def _apply_operation(function: np.ufunc, *operands: _Operand) -> _Operand:
+    values = apply_elementwise(functools.partial(compute_operation, function), *(item.values for item in operands))
+    return _create_operand(values, *(item.is_absent for item in operands))
+
+
+def _convert_to_mask(operand: _Operand) -> _Operand:
     """A condition on an absent object is false."""
-    return ak.fill_none(values != 0, False, axis=-1) if isinstance(values, ak.Array) else values != 0
+    mask = apply_elementwise(np.logical_and, operand.values, ak.Array(~operand.is_absent))
+    return _create_operand(ak.fill_none(mask, False, axis=-1))
 
 
-def _require_lists(values: Any, node: ast.expr) -> ak.Array:
-    if not isinstance(values, ak.Array) or values.ndim < 2:
+def _combine_conditions(function: np.ufunc, *operands: _Operand) -> _Operand:
+    return _create_operand(apply_elementwise(function, *(_convert_to_mask(operand).values for operand in operands)))
+
+
+def _apply_operator(operator: ast.operator, *operands: _Operand) -> _Operand:
+    """The flag of an absent object is a false condition in a sum or a union of conditions."""
+    if isinstance(operator, ast.Add | ast.Sub | ast.BitOr):
+        operands = tuple(_convert_to_mask(operand) if operand.is_boolean else operand for operand in operands)
+    return _apply_operation(_OPERATORS[type(operator)], *operands)
+
+
+def _invert_operand(node: ast.expr, operand: _Operand, *, is_condition: bool) -> _Operand:
+    if operand.is_boolean:
+        return _combine_conditions(np.logical_not, operand)
+    if is_condition:
+        raise ValueError(f"{ast.unparse(node)} inverts the bits of a number, so it is no condition; negate with !")
+    return _apply_operation(np.invert, operand)
+
+
+def _reduce_lists(function: Callable[[ak.Array], ak.Array], node: ast.expr, operand: _Operand) -> _Operand:
+    if operand.values.ndim < 2:
         raise ValueError(f"{ast.unparse(node)} has one value per event, so it cannot be indexed or reduced")
-    return values
+    values = operand.values if operand.is_boolean else apply_elementwise(widen_numbers, operand.values)
+    return _create_operand(function(ak.from_regular(values, axis=None)), operand.is_absent)
 
 
-Evaluate = Callable[[ak.Array], Any]
+def _compile_call(function: Callable[..., _Operand], nodes: list[ast.expr], *, is_condition: bool = False) -> Evaluate:
+    operands = [_compile_node(node, is_condition=is_condition) for node in nodes]
+    return lambda events: function(*(operand(events) for operand in operands))
+
+
+def _compile_compared_operand(comparison: ast.Compare, node: ast.expr) -> Evaluate:
+    """Python parses `trigger & nMuon > 1` as `(trigger & nMuon) > 1`, and ROOT as `trigger & (nMuon > 1)`."""
+    if not isinstance(node, ast.BinOp) or not isinstance(node.op, ast.BitAnd | ast.BitOr):
+        return _compile_node(node)
+    if node in comparison.comparators[:-1]:
+        raise ValueError(_PRECEDENCE_MESSAGE)
+    if node.col_offset != comparison.col_offset and node.end_col_offset != comparison.end_col_offset:
+        return _compile_node(node)  # It is in parentheses.
+
+    def combine_bits(*operands: _Operand) -> _Operand:
+        if any(operand.is_boolean for operand in operands):
+            raise ValueError(_PRECEDENCE_MESSAGE)
+        return _apply_operator(node.op, *operands)
+
+    return _compile_call(combine_bits, [node.left, node.right])
 
 
 def _compile_comparison(node: ast.Compare) -> Evaluate:
-    for operand in node.comparators[:-1]:
-        if isinstance(operand, ast.BinOp) and isinstance(operand.op, ast.BitAnd | ast.BitOr):
-            raise ValueError("& and | bind more tightly than comparisons; combine conditions with && and ||")
-    operands = [_compile_node(operand) for operand in (node.left, *node.comparators)]
+    operands = [_compile_compared_operand(node, operand) for operand in (node.left, *node.comparators)]
 
-    def compare(events: ak.Array) -> Any:
-        pairs = itertools.pairwise(operand(events) for operand in operands)
-        results = (_OPERATORS[type(operator)](*pair) for operator, pair in zip(node.ops, pairs, strict=True))
-        return functools.reduce(np.logical_and, results)
+    def compare(events: ak.Array) -> _Operand:
+        pairs = zip(node.ops, itertools.pairwise(operand(events) for operand in operands), strict=True)
+        results = (_convert_to_mask(_apply_operation(_OPERATORS[type(operator)], *pair)) for operator, pair in pairs)
+        return functools.reduce(functools.partial(_combine_conditions, np.logical_and), results)
 
     return compare
 
 
-def _compile_call(function: Callable[..., Any], nodes: list[ast.expr]) -> Evaluate:
-    operands = [_compile_node(node) for node in nodes]
-    return lambda events: function(*(_widen(operand(events)) for operand in operands))
+def _compile_constant(value: float) -> Evaluate:
+    number = float(value) if value >= 2**64 else value
+    return lambda events: _create_operand(ak.Array(np.full(len(events), number)))
 
 
-def _compile_node(node: ast.expr) -> Evaluate:
+def _compile_node(node: ast.expr, *, is_condition: bool = False) -> Evaluate:
+    """With `is_condition`, the value is only tested for being nonzero."""
+    partial = functools.partial
     match node:
         case ast.Constant(int() | float() as value):
-            return lambda _: value
+            return _compile_constant(value)
         case ast.Name("true" | "false" as name):
-            return lambda _: name == "true"
+            return _compile_constant(name == "true")
         case ast.Name() | ast.Attribute():
-            return lambda events: events[ast.unparse(node)]
-        case ast.UnaryOp(ast.UAdd(), ast.UnaryOp(ast.Invert(), operand)):  # The translation of "!".
-            return _compile_call(np.logical_not, [operand])
-        case ast.UnaryOp(ast.Invert(), operand):  # Logical for booleans and bitwise for integers, as in numpy.
-            evaluate = _compile_node(operand)
-            return lambda events: np.invert(evaluate(events))
+            return partial(_read_branch, name=ast.unparse(node))
+        case (
+            ast.UnaryOp(ast.Invert(), ast.UnaryOp(ast.UAdd(), ast.UnaryOp(ast.Invert(), operand)))  # _NOT_TRANSLATION
+            | ast.UnaryOp(ast.Not(), operand)
+        ):
+            return _compile_call(partial(_combine_conditions, np.logical_not), [operand], is_condition=True)
+        case ast.UnaryOp(ast.Invert(), operand):
+            return _compile_call(partial(_invert_operand, node, is_condition=is_condition), [operand])
         case ast.UnaryOp(operator, operand):
-            return _compile_call(_OPERATORS[type(operator)], [operand])
+            return _compile_call(partial(_apply_operation, _OPERATORS[type(operator)]), [operand])
+        case ast.BinOp(left, ast.BitOr(), right) if is_condition:
+            return _compile_call(partial(_combine_conditions, np.logical_or), [left, right], is_condition=True)
         case ast.BinOp(left, binary_operator, right) if type(binary_operator) in _OPERATORS:
-            return _compile_call(_OPERATORS[type(binary_operator)], [left, right])
+            return _compile_call(partial(_apply_operator, binary_operator), [left, right])
         case ast.BoolOp(boolean_operator, operands):
-            combine = _OPERATORS[type(boolean_operator)]
-            return _compile_call(lambda *values: functools.reduce(combine, map(_convert_to_mask, values)), operands)
+            combine = partial(_combine_conditions, _OPERATORS[type(boolean_operator)])
+            return _compile_call(lambda *values: functools.reduce(combine, values), operands, is_condition=True)
         case ast.Compare(ops=operators) if all(type(operator) in _OPERATORS for operator in operators):
             return _compile_comparison(node)
         case ast.Subscript(operand, ast.Constant(int(index))):
-            return _compile_call(lambda values: ak.firsts(_require_lists(values, operand)[:, index:]), [operand])
+            return _compile_call(partial(_reduce_lists, lambda lists: ak.firsts(lists[:, index:]), operand), [operand])
         case ast.Call(ast.Name(name), [operand], []) if name in _REDUCERS:
-            return _compile_call(lambda values: _REDUCERS[name](_require_lists(values, operand), axis=-1), [operand])
+            reduce = partial(_reduce_lists, partial(_REDUCERS[name], axis=-1), operand)
+            return _compile_call(reduce, [operand], is_condition=name in ("any", "all"))
         case ast.Call(ast.Name(name), operands, []) if name in _FUNCTIONS and len(operands) == _FUNCTIONS[name].nin:
-            return _compile_call(_FUNCTIONS[name], operands)
+            return _compile_call(partial(_apply_operation, _FUNCTIONS[name]), operands)
         case ast.Call():
             raise ValueError(f"{ast.unparse(node)} is not a valid call of {', '.join([*_FUNCTIONS, *_REDUCERS])}")
     raise ValueError(f"{ast.unparse(node)} is not supported")
 
 
-def compile_expression(text: str) -> Evaluate:
+def compile_expression(text: str, *, is_condition: bool = False) -> Evaluate:
     """Return the function that evaluates `text` on a chunk's events. Raises `InvalidRequestError`."""
     if len(text) > MAX_EXPRESSION_LENGTH:
         raise InvalidRequestError(f"an expression is limited to {MAX_EXPRESSION_LENGTH} characters, not {len(text)}")
-    source = re.sub("!(?!=)", "+~", text.replace("&&", " and ").replace("||", " or "))
+    source = re.sub("!(?!=)", _NOT_TRANSLATION, text.replace("&&", " and ").replace("||", " or "))
     try:
-        return _compile_node(ast.parse(" ".join(source.split()), mode="eval").body)
-    except (SyntaxError, ValueError, RecursionError, MemoryError) as error:
+        if "#" in source:  # Python would skip the rest of the expression.
+            raise ValueError("# is not supported")
+        return _compile_node(ast.parse(" ".join(source.split()), mode="eval").body, is_condition=is_condition)
+    except (SyntaxError, ValueError, OverflowError, RecursionError, MemoryError) as error:
         raise InvalidRequestError(f"invalid expression {text!r}: {getattr(error, 'msg', error)}") from None
 
 
 def select_values(events: ak.Array, expression: str, cut: str, weight: str) -> tuple[np.ndarray, np.ndarray]:
     """Return the flat values and weights that pass `cut`. Values per event are repeated for each object."""
     with np.errstate(all="ignore"):
-        operands = [compile_expression(text)(events) for text in (expression, weight, cut)]
+        operands = [compile_expression(text)(events) for text in (expression, weight)]
+        operands.append(compile_expression(cut, is_condition=True)(events))
+    is_present = ~np.any([operand.is_absent for operand in operands], axis=0)
     # Broadcasting gives all operands one structure, in which an item is absent if it is absent in any of them.
-    _, *operands = ak.broadcast_arrays(np.zeros(len(events)), *operands, right_broadcast=False)
-    values, weights, conditions = (flatten_values(_widen(operand)) for operand in operands)
+    arrays = ak.broadcast_arrays(*(operand.values[is_present] for operand in operands), right_broadcast=False)
+    values, weights, conditions = (widen_numbers(ak.to_numpy(ak.flatten(array, axis=None))) for array in arrays)
     return values[conditions != 0], weights[conditions != 0]

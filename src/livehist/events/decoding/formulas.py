@@ -12,6 +12,8 @@ from typing import Any
 import awkward as ak
 import numpy as np
 
+from livehist.events.decoding.elementwise import apply_elementwise, get_number_dtype
+
 _PYTHON_SYNTAX = {"&&": " and ", "||": " or ", "!=": "!=", "!": "~", "^": "**", "::": "."}
 # These mean the same in the expressions of `livehist draw`.
 COMMON_OPERATORS: dict[type[ast.AST], Callable[..., Any]] = {
@@ -39,14 +41,11 @@ _TMATH_FUNCTIONS: dict[str, np.ufunc] = {
     "ACos": np.arccos,
     "ASin": np.arcsin,
     "ATan": np.arctan,
-    "ATan2": np.arctan2,
     "Cos": np.cos,
     "CosH": np.cosh,
     "Exp": np.exp,
     "Log": np.log,
     "Log10": np.log10,
-    "Max": np.maximum,
-    "Min": np.minimum,
     "Power": np.power,
     "Sin": np.sin,
     "SinH": np.sinh,
@@ -59,6 +58,15 @@ _FUNCTIONS: dict[tuple[str, int], Callable[..., Any]] = {
     **{(f"TMath.{name}", function.nin): function for name, function in _TMATH_FUNCTIONS.items()},
     **{(name.lower(), function.nin): function for name, function in _TMATH_FUNCTIONS.items()},
     ("TMath.Pi", 0): lambda: np.pi,
+    **dict.fromkeys(
+        [("TMath.ATan2", 2), ("atan2", 2)],
+        lambda y, x: np.where(x != 0, np.arctan2(y, x), np.select([y == 0, y > 0], [0, np.pi / 2], -np.pi / 2)),
+    ),
+    # A comparison with NaN is false, so these four differ in the operand that they then return.
+    ("TMath.Max", 2): lambda left, right: np.where(left >= right, left, right),
+    ("TMath.Min", 2): lambda left, right: np.where(left <= right, left, right),
+    ("max", 2): lambda left, right: np.where(left < right, right, left),
+    ("min", 2): lambda left, right: np.where(right < left, right, left),
     ("pow", 2): np.power,
     ("sqrt", 1): lambda value: np.sqrt(np.abs(value)),
     ("log", 1): lambda value: np.where(value > 0, np.log(value), 0),
@@ -71,31 +79,34 @@ _FUNCTIONS: dict[tuple[str, int], Callable[..., Any]] = {
 
 def _apply_function(function: Callable[..., Any], *operands: Any) -> Any:
     """Apply a function of numpy arrays to the broadcast values of `operands`, which are floats or awkward arrays."""
-    if not any(isinstance(operand, ak.Array) for operand in operands):
-        return float(function(*operands))
+    lists = [operand for operand in operands if isinstance(operand, ak.Array) and operand.ndim > 1]
+    if len(lists) > 1 and not ak.array_equal(*(ak.num(item) for item in lists)):  # awkward repeats an array of size 1.
+        raise ValueError("its lists have different sizes")
+    return apply_elementwise(lambda *values: np.asarray(function(*values), np.float64), *operands)
 
-    def transform_values(layouts: Any, **_: Any) -> ak.contents.Content | None:
-        layouts = layouts if len(operands) > 1 else [layouts]
-        if not all(layout.is_numpy for layout in layouts):
-            return None
-        return ak.contents.NumpyArray(np.asarray(function(*(layout.data for layout in layouts)), np.float64))
 
-    return ak.transform(transform_values, *ak.broadcast_arrays(*operands))
+def _check_precedence(node: ast.expr) -> None:
+    """ROOT parses `a^b^c` as `(a^b)^c` and `!a^b` as `(!a)^b`, but Python applies the last `^` first."""
+    match node:
+        case ast.BinOp(_, ast.Pow(), operand) | ast.UnaryOp(ast.Invert(), operand):
+            while isinstance(operand, ast.UnaryOp):
+                operand = operand.operand
+            is_power = isinstance(operand, ast.BinOp) and isinstance(operand.op, ast.Pow)
+            if is_power and operand.end_col_offset == node.end_col_offset:
+                raise SyntaxError("a power after ^ or ! is not supported without parentheses")
 
 
 def evaluate_formula(expression: str, read_layout: Callable[[str], ak.contents.Content]) -> ak.contents.Content:
     """Raise `SyntaxError` for an unsupported construct, and `ValueError` for operands that do not fit together."""
 
     def evaluate_node(node: ast.expr) -> Any:
+        _check_precedence(node)
         match node:
             case ast.Constant(int() | float() as value):
                 return float(value)
             case ast.Name() | ast.Attribute():
-                layout = content = read_layout(ast.unparse(node))
-                while content.is_list:
-                    content = content.content
-                if not content.is_numpy or content.parameters:
-                    raise ValueError(f"{ast.unparse(node)!r} has the non-numeric type {layout.form.type}")
+                layout = read_layout(ast.unparse(node))
+                get_number_dtype(layout, ast.unparse(node))
                 return ak.values_astype(layout, np.float64)
             case ast.UnaryOp(operator, operand) if type(operator) in _OPERATORS:
                 return _apply_function(_OPERATORS[type(operator)], evaluate_node(operand))
