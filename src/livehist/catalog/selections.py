@@ -12,8 +12,9 @@ from livehist.catalog.computed_friends import ComputedFriend
 from livehist.errors import InvalidRequestError
 from livehist.model.derived import check_target_name
 from livehist.model.derived_values import SelectedEntries
-from livehist.model.entries import MAX_ENTRY_COUNT, FileSelection, encode_entries
+from livehist.model.entries import MAX_ENTRY_COUNT, NO_ENTRIES, FileSelection, encode_entries
 from livehist.model.files import FileRecord, get_fingerprint
+from livehist.model.partitions import list_type_examples
 from livehist.model.queries import QueryOptions
 
 FilesByDataset = dict[str, list[FileRecord]]
@@ -77,6 +78,7 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
             for file in files
         ]
         result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
+        result[dataset] += [replace(file, entries=NO_ENTRIES) for file in list_type_examples(files, result[dataset])]
         has_match |= any(matches)
     for dataset, name in by_name:
         if dataset in files_by_dataset or not has_match:

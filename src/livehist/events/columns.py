@@ -175,6 +175,10 @@ class ChunkColumns:
         if branch.layout is Layout.SPLIT_OBJECT:
             contents = [self.read_layout(name) for _, name in branch.members]
             return ak.contents.RecordArray(contents, [field for field, _ in branch.members], self.stop - self.start)
+        if branch.layout is Layout.MASKED:
+            values, masks = (self.read_layout(name) for _, name in branch.members)
+            is_valid = (masks.data >> branch.mask_bit & 1).astype(np.int8)
+            return ak.contents.ByteMaskedArray(ak.index.Index8(is_valid), values, valid_when=True)
         if branch.layout is Layout.FORMULA:
             try:
                 return evaluate_formula(branch.expression, self.read_layout)

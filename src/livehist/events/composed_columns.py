@@ -18,7 +18,6 @@ from livehist.events.fetcher import BlockFetcher
 from livehist.events.index.file_index import EntryOrder, FileIndex
 from livehist.events.index.planning import plan_prediction
 from livehist.events.index.schema import MAX_SCHEMA_COUNT, Branch, Schema
-from livehist.events.partitions import parse_partition_values
 from livehist.events.sources import Source
 from livehist.model.entries import join_entries, list_entries
 from livehist.model.files import ColumnPrediction, FileRecord
@@ -109,6 +108,7 @@ class ComposedColumns(ChunkColumns):
         cache: FileCache,
         used_names: set[str],
         open_friend: OpenFriend,
+        partition_values: dict[str, ak.contents.Content],
     ) -> None:
         super().__init__(file, prediction, index, fetcher, cache, used_names)
         entries = list_entries(file.entries, self.start, self.stop)
@@ -129,7 +129,7 @@ class ComposedColumns(ChunkColumns):
                 self._readers_by_friend[part.name].append(reader)
         indexes = {name: readers[0].index for name, readers in self._readers_by_friend.items()}
         schemas = tuple((name, item.get_schema()) for name, item in indexes.items())
-        self._partition_values = parse_partition_values(file, index)
+        self._partition_values = partition_values
         partitions = tuple(Branch(name, name, value.form.to_json()) for name, value in self._partition_values.items())
         self.schema, self._origin_by_name = _compose_schemas(self.file_schema, schemas, partitions)
         self.schema_key = (index.schema_key, partitions, *((name, item.schema_key) for name, item in indexes.items()))

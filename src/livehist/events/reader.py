@@ -16,9 +16,10 @@ from livehist.events.fetcher import MAX_PREDICTED_BYTES, BlockFetcher, get_direc
 from livehist.events.index.block_ranges import BlockRange
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.planning import limit_ranges, plan_prediction
-from livehist.events.partitions import parse_partition_values
+from livehist.events.partitions import build_partition_values
 from livehist.events.sources import Source, is_local
 from livehist.model.files import ColumnPrediction, FileRecord
+from livehist.model.partitions import PartitionTypes
 
 MAX_READAHEAD_COUNT = 16
 USAGE_HISTORY_LENGTH = 4
@@ -42,11 +43,18 @@ class EventReader:
         return frozenset().union(*self._usage_history)
 
     def open_chunk(
-        self, source: Source, file: FileRecord, start: int, stop: int, open_friend: OpenFriend | None = None
+        self,
+        source: Source,
+        file: FileRecord,
+        start: int,
+        stop: int,
+        open_friend: OpenFriend | None = None,
+        partition_types: PartitionTypes | None = None,
     ) -> ChunkColumns:
         """Return the columns of entries [start, stop). `source` must stay open while they are read.
 
-        The friends, partition columns and selected entries of `file` apply only with `open_friend`.
+        The friends and selected entries of `file` apply only with `open_friend`, and its partition columns only with
+        `partition_types` as well.
         """
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
@@ -60,8 +68,9 @@ class EventReader:
         fetcher.read_seconds += time.perf_counter() - start_time
         used_names: set[str] = set()
         self._usage_history.append(used_names)
-        if open_friend is not None and (file.friends or file.entries or parse_partition_values(file, index)):
-            return ComposedColumns(file, prediction, index, fetcher, self._cache, used_names, open_friend)
+        partitions = {} if partition_types is None else build_partition_values(file, index, partition_types)
+        if open_friend is not None and (file.friends or file.entries or partitions):
+            return ComposedColumns(file, prediction, index, fetcher, self._cache, used_names, open_friend, partitions)
         return ChunkColumns(file, prediction, index, fetcher, self._cache, used_names)
 
     def prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> None:

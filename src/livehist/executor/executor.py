@@ -225,7 +225,9 @@ class Executor:
         try:
             source = self._sources.select_source(position)
             open_friend = self._sources.select_chunk(position).open_friend
-            columns = self._reader.open_chunk(source, part.file, part.start, part.stop, open_friend)
+            columns = self._reader.open_chunk(
+                source, part.file, part.start, part.stop, open_friend, part.partition_types
+            )
         except ReadError as error:
             raise _UnreadableChunkError(error) from None
         columns.omits_empty_files = part.omits_empty_files

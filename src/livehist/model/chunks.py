@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
-from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_entries, list_ranges, slice_entries
+from livehist.model.entries import MAX_ENTRY_COUNT, NO_ENTRIES, encode_entries, list_entries, list_ranges, slice_entries
 from livehist.model.files import FileRecord
+from livehist.model.partitions import PartitionTypes, infer_partition_types
 from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks
 
 DEFAULT_CHUNK_SIZE = 100_000
@@ -45,6 +46,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     stop: int
     has_moments: bool = False
     omits_empty_files: bool = False
+    partition_types: PartitionTypes = PartitionTypes()
 
     def list_entries(self) -> range | BitMap:
         """Return the entries of the chunk's events."""
@@ -168,6 +170,10 @@ class ChunkPlan:
         version: int = PLAN_VERSION,
         empty_files: bool = False,
     ) -> None:
+        self._partition_types = {name: infer_partition_types(files) for name, files in files_by_dataset.items()}
+        files_by_dataset = {
+            name: [file for file in files if file.entries != NO_ENTRIES] for name, files in files_by_dataset.items()
+        }
         self._dataset_names = sorted(files_by_dataset)
         self._files: list[FileRecord] = []
         self._datasets: list[str] = []  # One per file.
@@ -214,7 +220,8 @@ class ChunkPlan:
             files = map(_narrow_file, files, starts, stops)
         ranks, flags = self._ranks[selection].tolist(), self._has_moments[selection].tolist()
         omissions = map(self._datasets_with_omissions.__contains__, datasets)
-        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions))
+        types = map(self._partition_types.__getitem__, datasets)
+        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types))
 
     def list_event_counts(self, coverage: BitMap) -> tuple[Integers, Integers]:
         """Return the event count of each chunk of `coverage`, and of each of them that has moments."""

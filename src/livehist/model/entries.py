@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 MAX_ENTRY_COUNT = 2**32 - 1  # Of a file, for a bitmap to hold its entries.
+NO_ENTRIES = BitMap().serialize()  # A file with this selection only determines the types of partition columns.
 
 
 class FileSelection(NamedTuple):

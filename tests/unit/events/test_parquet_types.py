@@ -95,3 +95,19 @@ def test_partition_columns_equal_those_of_pyarrow(tmp_path):
     pq.write_to_dataset(table, tmp_path, partition_cols=["year", "era"])
     view = livehist.run_local(lambda events: events.tolist(), tmp_path / "**/*.parquet", allow_duplicates=True)
     assert view.outputs == pq.read_table(tmp_path).to_pylist()
+
+
+@pytest.mark.parametrize("is_selected", [False, True])
+@pytest.mark.parametrize(
+    ("other_era", "expected"),
+    [("2016APV", ("string", "2016")), ("2017", ("int64", 2016)), ("__HIVE_DEFAULT_PARTITION__", ("?int64", 2016))],
+)
+def test_partition_column_has_one_type_in_a_dataset(tmp_path, other_era, expected, is_selected):
+    for number, era in enumerate(["2016", other_era]):
+        (tmp_path / f"era={era}").mkdir()
+        pq.write_table(pa.table({"x": [number]}), tmp_path / f"era={era}/part.parquet")
+    files = {"eras": tmp_path / "**/*.parquet"}
+    entries = livehist.run_local(lambda events: 0, files).coverage[:1] if is_selected else None
+    view = livehist.run_local(lambda events: [(str(events.era.type.content), events.era[0])], files, entries=entries)
+    assert view.outputs[0] == expected
+    assert [item_type for item_type, _ in view.outputs] == [expected[0]] * (1 if entries else 2)

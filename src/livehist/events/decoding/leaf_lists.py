@@ -31,8 +31,9 @@ def decode_leaf_list(
         byte_indexes = np.repeat(positions - offsets[:-1] * item_size, sizes) + np.arange(offsets[-1] * item_size)
         values = decode_numbers(data[byte_indexes], leaf.dtype, leaf.conversion).reshape(-1, *leaf.item_shape)
         content = ak.contents.NumpyArray(values).to_RegularArray()
-        is_list = leaf.counter_leaf is not None
-        contents[leaf.name] = ak.contents.ListOffsetArray(ak.index.Index64(offsets), content) if is_list else content
+        if leaf.counter_leaf is not None:
+            content = ak.contents.ListOffsetArray(ak.index.Index64(offsets), content)
+        contents.setdefault(leaf.name, content)  # ROOT finds the first leaf of a name.
         positions = positions + sizes
     if (positions != ends).any():
         raise ValueError("an entry is larger than its leaves")

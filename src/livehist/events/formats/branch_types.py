@@ -1,5 +1,6 @@
 """The type of a TTree branch: numbers that livehist decodes, or objects that uproot deserializes."""
 
+import contextlib
 import itertools
 import re
 import threading
@@ -15,6 +16,7 @@ from uproot.interpretation.identify import interpretation_of, parse_typename
 from livehist.events.decoding.basket_keys import SerializedEntries
 from livehist.events.decoding.conversions import parse_packing
 from livehist.events.decoding.root_framing import BYTE_COUNT_FLAG, VECTOR_HEADER, WORD
+from livehist.events.formats.entry_sizes import SizeCheckedModel, check_string_sizes
 from livehist.events.formats.flat_tree import DTYPE_BY_LEAF_CLASS
 from livehist.events.formats.interface import UnsupportedTypeError
 from livehist.events.formats.streamers import PACKED_TYPE, ObjectVector
@@ -24,6 +26,7 @@ _PACKED_TYPE_BY_LEAF_CLASS = {"TLeafF16": "Float16_t", "TLeafD32": "Double32_t"}
 _VECTOR_MODELS = uproot.containers.AsVector, uproot.containers.AsRVec
 _IS_MEMBERWISE = 0x4000
 _IS_REFERENCED = 0x10
+_STRING_SIZE_FORMATS = {uproot.const.kTString: "1-5", uproot.const.kCharStar: "4"}  # By streamer type.
 _DIMENSION = re.compile(r"\[(\d+)\]")
 _NESTED_DOUBLE32 = re.compile(r"(vector<){2,}Double32_t[ >]+")
 
@@ -71,15 +74,36 @@ def _holds_object_bits(branch: Any) -> bool:
     return bool(branch.member("fStreamerType", none_if_missing=True) == uproot.const.kBits)
 
 
+def _is_in_collection(branch: Any) -> bool:
+    return branch.member("fType", none_if_missing=True) in (31, 41)
+
+
+def _is_counted_pointer(branch: Any) -> bool:
+    """Return whether `branch` is a member such as `float *values; //[size]`."""
+    streamer_type = branch.member("fStreamerType", none_if_missing=True)
+    return streamer_type in range(uproot.const.kOffsetP + 1, uproot.const.kObject)
+
+
+def _is_object_array(branch: Any) -> bool:
+    """Return whether `branch` is a member such as `TVector3 ends[2]`, which uproot puts in a list of size 1."""
+    is_member = get_type_name(branch) and not branch.top_level and not _is_in_collection(branch)
+    return bool(is_member and branch.streamer.array_length and branch.streamer.fType > uproot.const.kObject)
+
+
 def describe_numbers(branch: Any) -> NumericType | None:
     """Return the type of a branch with one leaf, if it holds numbers or lists of numbers."""
     (leaf,) = branch.member("fLeaves")
     if leaf.classname in _PACKED_TYPE_BY_LEAF_CLASS:
         return describe_leaf(branch, leaf)
+    if _is_counted_pointer(branch):
+        if _is_in_collection(branch) or (branch.streamer is not None and branch.streamer.array_length):
+            raise UnsupportedTypeError(f"several {get_type_name(branch)} per entry")
+        if branch.member("fStreamerType") == uproot.const.kOffsetP + uproot.const.kChar:  # uproot expects a C string.
+            return NumericType("int8", None, (), 1)
     if match := PACKED_TYPE.fullmatch(get_type_name(branch)):
         header_size = None if leaf.member("fLeafCount") is None else 0
         if match["vector"] or match["pointer"]:
-            if branch.member("fType") in (31, 41):  # A member of a split collection has several lists per entry.
+            if _is_in_collection(branch):  # A member of a split collection has several lists per entry.
                 raise UnsupportedTypeError(f"{match[0]} inside a split collection")
             header_size = VECTOR_HEADER_SIZE if match["vector"] else 1
         title = "" if match["vector"] else branch.streamer.title
@@ -118,7 +142,7 @@ def _adapt_to_object_headers(branch: Any, parts: Sequence[SerializedEntries]) ->
     Return an interpretation that parses each object if the first entry of `parts` contradicts either assumption.
     """
     interpretation = branch.interpretation
-    is_list = type(interpretation) is uproot.AsJagged and branch.member("fType", none_if_missing=True) in (31, 41)
+    is_list = type(interpretation) is uproot.AsJagged and _is_in_collection(branch)
     strided = interpretation.content if is_list else interpretation
     if type(strided) is not uproot.AsStridedObjects:
         return interpretation
@@ -132,7 +156,9 @@ def _adapt_to_object_headers(branch: Any, parts: Sequence[SerializedEntries]) ->
         if item_size <= strided.itemsize or len(entry) % item_size or type(array) is not uproot.containers.AsArray:
             return interpretation
         model = uproot.containers.AsArray(False, False, array.values, array.inner_shape)
-    elif len(entry) == strided.itemsize or not _has_inner_headers(strided, branch.file):
+    elif all((part.compute_entry_sizes() == len(entry)).all() for part in parts) and (
+        len(entry) == strided.itemsize or not _has_inner_headers(strided, branch.file)
+    ):
         return interpretation
     else:
         model = interpretation_of(branch, branch.context, simplify=False).model
@@ -144,6 +170,9 @@ def _adapt_to_object_headers(branch: Any, parts: Sequence[SerializedEntries]) ->
 def _find_interpretation(branch: Any, parts: Sequence[SerializedEntries] = ()) -> tuple[Any, bool]:
     """Return uproot's interpretation, and whether its float32 values stand for `Double32_t`."""
     interpretation, type_name = _adapt_to_object_headers(branch, parts), get_type_name(branch)
+    if _is_in_collection(branch) and (size_format := _STRING_SIZE_FORMATS.get(branch.member("fStreamerType"))):
+        strings = uproot.containers.AsArray(False, False, uproot.containers.AsString(False, size_format), ())
+        return uproot.AsObjects(strings, branch), False
     if _NESTED_DOUBLE32.fullmatch(type_name) and branch.count_leaf is None:
         stored_type = type_name.replace("Double32_t", "float")
         return uproot.AsObjects(parse_typename(stored_type, outer_header=True), branch), True
@@ -205,20 +234,20 @@ def _remove_process_ids(part: SerializedEntries) -> SerializedEntries:
 def describe_objects(branch: Any) -> ak.forms.Form:
     interpretation, is_double32 = _find_interpretation(branch)
     form = interpretation.awkward_form(branch.file)
+    if _is_object_array(branch):
+        if not isinstance(form, ak.forms.ListOffsetForm) or not form.content.is_regular:
+            raise UnsupportedTypeError(f"an array of {get_type_name(branch)}")
+        form = form.content
     return ak.values_astype(form.length_zero_array(), "float64").layout.form if is_double32 else form
 
 
-def deserialize_objects(branch: Any, parts: Sequence[SerializedEntries]) -> ak.Array:
-    interpretation, is_double32 = _find_interpretation(branch, parts)
-    interpretation = _adapt_to_vector_headers(interpretation, branch, parts)
+def _run_interpretation(interpretation: Any, branch: Any, parts: Sequence[SerializedEntries]) -> ak.Array:
     library, options = uproot.interpretation.library.Awkward(), {"ak_add_doc": False}
     context = {**branch.context, "forth": threading.local()}
-    if _holds_object_bits(branch):
-        parts = list(map(_remove_process_ids, parts))
-    elif branch.member("fLeaves")[0].classname == "TLeafC":
-        parts = list(map(_add_empty_string_sizes, parts))
     arrays = {}
     for index, part in enumerate(parts):
+        if type(interpretation) is uproot.AsStrings:
+            check_string_sizes(interpretation, part)
         basket = types.SimpleNamespace(basket_num=index, byte_offsets=part.offsets, counts=None)
         arrays[index] = interpretation.basket_array(
             part.data, part.offsets, basket, branch, dict(context), part.position, library, options
@@ -226,5 +255,30 @@ def deserialize_objects(branch: Any, parts: Sequence[SerializedEntries]) -> ak.A
         if len(arrays[index]) != part.entry_count:
             raise UnsupportedTypeError(f"uproot returned {len(arrays[index])} of {part.entry_count} entries")
     boundaries = list(itertools.accumulate((part.entry_count for part in parts), initial=0))
-    array = interpretation.final_array(arrays, 0, boundaries[-1], boundaries, library, branch, options)
+    return interpretation.final_array(arrays, 0, boundaries[-1], boundaries, library, branch, options)
+
+
+def _parse_objects(interpretation: Any, branch: Any, parts: Sequence[SerializedEntries]) -> ak.Array:
+    """uproot generates invalid AwkwardForth for some classes, such as `TMatrixD`, which it can read in Python."""
+    if interpretation._forth:
+        with contextlib.suppress(ValueError, AssertionError):
+            return _run_interpretation(uproot.AsObjects(SizeCheckedModel(interpretation.model), branch), branch, parts)
+    interpretation = uproot.AsObjects(SizeCheckedModel(interpretation.model), branch)
+    interpretation._forth = False
+    return _run_interpretation(interpretation, branch, parts)
+
+
+def deserialize_objects(branch: Any, parts: Sequence[SerializedEntries]) -> ak.Array:
+    interpretation, is_double32 = _find_interpretation(branch, parts)
+    interpretation = _adapt_to_vector_headers(interpretation, branch, parts)
+    if _holds_object_bits(branch):
+        parts = list(map(_remove_process_ids, parts))
+    elif branch.member("fLeaves")[0].classname == "TLeafC":
+        parts = list(map(_add_empty_string_sizes, parts))
+    read_parts = _parse_objects if type(interpretation) is uproot.AsObjects else _run_interpretation
+    array = read_parts(interpretation, branch, parts)
+    if _is_object_array(branch):
+        if not ak.all(ak.num(array) == 1):
+            raise UnsupportedTypeError(f"an array of {get_type_name(branch)}")
+        array = ak.flatten(array)
     return ak.values_astype(array, "float64") if is_double32 else array

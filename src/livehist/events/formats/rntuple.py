@@ -66,7 +66,7 @@ class ParsedRNTuple:
 
     def _describe_field(self, name: str, form: ak.forms.Form, builder: IndexBuilder) -> Branch:
         form_json = _encode_form(form)
-        if (column := self._find_column(form)) is None:
+        if (column := self._find_column(form)) is None or not self._has_element_per_entry(column):
             return Branch(name, name, form_json)
         if form.is_numpy and form.form_key.endswith("-cardinality"):
             return Branch(name, name, form_json, Layout.PAGE_COUNTS, offsets=self._add_stream(column, builder))
@@ -95,6 +95,10 @@ class ParsedRNTuple:
             and len({page.has_checksum for pages in self._list_pages(column) for page in pages}) < 2
         )
         return column if is_indexable else None
+
+    def _has_element_per_entry(self, column: int) -> bool:
+        clusters = zip(self._ntuple.cluster_summaries, self._list_pages(column), strict=True)
+        return all(cluster.num_entries == sum(page.num_elements for page in pages) for cluster, pages in clusters)
 
     def _list_pages(self, column: int) -> list[list[Any]]:
         """Return the column's pages, grouped by cluster."""

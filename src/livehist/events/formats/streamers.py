@@ -4,7 +4,7 @@ import functools
 import re
 import struct
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 import uproot
@@ -18,7 +18,7 @@ PACKED_TYPE = re.compile(
     r"(?P<vector>(?:vector|ROOT::VecOps::RVec)<)?(?P<name>Float16_t|Double32_t)(?:>|(?P<pointer>\*))?"
 )
 
-_OBJECT_ELEMENT_CLASSES = uproot.streamers.Model_TStreamerObject, uproot.streamers.Model_TStreamerObjectAny
+_SYMMETRIC_MATRIX_NAME = "TMatrixTSym<double>"
 _ITEM_VERSION = struct.Struct(">6xh")  # It follows the byte count and version of the vector.
 
 _parse_packing_cached = functools.lru_cache(maxsize=1024)(parse_packing)
@@ -54,8 +54,23 @@ class Model_PackedFloatElement(uproot.streamers.Model_TStreamerElement):
         member_names.append(self.name)
 
 
+class Model_CharPointerElement(uproot.streamers.Model_TStreamerElement):
+    """A `char*` member of an unsplit object. uproot's own element reads it as one number."""
+
+    def class_code(self, _: Any, index: int, __: Any, *code_lists: Any) -> None:
+        read_members, read_member_n, strided_interpretation, awkward_form = code_lists[:4]
+        size = "cursor.field(chunk, struct.Struct('>I'), context)"
+        statement = f"self._members[{self.name!r}] = cursor.string_with_length(chunk, context, {size})"
+        read_members += ["        if forth_obj is not None: raise CannotBeForth()", f"        {statement}"]
+        read_member_n.append(f"        if member_index == {index}: {statement}")
+        strided_interpretation.append("        raise CannotBeStrided('C string')")
+        form = "uproot.containers.AsString(False).awkward_form(file, context)"
+        awkward_form.append(f"        import uproot; contents[{self.name!r}] = {form}")
+        code_lists[10].append(self.name)
+
+
 class Model_ObjectArrayElement(uproot.streamers.Model_TStreamerElement):
-    """A fixed-size array of objects inside an unsplit object. uproot's own elements read only one of them."""
+    """A fixed-size array of objects or pointers inside an unsplit object. uproot's own elements read only one."""
 
     def class_code(self, _: Any, index: int, __: Any, *code_lists: Any) -> None:
         for statements in code_lists[:2]:
@@ -105,11 +120,30 @@ class ObjectVector(uproot.containers.AsVector):
         return uproot.containers.STLVector(np.fromiter(items, object))
 
 
+_UPROOT_SYMMETRIC_MATRIX = uproot.models.TMatrixT.Model_TMatrixTSym_3c_double_3e__v5
+
+
+class Model_TMatrixTSym_3c_double_3e__v5(_UPROOT_SYMMETRIC_MATRIX):  # type: ignore[misc, valid-type]
+    """A file has only the upper triangle, which ROOT mirrors. uproot derives the C++ name from that of this class."""
+
+    def read_members(self, *arguments: Any) -> None:
+        super().read_members(*arguments)
+        rows, columns = np.triu_indices(size := self.member("fNrows"))
+        elements = np.empty((size, size))
+        elements[rows, columns] = elements[columns, rows] = self.member("fElements")
+        self._members["fElements"] = elements.ravel()
+
+
+class Model_TMatrixTSym_3c_double_3e_(uproot.model.DispatchByVersion):
+    known_versions: ClassVar[dict[int, Any]] = {5: Model_TMatrixTSym_3c_double_3e__v5}
+
+
 class RootFile(uproot.ReadOnlyFile):
     """A file with its own generated classes: two files may define one class name and version differently."""
 
     def __init__(self, file: SourceFile) -> None:
         built_in = {name: model for name, model in uproot.classes.items() if model.__module__ != "uproot.dynamic"}
+        built_in[_SYMMETRIC_MATRIX_NAME] = Model_TMatrixTSym_3c_double_3e_
         super().__init__(file, object_cache=None, array_cache=None, custom_classes=built_in, use_threads=False)
 
     @functools.cached_property
@@ -117,10 +151,12 @@ class RootFile(uproot.ReadOnlyFile):
         streamers = super().streamers
         for streamer in (streamer for versions in streamers.values() for streamer in versions.values()):
             for element in streamer.elements:
-                if PACKED_TYPE.fullmatch(element.typename):
-                    element.__class__ = Model_PackedFloatElement
-                elif element.array_length > 1 and isinstance(element, _OBJECT_ELEMENT_CLASSES):
+                if element.array_length > 1 and not isinstance(element, uproot.streamers.Model_TStreamerBasicType):
                     element.__class__ = Model_ObjectArrayElement
+                elif PACKED_TYPE.fullmatch(element.typename):
+                    element.__class__ = Model_PackedFloatElement
+                elif element.fType == uproot.const.kCharStar:
+                    element.__class__ = Model_CharPointerElement
         return streamers
 
     def read_packed_floats(self, chunk: Any, cursor: Any, type_name: str, title: str, count: int) -> NDArray[Any]:

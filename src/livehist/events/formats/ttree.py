@@ -21,6 +21,7 @@ from livehist.events.formats.tree_record import (
     read_embedded_baskets,
     read_relations,
 )
+from livehist.events.formats.validity_masks import apply_validity_masks
 from livehist.events.forms import UNKNOWN_FORM, parse_form
 from livehist.events.index.file_index import EntryOrder, IndexBuilder
 from livehist.events.index.schema import VECTOR_HEADER_SIZE, WILDCARD_NAME, Branch, Layout, Leaf, Stream
@@ -161,7 +162,7 @@ class _TreeIndexer:
         return replace(base, form=form, layout=Layout.SPLIT_OBJECT, members=names)
 
     def _describe_leaf_list(self, base: Branch, branch: Any) -> Branch:
-        leaves, form_by_field = [], {}
+        leaves, form_by_field = [], dict[str, str]()
         for leaf in branch.member("fLeaves"):
             name, numbers = leaf.member("fName"), branch_types.describe_leaf(branch, leaf)
             counter = counter_leaf = None
@@ -169,7 +170,7 @@ class _TreeIndexer:
                 counter_leaf, path = count_leaf.member("fName"), self._path_by_leaf_id[id(count_leaf)]
                 counter = None if path == base.path else self._name_by_path[path]
             leaves.append(Leaf(name, numbers.dtype, numbers.conversion, numbers.item_shape, counter, counter_leaf))
-            form_by_field[name] = _encode_form(numbers)
+            form_by_field.setdefault(name, _encode_form(numbers))
         form, values = _encode_record_form(form_by_field), self._add_stream(base.path, "uint8")
         return replace(base, form=form, layout=Layout.LEAF_LIST, values=values, leaves=tuple(leaves))
 
@@ -234,6 +235,7 @@ class ParsedTTree:
         builder.entry_order = EntryOrder(index_expressions, is_reshuffled(record))
         if flat_tree:
             _index_flat_tree(flat_tree, builder)
+            builder.branches = apply_validity_masks(builder.branches, self._key)
         else:
             self._index_with_uproot(builder)
         # A file's chunks must not depend on whether it had an index when it was registered.
@@ -242,7 +244,7 @@ class ParsedTTree:
     def _index_with_uproot(self, builder: IndexBuilder) -> None:
         indexer = _TreeIndexer(self._tree, "", builder)
         builder.cluster_boundaries = indexer.find_cluster_boundaries()
-        branch_by_name = {branch.name: branch for branch in indexer.list_branches()}
+        branch_by_name = {branch.name: branch for branch in apply_validity_masks(indexer.list_branches(), self._key)}
         for friend in self._friends_and_branches[0]:
             if friend.tree is None:
                 refused = Branch(WILDCARD_NAME, WILDCARD_NAME, UNKNOWN_FORM, refusal=friend.refusal, is_listed=False)

@@ -19,6 +19,8 @@ from livehist.model.codec import Buffer
 
 # Raise it whenever a file gets other branches or types. A stored index of another version is rebuilt.
 INTERPRETATION_VERSION = 3
+# A stored index of an earlier revision is rebuilt only if it `has_revised_types`, so most files are not read again.
+TYPE_REVISION = 1
 FILE_ADDRESS_SPAN = 1 << 48  # Offsets from n times this on address `FileIndex.external_files[n - 1]`.
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
 
@@ -75,6 +77,11 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     is_lzma: bool = False
     entry_order: EntryOrder | None = None  # None in an older stored index; see `FileCache.upgrade_index`.
     untyped_names: tuple[str, ...] = ()  # The columns of a derived file whose values did not determine a type.
+    type_revision: int = 0
+
+    def __post_init__(self) -> None:
+        if self.type_revision < TYPE_REVISION and self.get_schema().has_revised_types:
+            raise ValueError(f"the index has type_revision {self.type_revision}, expected {TYPE_REVISION}")
 
     @property
     def is_parquet(self) -> bool:
@@ -206,4 +213,5 @@ class IndexBuilder:
             external_files=tuple(self._external_files),
             metadata_stream=self.metadata_stream,
             entry_order=self.entry_order,
+            type_revision=TYPE_REVISION,
         )

@@ -15,6 +15,7 @@ MAX_SCHEMA_COUNT = 32  # Cached per process.
 
 # The refusal of a branch with this name applies to every name that the schema lacks.
 WILDCARD_NAME = "*"
+VALIDITY_MASK_PREFIX = "R_rdf_mask_"
 
 
 class Layout(enum.IntEnum):
@@ -30,6 +31,7 @@ class Layout(enum.IntEnum):
     LEAF_LIST = 7
     SPLIT_OBJECT = 8  # A record of other branches.
     FORMULA = 9  # An alias that is computed from other branches.
+    MASKED = 10  # Its first member where its second member has `mask_bit` set, and missing elsewhere.
 
 
 class Conversion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -99,6 +101,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_listed: bool = True
     missing_entry_count: int = 0  # How many entries fewer than its tree the branch has.
     library_streams: tuple[Stream, ...] = ()  # The blocks that the library will read for an `UNINDEXED` branch.
+    mask_bit: int = 0
 
 
 class Schema:
@@ -110,6 +113,18 @@ class Schema:
     @functools.cached_property
     def counter_streams(self) -> set[Stream | None]:
         return {self[branch.counter].values for branch in self.branches if branch.counter is not None}
+
+    @functools.cached_property
+    def has_revised_types(self) -> bool:
+        """Whether a branch may be described differently at the current `TYPE_REVISION` than at revision 0."""
+        return any(
+            branch.layout in (Layout.FORMULA, Layout.LEAF_LIST)
+            or (branch.values is not None and "/" in branch.path and branch.header_size == 1)
+            or (branch.layout is Layout.BASKET_OBJECTS and ("/" in branch.path or '"RecordArray"' in branch.form))
+            or branch.refusal
+            or branch.name.startswith(VALIDITY_MASK_PREFIX)
+            for branch in self.branches
+        )
 
     def __contains__(self, name: str) -> bool:
         return name in self._branches
