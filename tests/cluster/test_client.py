@@ -162,10 +162,10 @@ def test_lookup_without_a_name_is_refused(client):
             get_item(None)
 
 
-def test_numpy_metadata_becomes_python_values(client):
-    metadata = {"dy": {"sums": [np.float32(1.5), np.arange(2)]}}
-    query = client.submit(lambda events: events.metadata["sums"], metadata, max_events=1)
-    assert query.result(120).outputs == [1.5, [0, 1]]
+def test_numpy_metadata_keeps_its_types(client):
+    metadata = {"sums": [np.float32(1.5), np.arange(2)], "channel": ("e", "m")}
+    query = client.submit(lambda events: [repr(events.metadata["sums"])], {"dy": metadata}, max_events=1)
+    assert query.result(120).outputs == [repr(metadata["sums"])]
 
 
 def test_threads_share_one_client(client):

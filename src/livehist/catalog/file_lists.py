@@ -16,6 +16,7 @@ from livehist.errors import InvalidRequestError, RegistrationError
 from livehist.events.wildcards import resolve_parent_directories, translate_brackets
 from livehist.file_service.patterns import is_absolute, is_explicit_path
 from livehist.model.files import FilePattern, is_url
+from livehist.model.metadata import encode_metadata
 from livehist.model.urls import strip_credentials
 
 TEXT_LIST_SUFFIXES = (".txt", ".list", ".lst", ".dat")
@@ -31,23 +32,15 @@ class DatasetSpec(NamedTuple):
     metadata: dict[str, Any]
 
 
-def _convert_numpy_value(value: Any) -> Any:
-    if not hasattr(value, "tolist"):
-        raise TypeError(f"cannot encode a value of type {type(value).__name__}")
-    return value.tolist()
-
-
 def check_metadata(dataset: object, metadata: Mapping[str, Any] | None) -> dict[str, Any]:
     if not isinstance(dataset, str):
         raise InvalidRequestError(f"the name of a data set must be a string, not {dataset!r}")
     try:
-        return msgspec.msgpack.decode(
-            msgspec.msgpack.encode(metadata or {}, enc_hook=_convert_numpy_value), type=dict[str, Any]
-        )
+        return msgspec.msgpack.decode(msgspec.msgpack.encode(encode_metadata(metadata or {})), type=dict[str, Any])
     except (TypeError, OverflowError, RecursionError, msgspec.DecodeError) as error:
         raise InvalidRequestError(
-            f"the metadata of data set {dataset!r} must be a dict with string keys that holds only Python "
-            f"numbers, strings, lists and dicts: {error}"
+            f"the metadata of data set {dataset!r} must be a dict with string keys that holds only "
+            f"numbers, strings, lists, tuples, sets, dicts and numpy arrays: {error}"
         ) from error
 
 

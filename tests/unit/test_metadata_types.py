@@ -1,0 +1,41 @@
+"""`events.metadata` has the submitted values with their types, or the submission is refused."""
+
+import collections
+import datetime
+import enum
+
+import numpy as np
+import pytest
+
+from livehist.errors import InvalidRequestError
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+VALUES = [
+    ("e", ("m", 1)),
+    {2018},
+    frozenset([(1, 2)]),
+    np.float32(0.1),
+    np.array([[1, 2]], np.uint8),
+    np.empty((0, 3)),
+    np.array(["dy"]),
+    {2018: [np.float64(3)], ("a", 1): None},
+]
+
+
+def test_values_keep_their_types(project):
+    outputs = project.compute_outputs(lambda events: {repr(events.metadata["values"])}, metadata={"values": VALUES})
+    assert outputs == {repr(VALUES)}
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        datetime.date(2018, 1, 1),
+        enum.Enum("Year", "FIRST").FIRST,
+        collections.namedtuple("Cut", "pt")(20),
+        np.ma.masked_array([1], [True]),
+    ],
+)
+def test_value_whose_type_cannot_be_stored_is_refused(project, value):
+    with pytest.raises(InvalidRequestError, match=f"metadata.*{type(value).__name__}"):
+        project.compute_outputs(len, metadata={"value": value})
