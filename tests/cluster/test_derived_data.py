@@ -112,13 +112,13 @@ def test_skim_becomes_a_combined_dataset_that_is_downloaded_and_deleted(cluster,
     assert view.outputs["skim"].row_count == len(SKIM_IDS)
     client.get_query(view.info.id).delete()
     info, (file,) = client.get_dataset("skim"), client.list_files("skim")
-    assert (info.event_count, info.metadata, len(set(file.replicas))) == (len(SKIM_IDS), {"xsec": 2.5}, 2)
+    assert (info.event_count, info.metadata, len(set(file.replicas))) == (len(SKIM_IDS), {"xsec": 2.5}, 3)
     assert (info.origin.query_id, list(info.origin.sources)) == (view.info.id, ["main"])
     assert (client.list_source_ranges("skim"), client.verify_dataset("skim")) == (view.coverage, [])
     expected = {"id": SKIM_IDS, "Jet_pt": build_lists(np.array(SKIM_IDS)).tolist()}
     assert run_query(client, list_columns, "skim", {"names": list(expected)}, chunk_size=700).outputs == expected
     assert list_columns(read_rows(client.download_dataset("skim", tmp_path)), expected) == expected
-    wait_until(lambda: len(list_stored_files(cluster, view.info.id)) == 2)
+    wait_until(lambda: len(list_stored_files(cluster, view.info.id)) == 3)
     client.delete_dataset("skim")
     wait_until(lambda: not list_stored_files(cluster, view.info.id))
 
@@ -134,7 +134,7 @@ def test_rows_equal_the_coverage_through_a_crash_a_stop_and_a_resume(cluster, cl
     assert 0 < len(expected_ids) < len(SKIM_IDS)
     paths = query.download_files("resumed", tmp_path)
     assert read_rows(paths).id.tolist() == expected_ids
-    wait_until(lambda: len(list_stored_files(cluster, query.id)) == 2 * len(paths))
+    wait_until(lambda: len(list_stored_files(cluster, query.id)) == 3 * len(paths))
     with pytest.raises(livehist.NotFoundError):
         client.get_dataset("resumed")
     query.resume()
@@ -145,7 +145,7 @@ def test_rows_equal_the_coverage_through_a_crash_a_stop_and_a_resume(cluster, cl
 
 def test_lost_copy_is_restored_and_corrupt_copy_is_not_downloaded(cluster, client, tmp_path):
     query_id = run_query(client, skim_events, arguments={"dataset": "copies"}, max_events=1000).info.id
-    first, second = list_stored_files(cluster, query_id)
+    first, second, third = list_stored_files(cluster, query_id)
     node_name = second.parents[2].name
     cluster.kill_node(node_name)
     shutil.rmtree(second.parents[2])
@@ -153,11 +153,14 @@ def test_lost_copy_is_restored_and_corrupt_copy_is_not_downloaded(cluster, clien
     cluster.restart_node(node_name)
     wait_until(lambda: not client.verify_dataset("copies"))
     content = first.read_bytes()
-    second.write_bytes(content[:-1] + b"?")
+    for path in (second, third):
+        path.write_bytes(content[:-1] + b"?")
     assert [path.read_bytes() for path in client.download_dataset("copies", tmp_path / "intact")] == [content]
-    (problem,) = client.verify_dataset("copies")
-    assert f"derived@{node_name}: it has changed" in problem
-    first.write_bytes(content[:-1] + b"?")
+    wait_until(lambda: not client.verify_dataset("copies"))
+    for path in (first, second, third):
+        path.write_bytes(content[:-1] + b"?")
+    problems = client.verify_dataset("copies")
+    assert len(problems) == 3 and any(f"derived@{node_name}: it has changed" in problem for problem in problems)
     with pytest.raises(ReadError, match="cannot download"):
         client.download_dataset("copies", tmp_path / "corrupt")
     client.delete_dataset("copies")

@@ -92,7 +92,10 @@ class DerivedChecker:
         self._files_by_query_id.pop(query_id, None)
 
     def list_leaks(self):
-        """Return the files that no commit references, and those that could have exactly two copies but do not."""
+        """Return the files that no commit references, and those without exactly the copies that the nodes allow.
+
+        That is two or, if several sites remain, three at two sites or more.
+        """
         world = self._world
         if all(host.is_destroyed for host in world.list_hosts("submaster")):
             return []
@@ -105,11 +108,14 @@ class DerivedChecker:
             for root, names in names_by_root.items()
             if (surplus := names - {file.name for file in files})
         ]
+        site_by_root = {DERIVED_ROOT_PREFIX + host.name: host.site for host in hosts}
+        site_count = min(2, len(set(site_by_root.values())))
         for file in files:
             holders = {root for root, names in names_by_root.items() if file.name in names}
             replicas = names_by_root.keys() & file.replicas
             is_recorded = holders == replicas if file in published else holders >= replicas
-            if holders and not (is_recorded and len(holders) == min(2, len(hosts))):
+            is_spread = len(set(map(site_by_root.get, holders))) >= site_count
+            if holders and not (is_recorded and is_spread and len(holders) == min(site_count + 1, len(hosts))):
                 leaks.append(f"{file.name} is in {sorted(holders)}, and has the replicas {file.replicas}")
         return leaks
 

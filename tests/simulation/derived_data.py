@@ -40,6 +40,9 @@ class MemoryUpload:
     async def append_block(self, block):
         self._content += bytes(block)
 
+    async def has_content(self, file):
+        return self._content in file.revisions
+
     async def seal_file(self, name, index):
         await self._store.write_file(name, content := self._content)
         row_count = sum(stop - start for _, start, stop in json.loads(content))
@@ -69,6 +72,10 @@ class MemoryStore:
         await self._wait_for_disk()
         self._checker.record_listing(self.files)
         return [name for name in self.files if query_id in (None, parse_query_id(name))]
+
+    async def list_corrupt_files(self, files):
+        await self._wait_for_disk()
+        return [file.name for file in files if self.files.get(file.name) not in file.revisions]
 
     async def delete_files(self, names):
         await self._wait_for_disk()

@@ -1,14 +1,15 @@
 """What a publication does when workers are absent or fail."""
 
 from collections import Counter
-from types import SimpleNamespace
 
+import pytest
 from pyroaring import BitMap
 
 from livehist.master.derived.publication import Publication
 from livehist.model.derived import DerivedPart, Encoding, Target
 from livehist.model.files import FileRecord
 from livehist.outputs.partial import Partial
+from tests.unit.derived_fakes import FakeStores
 from tests.unit.scheduling_fakes import build_job
 
 
@@ -39,27 +40,121 @@ def test_failed_type_promotion_is_retried():
     assert len(list(publication.start_attempts({"a": 2}, Counter(), now=5.0))) == 2
 
 
-def test_parts_with_different_types_are_never_published():
-    fail_attempts(publication := create_publication([b"int64", b"float64"]))
-    assert list(publication.start_attempts({}, Counter(), now=publication.job.options.unavailable_timeout + 1)) == []
-    publication.receive_audit(SimpleNamespace(new_files=publication.unaudited_files, has_copy=bool), {}, now=100.0)
+def start_publication(roots, first_replicas, second_replicas, type_names=(b"int64", b"int64"), size=3 << 20):
+    stores = FakeStores(roots)
+    stores.advance(1)
+    files = [stores.write_file(item, rank, size=size) for rank, item in enumerate([first_replicas, second_replicas])]
+    return stores, stores.start_publication(files, type_names)
+
+
+def has_intact_files(stores, publication):
+    return all(
+        set(file.replicas) <= set(stores.list_intact_roots(file.name)) for file in publication.files_by_name["skim"]
+    )
+
+
+def test_parts_with_different_types_are_never_published(monkeypatch):
+    stores, publication = start_publication("a0 a1", "a0 a1", "a0 a1", [b"int64", b"float64"])
+    monkeypatch.setattr(stores, "_write_part", lambda *_: "the executor has died")
+    stores.advance(publication.job.options.unavailable_timeout + 5)
     assert publication.has_ended and publication.files_by_name is None
     assert list(publication.failed_chunks_by_reason.values()) == [BitMap([0, 1])]
 
 
-def test_parts_with_equal_types_are_published_uncombined():
-    fail_attempts(publication := create_publication([b"int64", b"int64"]))
-    assert len(publication.unaudited_files) == 2
+def test_parts_with_equal_types_are_published_uncombined(monkeypatch):
+    stores, publication = start_publication("a0 a1", "a0 a1", "a0 a1", size=1)
+    monkeypatch.setattr(stores, "_write_part", lambda *_: "the executor has died")
+    stores.advance(15)
+    assert publication.files_by_name == {"skim": stores.saved_files}
+
+
+def test_small_parts_are_combined_although_no_site_has_attached_to_a_new_leader_yet():
+    stores, publication = start_publication("", "a0 a1", "a0 a1", size=1)
+    stores.advance(3)
+    stores.attach_nodes("a0", "a1")
+    stores.advance(5)
+    assert [file.entry_count for file in publication.files_by_name["skim"]] == [20]
 
 
 def test_part_is_recomputed_only_after_its_own_copies_were_unreachable_for_the_timeout():
-    def list_recomputed_ranks(absent_name, fraction):
-        audit = SimpleNamespace(new_files=publication.unaudited_files, names_by_root={})
-        audit.has_copy = lambda file: file.name != absent_name
-        publication.receive_audit(audit, {}, now := fraction * publication.job.options.unavailable_timeout)
-        return [task.request.chunk.rank for task, _ in publication.start_attempts({"c": 2}, Counter(), now)]
+    stores, publication = start_publication("c0 c1", "a0", "b0")
+    timeout = publication.job.options.unavailable_timeout
+    for attached_root, detached_root in [("b0", "a0"), ("a0", "b0"), ("b0", "a0")]:
+        stores.full_roots = {"a0", "b0", "c0", "c1"}
+        stores.detach_nodes(detached_root)
+        stores.attach_nodes(attached_root)
+        stores.advance(0.6 * timeout)
+    assert stores.recomputed_ranks == []
+    stores.advance(0.6 * timeout)
+    assert stores.recomputed_ranks == [0]
 
-    fail_attempts(publication := create_publication([b"int64", b"int64"]))
-    for step, name in enumerate(["query/0.root", "query/1.root", "query/0.root", "query/0.root"]):
-        assert list_recomputed_ranks(name, 0.6 * step) == []
-    assert list_recomputed_ranks("query/0.root", 2.3) == [0]
+
+def test_earlier_outage_does_not_shorten_the_timeout():
+    stores, publication = start_publication("a0 c0 c1", "b0 b1", "c0 c1")
+    timeout, stores.delays_attempts, stores.full_roots = publication.job.options.unavailable_timeout, True, {"a0"}
+    stores.advance(0.75 * timeout)
+    stores.detach_nodes("c0", "c1")
+    stores.advance(0.4 * timeout)
+    stores.attach_nodes("c0", "c1")
+    stores.advance(timeout)
+    stores.detach_nodes("c0", "c1")
+    stores.delays_attempts = False
+    stores.advance(0.4 * timeout)
+    stores.attach_nodes("c0", "c1")
+    stores.advance(10)
+    assert (set(stores.recomputed_ranks), publication.has_ended) == ({0}, True)
+
+
+def test_files_that_are_lost_during_a_slow_repair_are_recomputed():
+    stores, publication = start_publication("a1 a2 a3", "a0 a1", "a2 a3")
+    stores.delays_repairs = True
+    stores.advance(5)
+    stores.erase_disks("a2", "a3")
+    stores.advance(5)
+    stores.delays_repairs = False
+    stores.advance(10)
+    assert stores.recomputed_ranks == [1]
+    assert has_intact_files(stores, publication)
+
+
+def test_files_that_return_during_a_slow_repair_are_not_recomputed():
+    stores, publication = start_publication("a4", "a0 a1", "a2 a3")
+    stores.advance(3)
+    stores.delays_repairs = True
+    stores.attach_nodes("a0")
+    stores.advance(3)
+    stores.attach_nodes("a1", "a2", "a3")
+    stores.advance(2 * publication.job.options.unavailable_timeout)
+    stores.delays_repairs = False
+    stores.advance(10)
+    assert stores.recomputed_ranks == []
+    assert has_intact_files(stores, publication)
+
+
+@pytest.mark.parametrize(("corrupt_roots", "expected_ranks"), [(["a0"], []), (["a0", "a1"], [0])])
+def test_corrupt_part_is_repaired_or_recomputed(corrupt_roots, expected_ranks):
+    stores, publication = start_publication("a0 a1", "a0 a1", "a0 a1")
+    for root in corrupt_roots:
+        stores.disks[root][stores.saved_files[0].name] = False
+    stores.advance(10)
+    assert stores.recomputed_ranks == expected_ranks
+    assert has_intact_files(stores, publication)
+
+
+@pytest.mark.parametrize("timeout_fraction", [0.5, 1.5, 3])
+def test_promotion_succeeds_after_an_outage_of_any_length(timeout_fraction):
+    stores, publication = start_publication("a0 a1", "a0 a1", "b0 b1", [b"int64", b"float64"])
+    stores.advance(timeout_fraction * publication.job.options.unavailable_timeout)
+    stores.attach_nodes("b0", "b1")
+    stores.advance(15)
+    assert stores.recomputed_ranks == [1] * (timeout_fraction > 2)
+    assert has_intact_files(stores, publication)
+
+
+def test_promotion_reads_parts_from_their_current_replicas():
+    stores, publication = start_publication("a2 a3", "a0 a1", "a0 a1", [b"int64", b"float64"])
+    stores.disks.update(a2=stores.disks.pop("a0"), a3=stores.disks.pop("a1"))
+    stores.attach_nodes("a2", "a3", incarnation="second")
+    stores.advance(15)
+    assert stores.recomputed_ranks == []
+    assert has_intact_files(stores, publication)

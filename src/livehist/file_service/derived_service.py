@@ -1,4 +1,4 @@
-"""Adds the replication, listing and deletion of derived files to a node's file service."""
+"""Adds the replication, listing, verification and deletion of derived files to a node's file service."""
 
 import itertools
 from collections.abc import Awaitable, Callable
@@ -23,6 +23,7 @@ from livehist.model.derived_messages import (
     ListStoredFiles,
     RecomputeChunk,
     StoreRequest,
+    VerifyStoredFiles,
 )
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.transport.interface import Network, Reply, Request
@@ -64,6 +65,8 @@ class DerivedService:
                 return encode({query_id: compute_listing_digest(names) for query_id, names in groups})
             case ListStoredFiles(query_id):
                 return encode(await self._store.list_files(query_id))
+            case VerifyStoredFiles(files):
+                return encode(await self._store.list_corrupt_files(files))
             case DeleteStoredFiles(names):
                 await self._store.delete_files(names)
             case DownloadBlock(file, byte_range):
@@ -83,6 +86,6 @@ class DerivedService:
         upload = self._store.create_upload(user)
         for byte_range in split_blocks(file.size):
             await upload.append_block(await read_remote_ranges(*source, [byte_range]))
-        if (await upload.seal_file(file.name, index)).revisions != file.revisions:
-            await self._store.delete_files([file.name])
+        if not await upload.has_content(file):
             raise ReadError(f"the copy of {file.name} from {file.replicas[0]} has an incorrect checksum")
+        await upload.seal_file(file.name, index)

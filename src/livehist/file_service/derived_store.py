@@ -11,12 +11,13 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from livehist.errors import VersionMismatchError
+from livehist.errors import ReadError, VersionMismatchError
 from livehist.events.files import describe_file
 from livehist.events.formats.parser import translate_errors
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.store import IndexStore
 from livehist.events.listing import join_location
+from livehist.file_service.checksums import compute_content_revision
 from livehist.file_service.derived_usage import DiskUsage
 from livehist.model.codec import Buffer
 from livehist.model.derived import DERIVED_ROOT_PREFIX, STORE_VERSION_FILE, parse_tree_name
@@ -31,8 +32,11 @@ class Upload(Protocol):
 
     async def append_block(self, block: Buffer) -> None: ...
 
+    async def has_content(self, file: FileRecord) -> bool:
+        """Return whether the blocks have the checksum of `file`."""
+
     async def seal_file(self, name: str, index: FileIndex) -> FileRecord:
-        """Make the file durable under the logical name `name`."""
+        """Make the file durable under the logical name `name`. It replaces one with other content."""
 
 
 class DerivedStore(Protocol):
@@ -44,7 +48,31 @@ class DerivedStore(Protocol):
 
     async def list_files(self, query_id: str | None = None) -> list[str]: ...
 
+    async def list_corrupt_files(self, files: list[FileRecord]) -> list[str]:
+        """Return the names of those that are absent, are unreadable or have another checksum."""
+
     async def delete_files(self, names: list[str]) -> None: ...
+
+
+def _has_content(path: str, file: FileRecord) -> bool:
+    """Every byte is read, since a media error leaves the timestamps, and so the stored index, unchanged."""
+    try:
+        return compute_content_revision(path) in file.revisions
+    except ReadError:
+        return False
+
+
+def _have_equal_content(path: Path, other_path: str) -> bool:
+    try:
+        return compute_content_revision(path) == compute_content_revision(other_path)
+    except ReadError:
+        return False
+
+
+def _delete_file(root: StorageRoot, usage: DiskUsage, name: str) -> None:
+    path = Path(join_location(root.location, name))
+    IndexStore(str(path), parse_tree_name(name), root.index_directory).delete()
+    usage.unlink_file(path)
 
 
 class _DirectoryUpload:
@@ -61,6 +89,10 @@ class _DirectoryUpload:
     async def append_block(self, block: Buffer) -> None:
         await asyncio.to_thread(self._append_block, block)
 
+    async def has_content(self, file: FileRecord) -> bool:
+        await asyncio.to_thread(self._file.flush)
+        return await asyncio.to_thread(_has_content, self._file.name, file)
+
     async def seal_file(self, name: str, index: FileIndex) -> FileRecord:
         return await asyncio.to_thread(self._seal_file, name, index)
 
@@ -73,6 +105,8 @@ class _DirectoryUpload:
         with self._file:
             self._file.flush()
             os.fsync(self._file.fileno())
+            if path.exists() and not _have_equal_content(path, self._file.name):
+                _delete_file(self._root, self._usage, name)
             self._usage.link_file(path, self._file.name, self._user)
         for directory in path.parents[:2]:
             sync_path(directory)
@@ -111,11 +145,13 @@ class DirectoryStore:
     async def list_files(self, query_id: str | None = None) -> list[str]:
         return await asyncio.to_thread(glob.glob, f"{query_id or '*'}/*", root_dir=self._files_directory)
 
+    async def list_corrupt_files(self, files: list[FileRecord]) -> list[str]:
+        names = (file.name for file in files if not _has_content(join_location(self.root.location, file.name), file))
+        return await asyncio.to_thread(list, names)
+
     async def delete_files(self, names: list[str]) -> None:
         await asyncio.to_thread(self._delete_files, names)
 
     def _delete_files(self, names: list[str]) -> None:
         for name in names:
-            path = Path(join_location(self.root.location, name))
-            IndexStore(str(path), parse_tree_name(name), self.root.index_directory).delete()
-            self._usage.unlink_file(path)
+            _delete_file(self.root, self._usage, name)

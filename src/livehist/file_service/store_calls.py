@@ -5,7 +5,15 @@ from collections.abc import Coroutine
 
 from livehist.errors import LivehistError, ReadError, UnavailableError
 from livehist.model.codec import Buffer
-from livehist.model.derived_messages import CombineParts, CopyFile, RecomputeChunk, RelayCall, StoreRequest, StoreResult
+from livehist.model.derived_messages import (
+    CombineParts,
+    CopyFile,
+    RecomputeChunk,
+    RelayCall,
+    StoreRequest,
+    StoreResult,
+    VerifyStoredFiles,
+)
 from livehist.model.message import Message
 from livehist.transport.interface import Network, Reply
 
@@ -20,6 +28,8 @@ def _compute_timeout(message: StoreRequest | RelayCall) -> float:
             return _compute_timeout(request)
         case CopyFile(file):
             return OPERATION_TIMEOUT + file.size / MIN_COPY_BYTES_PER_SECOND
+        case VerifyStoredFiles(files):
+            return OPERATION_TIMEOUT + sum(file.size for file in files) / MIN_COPY_BYTES_PER_SECOND
         case CombineParts(job) | RecomputeChunk(job):
             return OPERATION_TIMEOUT + job.options.chunk_timeout
     return OPERATION_TIMEOUT

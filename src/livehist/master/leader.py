@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import math
 
+from pyroaring import BitMap
+
 from livehist import metrics
 from livehist.catalog import catalog
 from livehist.catalog.background_scans import run_background_scans
+from livehist.catalog.friends import list_with_friends
 from livehist.control.commands import Send
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
@@ -17,6 +20,8 @@ from livehist.master.derived.publisher import Publisher
 from livehist.master.derived.references import ReferenceIndex
 from livehist.master.derived.stores import SiteStores
 from livehist.master.drains import Drains
+from livehist.master.foreign_sites import ForeignSites
+from livehist.master.history import History
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.queries.committer import Committer
 from livehist.master.queries.plans import PlanCache
@@ -26,11 +31,12 @@ from livehist.master.queries.table import QueryTable
 from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
 from livehist.master.workers import WorkerTable
+from livehist.model.client_messages import VerifyDataset
 from livehist.model.codec import Buffer, encode
-from livehist.model.control_messages import Report
+from livehist.model.control_messages import Directive, JobEvents, Report
 from livehist.model.derived_messages import LocateRoots, RootServers
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
-from livehist.model.queries import Status
+from livehist.model.queries import FailureKind, Status
 from livehist.outputs.partial import Partial
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
@@ -72,11 +78,13 @@ class Leader:
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
         self._stores = SiteStores(network, self._machine.children)
         references = ReferenceIndex(self.catalog, self._table)
-        self._derived = manager.DerivedManager(store, references, self._stores, self.tasks)
+        self._history, self._foreign_sites = History(store), ForeignSites()
+        self._derived = manager.DerivedManager(store, self._history, references, self._stores, self.tasks)
         self._runner = QueryRunner(
             self._table,
             self._machine,
             Publisher(self.catalog, self._derived),
+            self._history,
             self.tasks,
             settings.profile,
             settings.memory_limit_bytes,
@@ -103,7 +111,12 @@ class Leader:
     async def load(self) -> None:
         """Load every committed record."""
         await asyncio.gather(
-            self.tokens.load(), self.catalog.load(), self._table.load(), self._requests.load(), self._workers.load()
+            self.tokens.load(),
+            self.catalog.load(),
+            self._table.load(),
+            self._requests.load(),
+            self._workers.load(),
+            self._history.load(),
         )
         self.records_loaded.set()
 
@@ -121,6 +134,7 @@ class Leader:
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._workers.run())
+        self.tasks.spawn(self._history.run())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
         self.tasks.spawn(run_background_scans(self.catalog))
@@ -128,15 +142,22 @@ class Leader:
 
     def receive_report(self, report: Report) -> None:
         """A handshake needs no record, so it overlaps with loading."""
+        if self.records_loaded.is_set() and not self._foreign_sites.accept_report(report, self._history.cluster_id):
+            return
         if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
             self._early_reports[report.name] = report
             return
         for events in self._machine.receive_report(report, get_time()):
             self._get_committer(events.job_id).query.logs.extend(events.logs)
+            self._suspect_unreadable_files(events)
         self._execute_commands()
 
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:
+            if not self._machine.children:
+                self._foreign_sites.check_absence()
+            if isinstance(request.message, VerifyDataset):
+                await self._suspect_dataset(request.message.name, request.user)
             # The lease depends on clock rates. Only this read proves that no later term has answered a client.
             confirmation = self.tasks.spawn(self._store.confirm_leadership())
             try:
@@ -146,6 +167,8 @@ class Leader:
         match request.message:
             case DeliverPartial() as delivery:
                 return Reply(Receipt(self._machine.incarnation, await self._receive_batch(delivery, request.payload)))
+            case LocateRoots(_, writer_root) if writer_root:
+                return Reply(RootServers(self._derived.locate_remote_stores(writer_root)))
             case LocateRoots(roots):
                 return Reply(RootServers(self._stores.locate_roots(roots)))
             case GetArtifacts(digests):
@@ -155,6 +178,19 @@ class Leader:
 
     def _get_committer(self, job_id: str) -> Committer:
         return self._runner.committers[self._machine.jobs[job_id].spec.query_id]
+
+    def _suspect_unreadable_files(self, events: JobEvents) -> None:
+        indexes = BitMap(failure.chunk_index for failure in events.failures if failure.kind is FailureKind.READ)
+        if indexes and (job := self._machine.jobs.get(events.job_id)) and job.has_plan:
+            files = [chunk.file for chunk in job.plan.build_chunks(indexes & job.plan.all_chunks)]
+            self._derived.suspect_files(file.name for file in list_with_friends(files))
+
+    async def _suspect_dataset(self, name: str, user: str) -> None:
+        """A verification only reports corrupt copies of a derived data set. The audit replaces them."""
+        if (info := self.catalog.get_dataset(name, user)).origin is not None:
+            self._derived.suspect_files(
+                file.name for file in (await self.catalog.get_manifest(info.manifest_blob)).files
+            )
 
     async def _get_artifact(self, digest: str) -> Buffer:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
@@ -193,6 +229,8 @@ class Leader:
         for command in self._machine.take_commands(get_time()):
             match command:
                 case Send(address, message):
+                    if isinstance(message, Directive) and not message.needs_capacity:
+                        message.cluster_id = self._history.cluster_id
                     self._network.send(address, message)
                 case EndQuery(job):
                     self._runner.committers[job.spec.query_id].request_end(command)

@@ -16,6 +16,7 @@ from livehist.model.message import Message
 from livehist.model.queries import ChunkFailure, Job, LogRecord, Usage
 
 MAX_LOG_RECORDS_PER_JOB = 100
+CLUSTER_ID_FILE_NAME = "cluster-id.json"  # In the state directory of a sub-master.
 
 
 class Capacity(Struct):
@@ -26,6 +27,7 @@ class Capacity(Struct):
     servers_by_root: dict[str, list[str]]
     column_cache_bytes: int = 0
     incarnations_by_worker: dict[str, str] = {}  # Only a sub-master reports them.
+    sites_by_guest: dict[str, str] = {}  # Of its workers that belong to another site.
 
 
 class Backlog(Struct, array_like=True):
@@ -128,6 +130,7 @@ class Report(Message):
     there nor in `removed_job_ids` is unchanged.
     `partials` has small encoded partials by job ID. The child keeps each until it is accepted, claimed or revoked.
     `executor_job_ids` are the jobs for which a worker has executors. The parent replies with those that have ended.
+    A sub-master's `cluster_id` is that of the first directive that it ever got. A leader with another one ignores it.
     """
 
     name: str
@@ -144,6 +147,7 @@ class Report(Message):
     capacity: Capacity | None = None
     partials: dict[str, bytes] = {}
     executor_job_ids: list[str] = []
+    cluster_id: str = ""
 
 
 class Assignment(Struct, array_like=True):
@@ -233,6 +237,7 @@ class Directive(Message):
     needs_capacity: bool = False
     profile: dict[str, str] | None = None
     report_interval: float = 0.0  # Between a worker's reports of mere progress, in seconds.
+    cluster_id: str = ""  # Only a leader sends it.
 
 
 class ReportOverheard(Message):

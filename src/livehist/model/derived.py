@@ -1,10 +1,12 @@
 """Derived data: the files that an analysis writes, and the references to them that partials carry."""
 
 import posixpath
+import re
 import secrets
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from typing import Annotated, Literal
+from pathlib import PurePosixPath
+from typing import Annotated, Literal, NamedTuple
 from urllib.parse import quote, unquote
 
 import xxhash
@@ -15,6 +17,7 @@ from livehist.model.files import DerivedKind, FileRecord
 
 DERIVED_ROOT_PREFIX = "derived@"
 STORE_VERSION_FILE = ".livehist-derived-store"  # It also marks a store that lies inside a storage root.
+DOWNLOAD_RECORD_NAME, LOCAL_MANIFEST_NAME = RESERVED_PATHS = ".livehist-download.json", ".livehist-manifest.json"
 MAX_NAME_LENGTH = 200
 MAX_LABEL_LENGTH = 200  # After quoting. With its prefix, it must fit in a file name.
 BLOCK_BYTES = 8 << 20  # Files are written, copied and downloaded in blocks of this size.
@@ -22,6 +25,16 @@ REFERENCE_BYTES = 250  # The typical encoded size of a `DerivedPart`.
 
 FileFormat = Literal["rntuple", "ttree", "parquet"]
 Compression = Literal["zstd", "lz4", "zlib", "lzma", "none"]
+
+
+class JobTag(NamedTuple):
+    """Identifies a job in the names of its files: the random `token` of a leader's term, and its `number` there.
+
+    The default stands for the jobs of `run_local` and of releases without tags.
+    """
+
+    token: str = "0" * 8
+    number: int = 0
 
 
 class Encoding(Struct, frozen=True, array_like=True):
@@ -90,7 +103,7 @@ def _is_relative(path: str) -> bool:
     return {"", ".", ".."}.isdisjoint(path.split("/"))
 
 
-def build_file_name(query_id: str, position: tuple[int, int, int], tree: str, label: str) -> str:
+def build_file_name(query_id: str, tag: JobTag, position: tuple[int, int, int], tree: str, label: str) -> str:
     """Return a new logical name that sorts by `position`: (rank, first entry, number of the file within its packet).
 
     `label` is the relative path that a download gives the file.
@@ -99,7 +112,13 @@ def build_file_name(query_id: str, position: tuple[int, int, int], tree: str, la
     if len(suffix) > MAX_LABEL_LENGTH or not _is_relative(label):
         raise InvalidRequestError(f"the path {label!r:.300} exceeds {MAX_LABEL_LENGTH} characters after URL encoding")
     rank, start, number = position
-    return f"{query_id}/{rank:07d}-{start:012d}-{number:06d}-{secrets.token_hex(8)}-{suffix}"
+    attempt = f"{tag.token}{min(tag.number, 0xFFFFFFFF):08x}{secrets.token_hex(5)}"
+    return f"{query_id}/{rank:07d}-{start:012d}-{number:06d}-{attempt}-{suffix}"
+
+
+def parse_job_tag(file_name: str) -> JobTag:
+    match = re.match(r"\w+/\d+-\d+-\d+-([0-9a-f]{8})([0-9a-f]{8})[0-9a-f]{10}-", file_name)
+    return JobTag(match[1], int(match[2], 16)) if match else JobTag()
 
 
 def parse_query_id(file_name: str) -> str:
@@ -115,11 +134,14 @@ def parse_tree_name(file_name: str) -> str:
 
 
 def assign_paths(files: Sequence[FileRecord]) -> list[str]:
-    """Return a distinct relative path for each file: its label, with the file's index if others have that label."""
+    """Return a relative path for each file: its label, with the file's index if that is another's file or directory."""
     labels = [unquote(file.name.split("-", 5)[5]) for file in files]
-    while len(counts := Counter(labels)) < len(labels):
+    while True:
+        directories = {str(parent) for label in set(labels) for parent in PurePosixPath(label).parents}
+        counts = Counter([*labels, *directories, *RESERVED_PATHS])
+        if all(counts[label] == 1 for label in labels):
+            return labels
         labels = [
             f"-{index:05d}".join(posixpath.splitext(label)) if counts[label] > 1 else label
             for index, label in enumerate(labels)
         ]
-    return labels

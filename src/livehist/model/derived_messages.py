@@ -9,9 +9,13 @@ from livehist.model.queries import Job
 
 
 class LocateRoots(Message):
-    """From a child to its parent. Answered with `RootServers`: those of the site, or `roots` at any site."""
+    """From a child to its parent. Answered with `RootServers`: those of the site, or `roots` at any site.
+
+    With `writer_root`, they are the derived stores at other sites that should get copies from it, the best first.
+    """
 
     roots: tuple[str, ...] = ()
+    writer_root: str = ""
 
 
 class RootServers(Message):
@@ -19,7 +23,10 @@ class RootServers(Message):
 
 
 class CopyFile(Message):
-    """Fetch `file` from its first replica, which `address` serves, and make it durable. `user` owns it."""
+    """Fetch `file` from its first replica, which `address` serves, and make it durable. `user` owns it.
+
+    It replaces a corrupt copy.
+    """
 
     file: FileRecord
     address: str
@@ -52,6 +59,12 @@ class ListStoredFiles(Message):
     query_id: str
 
 
+class VerifyStoredFiles(Message):
+    """Hash `files`. The result is an encoded `list[str]`: the names of those that are corrupt or unreadable."""
+
+    files: list[FileRecord]
+
+
 class DeleteStoredFiles(Message):
     names: list[str]
 
@@ -60,16 +73,26 @@ class DownloadBlock(Message):
     """The result is the (offset, size) `byte_range` of the file's first replica.
 
     A client gets it as the payload of a `StoreResult`. It names the file's `dataset`, unless the file is unpublished.
+    `follows_corruption` says that the client has received another replica with an incorrect checksum.
     """
 
     file: FileRecord
     byte_range: tuple[int, int]
     dataset: str | None = None
+    follows_corruption: bool = False
 
 
 ExecutorRequest = CombineParts | RecomputeChunk
 # The requests that a derived store answers with `StoreResult`.
-StoreRequest = CopyFile | ExecutorRequest | DigestStoredFiles | ListStoredFiles | DeleteStoredFiles | DownloadBlock
+StoreRequest = (
+    CopyFile
+    | ExecutorRequest
+    | DigestStoredFiles
+    | ListStoredFiles
+    | VerifyStoredFiles
+    | DeleteStoredFiles
+    | DownloadBlock
+)
 
 
 class StoreResult(Message):

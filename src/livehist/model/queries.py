@@ -8,7 +8,7 @@ from msgspec import Struct, field
 
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, ChunkPlan
-from livehist.model.derived import Encoding, Target, check_target_name
+from livehist.model.derived import Encoding, JobTag, Target, check_target_name
 from livehist.model.files import DatasetInfo, FileRecord
 from livehist.model.html import format_properties
 
@@ -94,6 +94,7 @@ class Job(Struct, frozen=True):
     """One attempt at a query, as sites and workers see it. `resume` starts a new job for the same query.
 
     With a `combination`, an executor does not run the analysis, but joins the friends of a chunk's file into one file.
+    `tag` becomes part of the names of its derived files.
     """
 
     id: str
@@ -103,6 +104,7 @@ class Job(Struct, frozen=True):
     options: QueryOptions
     metadata_by_dataset: dict[str, dict[str, Any]]
     combination: tuple[Target, Encoding] | None = None
+    tag: JobTag = JobTag()
 
 
 class FailureKind(StrEnum):

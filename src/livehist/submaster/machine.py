@@ -264,7 +264,9 @@ class SubmasterMachine:
             servers = {root: items[:MAX_SERVERS_PER_ROOT] for root, items in self.list_servers_by_root().items()}
             cache_bytes = sum(worker.capacity.column_cache_bytes for worker in self.packetizer.children.values())
             incarnations = {name: worker.report.incarnation for name, worker in self.packetizer.children.items()}
-            self.uplink.set_capacity(Capacity(self._own_capacity.site, slots, servers, cache_bytes, incarnations))
+            site, workers = self._own_capacity.site, self.packetizer.children.items()
+            guest_sites = {name: worker.capacity.site for name, worker in workers if worker.capacity.site != site}
+            self.uplink.set_capacity(Capacity(site, slots, servers, cache_bytes, incarnations, guest_sites))
         job_reports = {}
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id])

@@ -13,6 +13,6 @@ async def handle_root_request(
         if message.root not in servers_by_root:
             raise UnavailableError(f"storage root {message.root} is unreachable")
         return reply_when_done(call_store(network, servers_by_root[message.root][0], message.request))
-    if message.roots:
+    if message.roots or message.writer_root:
         return Reply((await network.call(leader_address, message, timeout=SILENCE_TIMEOUT)).message)
     return Reply(RootServers(servers_by_root))

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+from collections.abc import Callable
 
 from livehist import metrics
 from livehist.catalog.site_scan import handle_site_request
@@ -45,10 +46,14 @@ class SubmasterServer:
         network: Network,
         batch_log: BlobStore,
         file_service: FileServer,
+        cluster_id: str = "",
+        save_cluster_id: Callable[[str], None] | None = None,
     ) -> None:
         capacity = Capacity(site, {}, {root: [address] for root in file_service.root_names})
         self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity, profile)
         self._profile = profile
+        self._cluster_id = cluster_id
+        self._save_cluster_id = save_cluster_id
         self._network = network
         self._batch_log = batch_log
         self._file_service = file_service
@@ -73,6 +78,7 @@ class SubmasterServer:
                 self._machine.receive_report(message, get_time())
             case Directive() if accept_profile(message, self._profile, self._tasks):
                 self._machine.receive_directive(message, get_time())
+                self._adopt_cluster_id(message.cluster_id)
                 self._cancel_stale_deliveries()
                 if message.needs_capacity:  # A new connection costs a batch three round trips.
                     self._tasks.spawn(self._network.open_connection(message.address))
@@ -111,6 +117,12 @@ class SubmasterServer:
     async def authenticate_user(self, token: str) -> str:
         raise AuthenticationError("this node is a sub-master; clients connect to a master")
 
+    def _adopt_cluster_id(self, cluster_id: str) -> None:
+        if cluster_id and not self._cluster_id:
+            self._cluster_id = cluster_id
+            if self._save_cluster_id is not None:
+                self._tasks.spawn(asyncio.to_thread(self._save_cluster_id, cluster_id))
+
     async def _recover_batches(self) -> None:
         for name in sorted(await self._batch_log.list_names()):
             try:
@@ -140,6 +152,8 @@ class SubmasterServer:
         for command in self._machine.take_commands(get_time()):
             match command:
                 case Send(address, message):
+                    if isinstance(message, Report):
+                        message.cluster_id = self._cluster_id
                     self._network.send(address, message)
                 case Merge():
                     self._tasks.spawn(self._merge_partials(command))

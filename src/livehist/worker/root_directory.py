@@ -17,13 +17,21 @@ class RootDirectory:
     def __init__(self, network: Network, get_parent_address: Callable[[], str]) -> None:
         self.get_parent_address = get_parent_address
         self._network = network
-        self._responses: TTLCache[tuple[str, ...], dict[str, list[str]]] = TTLCache(
+        self._responses: TTLCache[tuple[tuple[str, ...], str], dict[str, list[str]]] = TTLCache(
             _CACHED_RESPONSE_COUNT, MAX_AGE_SECONDS, get_time
         )
 
     async def locate_roots(self, roots: tuple[str, ...] = ()) -> dict[str, list[str]]:
         """Return the addresses that serve `roots` at any site or, by default, those of all roots of this site."""
-        if (servers := self._responses.get(roots)) is None:
-            response = await self._network.call(self.get_parent_address(), LocateRoots(roots), timeout=SILENCE_TIMEOUT)
-            servers = self._responses[roots] = response.get_message(RootServers).servers_by_root
+        return await self._request_servers(roots, writer_root="")
+
+    async def locate_remote_stores(self, writer_root: str) -> dict[str, list[str]]:
+        """Return the derived stores at other sites that should get copies from `writer_root`, the best first."""
+        return await self._request_servers((), writer_root)
+
+    async def _request_servers(self, roots: tuple[str, ...], writer_root: str) -> dict[str, list[str]]:
+        if (servers := self._responses.get((roots, writer_root))) is None:
+            request = LocateRoots(roots, writer_root)
+            response = await self._network.call(self.get_parent_address(), request, timeout=SILENCE_TIMEOUT)
+            servers = self._responses[roots, writer_root] = response.get_message(RootServers).servers_by_root
         return servers

@@ -1,11 +1,15 @@
-"""One comparison, by name, of the files of a query that are referenced with those that the stores hold."""
+"""One comparison of the files of a query that are referenced with those that the stores hold."""
 
-from collections import defaultdict
-from collections.abc import Collection
+from collections import Counter, defaultdict
+from collections.abc import Callable
 from typing import NamedTuple
 
-from livehist.master.derived.placement import COPY_COUNT, Placement
+from livehist.master.derived.copy_states import CopyStates
+from livehist.master.derived.placement import Placement, hash_text
 from livehist.model.files import FileRecord
+
+MAX_VERIFIED_BYTES = 1 << 30  # These two limit what one node hashes in one audit. The next audit continues.
+MAX_VERIFIED_FILE_COUNT = 5000
 
 ReplicasByName = dict[str, tuple[str, ...]]
 
@@ -20,12 +24,16 @@ class References(NamedTuple):
 
 
 class Inventory(NamedTuple):
-    """The files of `references`, and the listings of the stores, taken afterwards. None means that a listing failed."""
+    """The files of `references`, and the listings of the stores, taken afterwards. None means that a listing failed.
+
+    With `has_record`, the leader knows the query or one of its data sets.
+    """
 
     references: References
     manifest_files: list[FileRecord]
     saved_files: list[FileRecord]
     names_by_root: dict[str, set[str] | None]
+    has_record: bool = False
 
 
 class Copy(NamedTuple):
@@ -35,10 +43,10 @@ class Copy(NamedTuple):
 
 
 class Audit:
-    """Plans the repair of `inventory`, and then records its outcome.
+    """Plans the repair of `inventory`: the `copies` to make, and the `unverified_files` to hash, by root.
 
-    `new_files` are about to be published, so no absent node is awaited for them. Copies to `failed_roots` have just
-    failed, so other nodes are preferred.
+    `new_files` are about to be published, so they are verified, and no absent node is awaited for them. A file is also
+    verified before it gives up a copy. `moved` is the previous audit's result. Outcomes are recorded in `states`.
     """
 
     def __init__(
@@ -46,69 +54,141 @@ class Audit:
         inventory: Inventory,
         new_files: list[FileRecord] | None,
         placement: Placement,
-        failed_roots: Collection[str],
+        states: CopyStates,
+        moved: ReplicasByName,
         now: float,
     ) -> None:
         self.inventory = inventory
         self.new_files = new_files
         listings = inventory.names_by_root.items()
         self.names_by_root = {root: names for root, names in listings if names is not None and root in placement.nodes}
+        self.files = [*inventory.saved_files, *inventory.manifest_files, *(new_files or ())]
         self.copies: list[Copy] = []
-        self._files = [*inventory.saved_files, *inventory.manifest_files, *(new_files or ())]
+        self.unverified_files = defaultdict[str, list[FileRecord]](list)
+        self._placement, self._states, self._moved = placement, states, moved
+        self._file_by_name = {file.name: file for file in self.files}
         self._targets_by_name: ReplicasByName = {}
-        self._holders_by_name = defaultdict[str, list[str]](list)
+        self._verified_bytes = Counter[str]()
+        self._roots_by_name = defaultdict[str, list[str]](list)
         for root, names in self.names_by_root.items():
             for name in names:
-                self._holders_by_name[name].append(root)
+                self._roots_by_name[name].append(root)
+        states.corrupt -= {
+            (root, name) for root, name in states.corrupt if name not in self.names_by_root.get(root, {name})
+        }
         urgent_names = {file.name for file in new_files or ()}
         silent_roots = inventory.names_by_root.keys() - self.names_by_root.keys()
-        for name, file in {file.name: file for file in self._files}.items():
-            if holders := self._holders_by_name[name]:
-                awaited_roots = {
-                    root
-                    for root in file.replicas
-                    if root in silent_roots
-                    and name not in urgent_names
-                    and placement.is_expected_back(root, holders[0], now)
-                }
-                targets = placement.choose_replicas(file, holders, (silent_roots - awaited_roots).union(failed_roots))
-                self._targets_by_name[name] = targets
-                self.copies += [
-                    Copy(file, holders[0], root) for root in targets if root not in holders and root not in silent_roots
-                ]
+        for name, file in self._file_by_name.items():
+            if holders := self.list_holders(name):
+                self._plan_repair(file, holders, silent_roots, name in urgent_names, now)
 
-    def take_surplus(self) -> dict[str, list[str]]:
-        """Return the names to delete, by root. A copy that no record names stays until all targets have the file."""
-        kept = {(root, file.name) for file in self._files for root in file.replicas}
-        for name, targets in self._targets_by_name.items():
-            holders = self._holders_by_name[name]
-            kept.update((root, name) for root in (targets if set(targets).issubset(holders) else holders))
+    def list_holders(self, name: str) -> list[str]:
+        """Return the listed roots with a copy that is not known to be corrupt."""
+        return [root for root in self._roots_by_name[name] if (root, name) not in self._states.corrupt]
+
+    def has_copy(self, file: FileRecord) -> bool:
+        """Return whether a listed copy has been verified."""
+        return any((root, file.name) in self._states.intact for root in self._roots_by_name[file.name])
+
+    def take_surplus(self, is_obsolete: Callable[[str], bool]) -> dict[str, list[str]]:
+        """Return the names to delete, by root.
+
+        A file that nothing refers to stays unless it `is_obsolete`. A copy that no record names stays until all targets
+        have a verified one.
+        """
+        recorded = {(root, file.name) for file in self.files for root in file.replicas}
+
+        def is_surplus(root: str, name: str) -> bool:
+            if name not in self._file_by_name:
+                return is_obsolete(name)
+            targets = self._targets_by_name.get(name, (root,))
+            return (root, name) not in recorded and root not in targets and self._is_placed(name)
+
         surplus = {}
         for root, names in self.names_by_root.items():
-            if deleted_names := sorted(name for name in names if (root, name) not in kept):
+            if deleted_names := sorted(name for name in names if is_surplus(root, name)):
                 surplus[root] = deleted_names
                 names.difference_update(deleted_names)
+                for name in deleted_names:
+                    self._roots_by_name[name].remove(root)
         return surplus
+
+    def list_unreferenced_names(self) -> set[str]:
+        return set[str]().union(*self.names_by_root.values()).difference(self._file_by_name)
 
     def record_copies(self, copies: list[Copy]) -> None:
         for file, _, root in copies:
-            self._holders_by_name[file.name].append(root)
+            if root not in self._roots_by_name[file.name]:
+                self._roots_by_name[file.name].append(root)
             self.names_by_root.setdefault(root, set()).add(file.name)
-
-    def has_copy(self, file: FileRecord) -> bool:
-        return bool(self._holders_by_name[file.name])
+            self._states.record_state(root, file.name, is_intact=True)
 
     def find_moved_files(self) -> ReplicasByName:
-        """Return the replicas of each file that has a durable copy on a substitute, which some record lacks."""
-        moved = {}
-        for file in self._files:
-            holders = self._holders_by_name[file.name]
-            confirmed = [root for root in self._targets_by_name.get(file.name, ()) if root in holders]
-            if not set(confirmed).issubset(file.replicas):
-                moved[file.name] = tuple(dict.fromkeys([*confirmed, *holders, *file.replicas]))[:COPY_COUNT]
-        return moved
+        """Return the current replicas of each file that some record describes differently."""
+        replicas_by_name = {name: self._list_current_replicas(file) for name, file in self._file_by_name.items()}
+        return {
+            file.name: replicas
+            for file in self.files
+            if set(replicas := replicas_by_name[file.name]) != set(file.replicas)
+        }
 
-    def list_needed_roots(self, moved: ReplicasByName) -> set[str]:
-        """Queries read from the replicas that a manifest names, so those are needed until it is replaced."""
-        replicas = [file.replicas for file in self.inventory.manifest_files]
-        return set[str]().union(*replicas, *(moved.get(file.name, file.replicas) for file in self._files))
+    def list_needed_copies(self, moved: ReplicasByName) -> set[tuple[str, str]]:
+        """Return each (root, name). The replicas in a manifest are needed until it is replaced."""
+        recorded = {(root, file.name) for file in self.inventory.manifest_files for root in file.replicas}
+        return recorded | {(root, file.name) for file in self.files for root in moved.get(file.name, file.replicas)}
+
+    def _plan_repair(
+        self, file: FileRecord, holders: list[str], silent_roots: set[str], is_urgent: bool, now: float
+    ) -> None:
+        placement, states, name = self._placement, self._states, file.name
+        awaited_roots = {
+            root
+            for root in file.replicas
+            if root in silent_roots and not is_urgent and placement.is_expected_back(root, holders[0], now)
+        }
+        absent_roots = silent_roots - awaited_roots if awaited_roots else silent_roots
+        targets = placement.choose_replicas(file, holders, absent_roots, states.failed_targets)
+        self._targets_by_name[name] = targets
+        for target in targets:
+            if target not in holders and target not in silent_roots:
+                self.copies.append(Copy(file, self._choose_source(name, holders, target), target))
+        needs_verification = is_urgent or not set(self._roots_by_name[name]).issubset(targets)
+        for root in holders:
+            is_due = not states.is_verified(root, name) and (needs_verification or states.is_suspect(root, name))
+            if is_due and self._can_verify_more(root):
+                self.unverified_files[root].append(file)
+                self._verified_bytes[root] += file.size
+
+    def _can_verify_more(self, root: str) -> bool:
+        file_count = len(self.unverified_files.get(root, ()))
+        return self._verified_bytes[root] < MAX_VERIFIED_BYTES and file_count < MAX_VERIFIED_FILE_COUNT
+
+    def _choose_source(self, name: str, holders: list[str], target: str) -> str:
+        nodes = self._placement.nodes
+
+        def build_sort_key(root: str) -> tuple[bool, bool, int]:
+            is_remote = target in nodes and nodes[root].site != nodes[target].site
+            return root in self._states.failed_sources, is_remote, hash_text(root + name)
+
+        return min(holders, key=build_sort_key)
+
+    def _is_placed(self, name: str) -> bool:
+        """Return whether every target has a listed, verified copy."""
+        roots = self._roots_by_name[name]
+        return all(root in roots and (root, name) in self._states.intact for root in self._targets_by_name[name])
+
+    def _list_current_replicas(self, file: FileRecord) -> tuple[str, ...]:
+        """A holder is replaced only by verified copies."""
+        name = file.name
+        if not (holders := self.list_holders(name)):
+            return self._moved.get(name, file.replicas)
+        targets = self._targets_by_name[name]
+        needs_verification = not set(holders).issubset(targets)
+        confirmed = [
+            root
+            for root in targets
+            if root in holders and (not needs_verification or (root, name) in self._states.intact)
+        ]
+        count = len(targets) if len(confirmed) == len(targets) else max(len(targets), len(file.replicas))
+        recorded_holders = [root for root in file.replicas if root in holders]
+        return tuple(dict.fromkeys([*confirmed, *recorded_holders, *holders, *file.replicas]))[:count]

@@ -5,7 +5,7 @@ from operator import attrgetter
 
 from livehist.catalog.catalog import Catalog
 from livehist.catalog.derived import group_products
-from livehist.errors import InvalidRequestError, NotFoundError, UnavailableError
+from livehist.errors import InvalidRequestError, NotFoundError, ReadError, UnavailableError
 from livehist.master.derived.manager import DerivedManager
 from livehist.master.derived.stores import SiteStores
 from livehist.master.queries.stored_query import StoredQuery
@@ -41,8 +41,13 @@ class DownloadService:
         if not file.replicas or not is_derived_root(root := file.replicas[0]):
             raise InvalidRequestError(f"{file.name} was not written by a query, so it cannot be downloaded")
         await self._authorize_download(file.name, request.dataset, user)
+        if request.follows_corruption:
+            self._manager.suspect_files([file.name])
         try:
             return Reply(StoreResult(), [await self._stores.call_store(root, request)])
+        except ReadError:
+            self._manager.suspect_files([file.name])
+            raise
         except UnavailableError as error:  # A client takes that class for the loss of the leader.
             return Reply(StoreResult(error=str(error)))
 

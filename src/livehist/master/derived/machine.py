@@ -1,27 +1,33 @@
 """The state machine for the repair, publication and collection of derived files. It performs no I/O.
 
 A query's files are audited when their references change, when a store's digest of their names differs from that of
-the last audit, and before they are published. A store is asked for its digests at each new incarnation of its node.
+the last audit, when a copy is suspect, and before they are published. A store is asked for its digests at each new
+incarnation of its node.
 """
 
+import itertools
+import logging
 import math
+import operator
 from collections import Counter, deque
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from livehist.master.derived import placement
 from livehist.master.derived.audit import Audit, Copy, Inventory, References, ReplicasByName
-from livehist.master.derived.placement import Placement, StoreNode
+from livehist.master.derived.placement import Diversity, Placement, StoreNode, hash_text
 from livehist.master.derived.publication import Publication, Task
-from livehist.model.derived import PartsByTarget, compute_listing_digest
+from livehist.master.derived.query_files import QueryFiles, RepairOutcome
+from livehist.model.derived import JobTag, PartsByTarget, compute_listing_digest, parse_job_tag, parse_query_id
 from livehist.model.files import FileRecord
 
 RETRY_SECONDS = 5.0
 SWEEP_INTERVAL_SECONDS = 300.0  # Finds the files of queries that ended before their first commit.
 MAX_CONCURRENT_INVENTORIES = 8  # Those for publications are exempt.
-MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These two limit the audits of one query that changed references or digests cause.
-LISTINGS_PER_SECOND = 100
+SCRUB_INTERVAL_SECONDS = 86_400.0  # Every copy is hashed this often.
+MAX_FAILED_AUDIT_COUNT = 3  # A drain fails after this many audits in a row have failed without any progress.
+
+logger = logging.getLogger(__name__)
 
 
 class RequestDigests(NamedTuple):
@@ -42,16 +48,18 @@ class TakeInventory(NamedTuple):
 
 
 class RepairFiles(NamedTuple):
-    """Answer with `finish_repair`."""
+    """Answer with `finish_repair`. A publication waits for it if it `is_urgent`."""
 
     query_id: str
     user: str
     deleted_names_by_root: dict[str, list[str]]
     copies: list[Copy]
+    unverified_files: dict[str, list[FileRecord]]
+    is_urgent: bool
 
 
 class UpdateManifests(NamedTuple):
-    """Replace those of `manifest_blobs` that no running query reads. Answer with `finish_update`."""
+    """Replace `manifest_blobs`. Answer with `finish_update`."""
 
     query_id: str
     manifest_blobs: frozenset[str]
@@ -75,29 +83,15 @@ class EndPublication(NamedTuple):
 Command = RequestDigests | TakeInventory | RepairFiles | UpdateManifests | StartAttempt | EndPublication
 
 
-@dataclass
-class _QueryFiles:
-    """What is kept about the files of one query between audits."""
-
-    references: References = field(default_factory=References)
-    digests_by_root: dict[str, int | None] = field(default_factory=dict)  # Of each root that may hold some.
-    needed_roots: set[str] = field(default_factory=set)
-    failed_roots: set[str] = field(default_factory=set)
-    moved: ReplicasByName = field(default_factory=dict)
-    is_audited: bool = False
-    new_files: list[FileRecord] | None = None  # Those that awaited publication when the running audit started.
-    audit: Audit | None = None
-    audit_started_at: float = -math.inf
-
-    @property
-    def audit_interval(self) -> float:
-        return max(MIN_AUDIT_INTERVAL_SECONDS, len(self.digests_by_root) / LISTINGS_PER_SECOND)
-
-
 class DerivedMachine:
-    def __init__(self) -> None:
+    """`has_job` is `History.has_job`."""
+
+    def __init__(self, has_job: Callable[[JobTag, bool], bool]) -> None:
         self.placement = Placement()
-        self._files_by_query: dict[str, _QueryFiles] = {}
+        self._has_job = has_job
+        self._incarnations_by_root: dict[str, str] = {}  # The latest of every node that has attached.
+        self._unswept_roots: set[str] = set()  # Not asked for their digests since they have attached.
+        self._files_by_query: dict[str, QueryFiles] = {}
         self._publications: dict[str, Publication] = {}
         self._audit_times: dict[str, float] = {}  # By query ID.
         self._auditing_ids: set[str] = set()
@@ -113,20 +107,55 @@ class DerivedMachine:
 
     def get_moved_files(self, query_id: str) -> ReplicasByName:
         """Return the current replicas of the query's files whose records are outdated."""
-        return self._files_by_query.get(query_id, _QueryFiles()).moved
+        return self._files_by_query.get(query_id, QueryFiles()).moved
 
     def is_needed(self, root: str) -> bool:
-        """Return whether `root` is, or may be, a replica of a referenced file."""
-        return any(root in files.needed_roots or not files.is_audited for files in self._files_by_query.values())
+        """Return whether `root` has, or may have, a needed copy of a referenced file."""
+        return root in self._unswept_roots or bool(self._list_dependents(root))
+
+    def holds_files(self, root: str) -> bool:
+        return any(root in files.held_names_by_root for files in self._files_by_query.values())
+
+    def find_drain_error(self, root: str) -> str | None:
+        """Return why the files of `root` are not moving, if that has lasted for several audits."""
+        for query_id, files in self._list_dependents(root).items():
+            if files.failed_audit_count >= MAX_FAILED_AUDIT_COUNT:
+                return f"the files of query {query_id} cannot be moved: {files.error}"
+        return None
+
+    def restart_drain(self, root: str, now: float) -> None:
+        """Forget earlier failures, whose cause may have been removed."""
+        for query_id, files in self._list_dependents(root).items():
+            files.failed_audit_count = 0
+            self._request_audit(query_id, now)
 
     def set_nodes(self, nodes: Mapping[str, StoreNode], now: float) -> None:
+        diversity = self.placement.diversity
         if changed_roots := self.placement.set_nodes(nodes, now):
             self._sweep_times |= dict.fromkeys(changed_roots, now)
+            self._unswept_roots = self._unswept_roots.union(changed_roots).intersection(nodes)
             self._absence_deadlines.append(now + placement.MAX_ABSENCE_SECONDS)
+            for root in filter(nodes.__contains__, changed_roots):
+                if self._incarnations_by_root.setdefault(root, nodes[root].incarnation) != nodes[root].incarnation:
+                    self._incarnations_by_root[root] = nodes[root].incarnation
+                    self._suspect_root(root)
+            self._use_new_nodes(diversity)
 
     def set_draining_roots(self, roots: frozenset[str], now: float) -> None:
-        self._request_audits(roots - self.placement.draining_roots, now)
-        self.placement.draining_roots = roots
+        diversity, new_roots = self.placement.diversity, roots - self.placement.draining_roots
+        for query_id, files in self._files_by_query.items() if new_roots else ():
+            if not new_roots.isdisjoint(files.digests_by_root):
+                files.states.intact.clear()
+                self._request_audit(query_id, now)
+        self.placement.set_draining_roots(roots)
+        self._use_new_nodes(diversity)
+
+    def suspect_files(self, names: Iterable[str]) -> None:
+        """Have every copy of `names` verified. Other names than those of derived files are ignored."""
+        for query_id, group in itertools.groupby(sorted(names), parse_query_id):
+            if files := self._files_by_query.get(query_id):
+                files.states.suspect_files(group)
+                self._request_audit(query_id, files.next_audit_at)
 
     def set_references(self, references_by_query: Mapping[str, References], now: float) -> None:
         for query_id in {**self._files_by_query, **references_by_query}:
@@ -139,7 +168,9 @@ class DerivedMachine:
 
     def add_publication(self, publication: Publication) -> None:
         self._publications[publication.job.query_id] = publication
-        self._add_query(publication.job.query_id)
+        files = self._add_query(publication.job.query_id)
+        files.states.intact.clear()
+        publication.moved = files.moved
 
     def remove_publication(self, query_id: str) -> None:
         self._publications.pop(query_id, None)
@@ -147,6 +178,8 @@ class DerivedMachine:
     def receive_digests(self, root: str, digests_by_query: Mapping[str, int] | None, now: float) -> None:
         """`digests_by_query` is None if the call has failed."""
         self._sweeping_roots.remove(root)
+        if root not in self._sweep_times:
+            self._unswept_roots.discard(root)
         self._sweep_times.setdefault(
             root, now + (RETRY_SECONDS if digests_by_query is None else SWEEP_INTERVAL_SECONDS)
         )
@@ -159,43 +192,56 @@ class DerivedMachine:
                 files.digests_by_root[root] != digests_by_query.get(query_id, compute_listing_digest(()))
             )
             if is_outdated or query_id in self._auditing_ids:  # That audit may have listed the previous disk.
-                self._request_audit(query_id, files.audit_started_at + files.audit_interval)
+                self._request_audit(query_id, files.next_audit_at)
+            if is_outdated:
+                files.digests_by_root[root] = None
 
-    def receive_inventory(self, query_id: str, inventory: Inventory | None, now: float) -> None:
-        """`inventory` is None if the referenced files could not be loaded.
+    def receive_inventory(self, query_id: str, inventory: Inventory | str, now: float) -> None:
+        """`inventory` is an error message if the referenced files could not be loaded.
 
         A file is deleted only if it was listed before the leader confirmed its term and then found the references
         unchanged and the query not running. No partial that names it can commit after that.
         """
         self._inventory_count -= 1
         files = self._files_by_query[query_id]
-        if inventory is None:
+        if isinstance(inventory, str):
+            files.failed_audit_count, files.error = files.failed_audit_count + 1, inventory
             self.finish_update(query_id, now)
             return
-        audit = files.audit = Audit(inventory, files.new_files, self.placement, files.failed_roots, now)
-        may_delete = inventory.references == files.references and not files.references.is_running
-        surplus = audit.take_surplus() if may_delete else {}
-        self._commands.append(RepairFiles(query_id, files.references.user, surplus, audit.copies))
+        for root in inventory.names_by_root:
+            if (
+                self.placement.get_change_time(root) > files.audit_started_at
+            ):  # The listing may be of its previous disk.
+                inventory.names_by_root[root] = None
+        audit = files.audit = Audit(inventory, files.new_files, self.placement, files.states, files.moved, now)
+        if not audit.unverified_files:
+            files.states.clear_suspicions(audit.names_by_root)
+        files.referenced_tags.update(parse_job_tag(file.name) for file in audit.files)
+        surplus = {}
+        if inventory.references == files.references and not files.references.is_running:
+            surplus = self._take_surplus(query_id, audit)
+        if publication := self._publications.get(query_id):  # No repair lies between the listings and its decision.
+            publication.receive_audit(audit, audit.find_moved_files(), self.placement.get_change_time, now)
+        user, is_urgent = files.references.user, publication is not None
+        self._commands.append(RepairFiles(query_id, user, surplus, audit.copies, audit.unverified_files, is_urgent))
 
-    def finish_repair(self, query_id: str, durable_copies: list[Copy], has_failed: bool, now: float) -> None:
+    def finish_repair(self, query_id: str, outcome: RepairOutcome, now: float) -> None:
         files = self._files_by_query[query_id]
-        audit, files.audit, files.new_files, files.is_audited = files.audit, None, None, True
+        audit = files.audit
         assert audit is not None
-        audit.record_copies(durable_copies)
-        files.failed_roots = {copy.target_root for copy in set(audit.copies).difference(durable_copies)}
-        files.moved = audit.find_moved_files()
-        files.needed_roots = audit.list_needed_roots(files.moved)
-        files.digests_by_root |= dict.fromkeys(audit.inventory.names_by_root)
-        for root, names in audit.names_by_root.items():
-            files.digests_by_root[root] = compute_listing_digest(names)
-            if not names and root not in files.needed_roots:
-                del files.digests_by_root[root]
+        files.record_repair(audit, outcome, self.placement)
         if publication := self._publications.get(query_id):
-            publication.receive_audit(audit, files.moved, now)
-        has_failed |= any(files.digests_by_root.get(root, 0) is None for root in self.placement.nodes)
-        if has_failed or durable_copies or publication or files.needed_roots & self.placement.draining_roots:
+            publication.finish_repair(audit, files.moved, has_failed=bool(outcome.errors))
+        if outcome.has_progressed or (publication and outcome.errors and publication.awaits_repair):
+            self._request_audit(query_id, now if publication else now + files.audit_interval)
+        elif files.error or publication:
             self._request_audit(query_id, now + RETRY_SECONDS)
-        if any(file.name in files.moved for file in audit.inventory.manifest_files):
+        elif not files.references.is_running:
+            files.states.intact.clear()
+        if any(
+            set(files.moved.get(file.name, file.replicas)) != set(file.replicas)
+            for file in audit.inventory.manifest_files
+        ):
             self._commands.append(UpdateManifests(query_id, files.references.manifest_blobs, files.moved))
             return
         self._auditing_ids.remove(query_id)
@@ -222,6 +268,7 @@ class DerivedMachine:
                 if root in self.placement.nodes:
                     self._sweeping_roots.add(root)
                     self._commands.append(RequestDigests(root))
+        self._request_scrubs(now)
         for query_id in [query_id for query_id, time in self._audit_times.items() if time <= now]:
             has_capacity = self._inventory_count < MAX_CONCURRENT_INVENTORIES or query_id in self._publications
             if has_capacity and query_id not in self._auditing_ids:
@@ -229,8 +276,49 @@ class DerivedMachine:
         commands, self._commands = self._commands, []
         return commands
 
-    def _add_query(self, query_id: str) -> _QueryFiles:
-        return self._files_by_query.setdefault(query_id, _QueryFiles())
+    def _add_query(self, query_id: str) -> QueryFiles:
+        return self._files_by_query.setdefault(query_id, QueryFiles())
+
+    def _list_dependents(self, root: str) -> dict[str, QueryFiles]:
+        """Return the queries that need a copy on `root`, or whose copies there have not been audited."""
+        return {
+            query_id: files
+            for query_id, files in self._files_by_query.items()
+            if not files.is_audited
+            or root in files.held_names_by_root
+            or (root in self.placement.nodes and files.digests_by_root.get(root, 0) is None)
+        }
+
+    def _suspect_root(self, root: str) -> None:
+        for query_id, files in self._files_by_query.items():
+            if root in files.digests_by_root or query_id in self._auditing_ids:
+                files.states.suspect_root(root)
+                self._request_audit(query_id, files.next_audit_at)
+
+    def _use_new_nodes(self, previous: Diversity) -> None:
+        if any(map(operator.gt, self.placement.diversity, previous)):
+            for query_id, files in self._files_by_query.items():
+                if files.is_audited or query_id in self._auditing_ids:
+                    self._request_audit(query_id, files.next_audit_at)
+
+    def _request_scrubs(self, now: float) -> None:
+        """The first of a term is at an arbitrary time within the interval, so that short terms have their share."""
+        for query_id, files in self._files_by_query.items():
+            if files.scrub_at == math.inf:
+                files.scrub_at = now + SCRUB_INTERVAL_SECONDS * hash_text(f"{query_id} {now}") / 2**32
+            elif files.scrub_at <= now:
+                files.scrub_at = now + SCRUB_INTERVAL_SECONDS
+                files.states.suspect_all()
+                self._request_audit(query_id, now)
+
+    def _take_surplus(self, query_id: str, audit: Audit) -> dict[str, list[str]]:
+        tags, has_record = self._files_by_query[query_id].referenced_tags, audit.inventory.has_record
+        surplus = audit.take_surplus(
+            lambda name: (tag := parse_job_tag(name)) in tags or self._has_job(tag, has_record)
+        )
+        if names := audit.list_unreferenced_names():
+            logger.warning("keeping %d derived files of query %s, whose job this metadata lacks", len(names), query_id)
+        return surplus
 
     def _request_audit(self, query_id: str, time: float) -> None:
         self._audit_times[query_id] = min(time, self._audit_times.get(query_id, math.inf))

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import logging
-from collections import defaultdict
+import math
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 
-from livehist.errors import InvalidRequestError, LivehistError
-from livehist.master.derived.audit import Copy, Inventory
+from livehist.errors import InvalidRequestError, LivehistError, ReadError
+from livehist.master.derived.audit import Copy, Inventory, References
 from livehist.master.derived.machine import (
     DerivedMachine,
     EndPublication,
@@ -17,38 +18,48 @@ from livehist.master.derived.machine import (
     TakeInventory,
     UpdateManifests,
 )
-from livehist.master.derived.placement import COPY_COUNT
+from livehist.master.derived.placement import MIN_COPY_COUNT
 from livehist.master.derived.publication import Publication
+from livehist.master.derived.query_files import RepairOutcome
 from livehist.master.derived.references import ReferenceIndex, assign_replicas
 from livehist.master.derived.stores import SiteStores
+from livehist.master.history import History
 from livehist.model.codec import decode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, PartsByTarget
-from livehist.model.derived_messages import DeleteStoredFiles, DigestStoredFiles, ListStoredFiles
+from livehist.model.derived_messages import DeleteStoredFiles, DigestStoredFiles, ListStoredFiles, VerifyStoredFiles
 from livehist.model.files import FileRecord
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import TaskSet, get_time, run_all
 
 TICK_SECONDS = 0.5
+COPIES_PER_PAIR = 8  # Concurrent ones between two nodes. Each takes several round trips.
+MAX_REPAIR_SECONDS = 10.0  # No copy starts later, since nodes may have returned or left.
+MAX_DRAIN_POLL_SECONDS = 2.0  # A later request belongs to a new drain.
 
 logger = logging.getLogger(__name__)
 
 
 @contextlib.contextmanager
-def _log_failure(action: str) -> Iterator[None]:
+def _log_failure(action: str, errors: list[str] | None = None) -> Iterator[None]:
     try:
         yield
     except LivehistError as error:
         logger.info("cannot %s: %s", action, error)
+        if errors is not None:
+            errors.append(f"cannot {action}: {error}")
 
 
 class DerivedManager:
-    def __init__(self, store: FencedStore, references: ReferenceIndex, stores: SiteStores, tasks: TaskSet) -> None:
-        self._machine = DerivedMachine()
+    def __init__(
+        self, store: FencedStore, history: History, references: ReferenceIndex, stores: SiteStores, tasks: TaskSet
+    ) -> None:
+        self._machine = DerivedMachine(history.has_job)
         self._store = store
         self._references = references
         self._stores = stores
         self._tasks = tasks
         self._end_events: dict[str, asyncio.Event] = {}  # Of the open publications, by query ID.
+        self._polled_at_by_root: dict[str, float] = {}  # By a drain.
         self._attempts: dict[StartAttempt, asyncio.Task[PartsByTarget | str]] = {}
 
     def tick(self) -> None:
@@ -60,14 +71,32 @@ class DerivedManager:
         self._machine.set_draining_roots(frozenset(DERIVED_ROOT_PREFIX + name for name in names), get_time())
 
     def is_drained(self, name: str) -> bool:
-        """Return whether no data set and no resumable query needs a file of the node `name`."""
+        """Return whether no data set and no resumable query needs a file of `name`. Raise if they cannot move."""
         self._update_machine()
-        root, placement = DERIVED_ROOT_PREFIX + name, self._machine.placement
-        if self._machine.is_needed(root) and len(placement.nodes.keys() - placement.draining_roots) < COPY_COUNT:
+        root, machine, now = DERIVED_ROOT_PREFIX + name, self._machine, get_time()
+        if now > self._polled_at_by_root.pop(root, -math.inf) + MAX_DRAIN_POLL_SECONDS:
+            machine.restart_drain(root, now)
+        if not machine.is_needed(root):
+            return True
+        if machine.holds_files(root) and machine.placement.diversity.copy_count < MIN_COPY_COUNT:
             raise InvalidRequestError(
-                f"fewer than {COPY_COUNT} other nodes can take the derived files of {name}; restart it with its disk"
+                f"fewer than {MIN_COPY_COUNT} other nodes can take the derived files of {name}; "
+                "restart it with its disk"
             )
-        return not self._machine.is_needed(root)
+        if error := machine.find_drain_error(root):
+            raise InvalidRequestError(f"{name} is not drained, since {error}; remove the cause, and drain it again")
+        self._polled_at_by_root[root] = now
+        return False
+
+    def suspect_files(self, names: Iterable[str]) -> None:
+        """Have the copies of `names` verified, and the corrupt ones replaced."""
+        self._machine.suspect_files(names)
+
+    def locate_remote_stores(self, writer_root: str) -> dict[str, list[str]]:
+        placement = self._machine.placement
+        if writer_root not in placement.nodes:
+            self._machine.set_nodes(self._stores.list_nodes(), get_time())
+        return {root: [placement.nodes[root].address] for root in placement.list_remote_candidates(writer_root)}
 
     def locate_files(self, query_id: str, files: Iterable[FileRecord]) -> list[FileRecord]:
         """Return saved `files` of the query with their current replicas."""
@@ -112,11 +141,9 @@ class DerivedManager:
                 inventory = await self._take_inventory(command)
                 self._update_machine()
                 self._machine.receive_inventory(query_id, inventory, get_time())
-            case RepairFiles(query_id, user, names_by_root, copies):
-                has_deleted = all(await run_all(self._delete_files(*item) for item in names_by_root.items()))
-                durable_copies = await self._copy_files(copies, user)
-                has_failed = not has_deleted or len(durable_copies) < len(copies)
-                self._machine.finish_repair(query_id, durable_copies, has_failed, get_time())
+            case RepairFiles(query_id):
+                outcome = await self._repair_files(command)
+                self._machine.finish_repair(query_id, outcome, get_time())
             case UpdateManifests(query_id, blobs, replicas_by_name):
                 for blob in sorted(blobs):
                     with _log_failure(f"update manifest {blob}"):
@@ -129,42 +156,60 @@ class DerivedManager:
             return decode(await self._stores.call_store(root, DigestStoredFiles()), dict[str, int])
         return None
 
-    async def _take_inventory(self, command: TakeInventory) -> Inventory | None:
-        query_id, references, _ = command
-        with _log_failure(f"load the derived files of query {query_id}"):
+    async def _take_inventory(self, command: TakeInventory) -> Inventory | str:
+        (query_id, references, _), errors = command, list[str]()
+        with _log_failure(f"load the derived files of query {query_id}", errors):
             saved_files = await self._references.load_saved_files(query_id, references)
             manifest_files = await self._references.load_manifest_files(query_id, references)
             roots = sorted(command.roots.union(*(file.replicas for file in saved_files + manifest_files)))
             listings = await run_all(self._list_files(root, query_id) for root in roots)
             await self._store.confirm_leadership()
-            return Inventory(references, manifest_files, saved_files, dict(zip(roots, listings, strict=True)))
-        return None
+            names_by_root = dict(zip(roots, listings, strict=True))
+            has_record = references != References() or self._references.has_query(query_id)
+            return Inventory(references, manifest_files, saved_files, names_by_root, has_record)
+        return errors[0]
 
     async def _list_files(self, root: str, query_id: str) -> set[str] | None:
         with _log_failure(f"list the files of {root}"):
             return decode(await self._stores.call_store(root, ListStoredFiles(query_id)), set[str])
         return None
 
-    async def _delete_files(self, root: str, names: list[str]) -> bool:
-        with _log_failure(f"delete files of {root}"):
-            await self._stores.call_store(root, DeleteStoredFiles(names))
-            return True
-        return False
-
-    async def _copy_files(self, copies: list[Copy], user: str) -> list[Copy]:
-        """Return the copies that are durable. Those between two nodes run in turn, and end at the first failure."""
-        durable_copies, copies_by_pair = list[Copy](), defaultdict[tuple[str, str], list[Copy]](list)
-        for copy in copies:
+    async def _repair_files(self, command: RepairFiles) -> RepairOutcome:
+        """The copies between two nodes end at the first failure. The next audit plans those that have not started."""
+        outcome, copies_by_pair = RepairOutcome([], [], [], {}, []), defaultdict[tuple[str, str], deque[Copy]](deque)
+        for copy in command.copies:
             copies_by_pair[copy.source_root, copy.target_root].append(copy)
 
-        async def copy_in_turn(source_root: str, target_root: str) -> None:
-            with _log_failure(f"copy files from {source_root} to {target_root}"):
-                for copy in copies_by_pair[source_root, target_root]:
-                    await self._stores.copy_file(*copy, user)
-                    durable_copies.append(copy)
+        async def delete_files(root: str, names: list[str]) -> None:
+            with _log_failure(f"delete files of {root}", outcome.errors):
+                await self._stores.call_store(root, DeleteStoredFiles(names))
 
-        await run_all(copy_in_turn(*pair) for pair in copies_by_pair)
-        return durable_copies
+        async def verify_files(root: str, files: list[FileRecord]) -> None:
+            with _log_failure(f"verify files of {root}", outcome.errors):
+                content = await self._stores.call_store(root, VerifyStoredFiles(files), command.is_urgent)
+                outcome.corrupt_names_by_root[root] = decode(content, set[str])
+
+        async def copy_in_turn(source_root: str, target_root: str) -> None:
+            queue = copies_by_pair[source_root, target_root]
+            with _log_failure(f"copy files from {source_root} to {target_root}", outcome.errors):
+                while queue and get_time() < deadline:
+                    copy = queue.popleft()
+                    try:
+                        await self._stores.copy_file(*copy, command.user, command.is_urgent)
+                    except LivehistError as error:
+                        queue.clear()
+                        outcome.failed_copies.append(copy)
+                        if isinstance(error, ReadError):
+                            outcome.unreadable_copies.append(copy)
+                        raise
+                    outcome.durable_copies.append(copy)
+
+        await run_all(delete_files(*item) for item in command.deleted_names_by_root.items())
+        verifications = [verify_files(*item) for item in command.unverified_files.items()]
+        pairs = [pair for pair, queue in copies_by_pair.items() for _ in range(min(len(queue), COPIES_PER_PAIR))]
+        deadline = get_time() + MAX_REPAIR_SECONDS
+        await run_all([*verifications, *(copy_in_turn(*pair) for pair in pairs)])
+        return outcome
 
     def _start_attempt(self, attempt: StartAttempt) -> None:
         async def call_worker() -> PartsByTarget | str:

@@ -1,17 +1,21 @@
 """The nodes that have a derived store, and the choice of those that should hold a file."""
 
+import math
 import zlib
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from livehist.model.files import FileRecord
 
-COPY_COUNT = 2
+MIN_COPY_COUNT = 2
+MULTI_SITE_COPY_COUNT = 3  # They are at two sites or more.
 MAX_ABSENCE_SECONDS = 60.0  # Longer than a restart. The files of a node that is away for longer get a new copy.
+REMOTE_CANDIDATE_COUNT = 3
 
 
 class StoreNode(NamedTuple):
-    """An attached node. Its disk can have been replaced only if `incarnation` has changed."""
+    """An attached node of `site`, whichever sub-master it uses. Its disk changes only together with `incarnation`."""
 
     site: str
     address: str
@@ -23,47 +27,122 @@ class StoreNode(NamedTuple):
         return self.address.rpartition(":")[0]
 
 
+class Diversity(NamedTuple):
+    """Describes the nodes that take copies. When an item grows, some files may get better replicas."""
+
+    has_several_sites: bool = False
+    has_several_hosts: bool = False
+    copy_count: int = 0
+
+
+def hash_text(text: str) -> int:
+    return zlib.crc32(text.encode())
+
+
 class Placement:
     """Nodes are identified by the storage root of their derived store."""
 
     def __init__(self) -> None:
         self.nodes: Mapping[str, StoreNode] = {}
         self.draining_roots: frozenset[str] = frozenset()
+        self.diversity = Diversity()
         self._changed_at_by_root: dict[str, float] = {}
+        self._roots_by_site: dict[str, list[str]] = {}  # Without the draining ones.
 
     def set_nodes(self, nodes: Mapping[str, StoreNode], now: float) -> list[str]:
         """Return the roots that have attached, changed or left."""
-        roots = [root for root in {**self.nodes, **nodes} if nodes.get(root) != self.nodes.get(root)]
-        self._changed_at_by_root |= dict.fromkeys(roots, now)
-        self.nodes = nodes
+        if roots := [root for root in {**self.nodes, **nodes} if nodes.get(root) != self.nodes.get(root)]:
+            self._changed_at_by_root |= dict.fromkeys(roots, now)
+            self.nodes = nodes
+            self._index_nodes()
         return roots
+
+    def set_draining_roots(self, roots: frozenset[str]) -> None:
+        if roots != self.draining_roots:
+            self.draining_roots = roots
+            self._index_nodes()
 
     def count_slots(self) -> dict[str, int]:
         nodes = self.nodes.items()
         return {root: node.slot_count for root, node in nodes if node.slot_count and root not in self.draining_roots}
 
+    def get_change_time(self, root: str) -> float:
+        """Return when `root` has last attached, restarted or left."""
+        return self._changed_at_by_root.get(root, -math.inf)
+
     def is_expected_back(self, root: str, holder: str, now: float) -> bool:
         """An absence counts only while `holder` is attached, since the nodes of a site return one by one."""
-        changed_at = self._changed_at_by_root[holder]
-        return now < max(changed_at, self._changed_at_by_root.get(root, changed_at)) + MAX_ABSENCE_SECONDS
+        return now < max(map(self.get_change_time, (root, holder))) + MAX_ABSENCE_SECONDS
 
-    def choose_replicas(self, file: FileRecord, holders: list[str], unusable_roots: Collection[str]) -> tuple[str, ...]:
-        """Return `file.replicas`, with a substitute for each that is unusable or draining, as far as there are any.
+    def list_remote_candidates(self, writer_root: str) -> list[str]:
+        """Return the nodes at other sites that should get the files of `writer_root`, the best first."""
+        if writer_root not in self.nodes:
+            return []
+        sites = self._roots_by_site.keys() - {self.nodes[writer_root].site}
+        root_lists = [self._roots_by_site[site] for site in sorted(sites)]
+        start, indexes = hash_text(writer_root), range(REMOTE_CANDIDATE_COUNT if sites else 0)
+        choices = (divmod(start + index, len(root_lists)) for index in indexes)
+        return list(dict.fromkeys(root_lists[site][node % len(root_lists[site])] for node, site in choices))
 
-        `holders` are attached, and have the file. A substitute preferably has it too, or else is at their site, on
-        another host, and a worker.
+    def choose_replicas(
+        self, file: FileRecord, holders: list[str], absent_roots: Collection[str], failed_roots: Collection[str]
+    ) -> tuple[str, ...]:
+        """Return the replicas that `file` should have. They are `file.replicas` unless some must be replaced or added.
+
+        `holders` are attached, and have an intact copy. `absent_roots` are not awaited, and `failed_roots` are the last
+        choice for a new copy. A draining or absent node remains only if fewer than `MIN_COPY_COUNT` others exist.
         """
 
         def is_usable(root: str) -> bool:
-            return root not in self.draining_roots and (root in holders or root not in unusable_roots)
+            return root not in self.draining_roots and root not in absent_roots
 
-        if len(kept := list(filter(is_usable, file.replicas))) == COPY_COUNT:
-            return file.replicas
-        peer = self.nodes[next((root for root in kept if root in holders), holders[0])]
+        def has_failed(root: str) -> bool:
+            return root in failed_roots and root not in holders
 
-        def build_sort_key(root: str) -> tuple[bool, bool, bool, bool, int]:
-            node, spread = self.nodes[root], zlib.crc32((root + file.name).encode())
-            return root not in holders, node.site != peer.site, node.host == peer.host, not node.slot_count, spread
+        def build_sort_key(root: str) -> tuple[bool | int, ...]:
+            """Two copies come first, and then their spread, even if only a failed node can provide that."""
+            node = self.nodes[root]
+            prevents_spread = len(replicas) == copy_count - 1 and not self._is_spread([*replicas, root])
+            is_local = node.site == self.nodes[holders[0]].site
+            shares_host = any(node.host == self.nodes[item].host for item in replicas if item in self.nodes)
+            return (
+                has_failed(root) and len(replicas) < MIN_COPY_COUNT,
+                prevents_spread,
+                has_failed(root),
+                root not in holders,
+                root not in file.replicas,
+                not is_local,
+                shares_host,
+                not node.slot_count,
+                hash_text(root + file.name),
+            )
 
-        substitutes = sorted(filter(is_usable, self.nodes), key=build_sort_key)
-        return tuple(dict.fromkeys([*kept, *substitutes, *holders, *file.replicas]))[:COPY_COUNT]
+        copy_count = self.diversity.copy_count
+        replicas = [root for root in file.replicas if is_usable(root) and not has_failed(root)]
+        if len(replicas) >= copy_count and not self._is_spread(replicas):
+            replicas = sorted(replicas, key=lambda root: root not in holders)[: copy_count - 1]
+        while len(replicas) < copy_count and (
+            candidates := [root for root in self.nodes if is_usable(root) and root not in replicas]
+        ):
+            replicas.append(min(candidates, key=build_sort_key))
+        return tuple(dict.fromkeys([*replicas, *holders, *file.replicas]))[: max(len(replicas), MIN_COPY_COUNT)]
+
+    def _is_spread(self, roots: list[str]) -> bool:
+        """Return whether `roots` span two sites or, at a single site, two hosts, if the cluster has that many."""
+        if not all(root in self.nodes for root in roots):
+            return True  # An awaited node is judged when it is back.
+        if self.diversity.has_several_sites:
+            return len({self.nodes[root].site for root in roots}) > 1
+        return not self.diversity.has_several_hosts or len({self.nodes[root].host for root in roots}) > 1
+
+    def _index_nodes(self) -> None:
+        nodes = {root: self.nodes[root] for root in sorted(self.nodes.keys() - self.draining_roots)}
+        roots_by_site = defaultdict[str, list[str]](list)
+        for root, node in nodes.items():
+            roots_by_site[node.site].append(root)
+        self._roots_by_site = {
+            site: [root for root in roots if nodes[root].slot_count] or roots for site, roots in roots_by_site.items()
+        }
+        has_several_sites, hosts = len(roots_by_site) > 1, {node.host for node in nodes.values()}
+        copy_count = min(len(nodes), MULTI_SITE_COPY_COUNT if has_several_sites else MIN_COPY_COUNT)
+        self.diversity = Diversity(has_several_sites, len(hosts) > 1, copy_count)

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from pyroaring import BitMap
 from livehist.catalog.derived import PartGroup, group_products, group_small_parts, list_group_files
 from livehist.master.derived.audit import Audit, ReplicasByName
 from livehist.model.chunks import ChunkPlan
-from livehist.model.derived import PartsByTarget, Target, list_part_files, merge_parts
+from livehist.model.derived import DerivedPart, PartsByTarget, Target, list_part_files, merge_parts
 from livehist.model.derived_messages import CombineParts, RecomputeChunk
 from livehist.model.files import FileRecord
 from livehist.model.queries import Job
@@ -24,6 +24,7 @@ DUPLICATION_DELAY_SECONDS = 3.0  # Multiplied by the number of a task's attempts
 RETRY_SECONDS = 2.0
 COMBINATION_TIMEOUT = 30.0  # After this long without a result, the remaining parts stay uncombined.
 MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader.
+MAX_FAILED_REPAIR_COUNT = 2  # After that, a file is published with the verified copies that it has.
 MAX_LISTED_RANGE_COUNT = 50
 LOST_FILES_REASON = "no copy of its derived files is reachable"
 
@@ -56,9 +57,9 @@ def _count_rows(parts_by_target: PartsByTarget) -> Counter[Target]:
 
 
 class Publication:
-    """It ends with `files_by_name`, each of which has a confirmed copy, or with `failed_chunks_by_reason`.
+    """It ends with `files_by_name`, each of which has a verified copy, or with `failed_chunks_by_reason`.
 
-    `published_names` are the data sets that an earlier attempt has stored.
+    `published_names` are the data sets that an earlier attempt has stored. `moved` is the last audit's result.
     """
 
     def __init__(self, job: Job, plan: ChunkPlan, total: Partial, published_names: Container[str], now: float) -> None:
@@ -67,6 +68,7 @@ class Publication:
         self.files_by_name: dict[str, list[FileRecord]] | None = None
         self.failed_chunks_by_reason: dict[str, BitMap] = {}
         self.started_tasks: list[Task] = []
+        self.moved: ReplicasByName = {}
         self._plan, self._parts, self._splits = plan, total.derived, total.splits
         self._published_names = published_names
         self._queued_tasks = deque[Task]()
@@ -75,7 +77,14 @@ class Publication:
         self._promotion_errors: dict[PartGroup, str] = {}
         self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
         self._unavailable_timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
-        self._deadlines_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
+        self._absent_since_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
+        self._combinations_planned_at = now
+        self._failed_repair_count = 0
+        self._has_repaired_files = False  # Since the combinations were planned.
+
+    @property
+    def awaits_repair(self) -> bool:
+        return self.unaudited_files is not None and self._failed_repair_count <= MAX_FAILED_REPAIR_COUNT
 
     @property
     def has_ended(self) -> bool:
@@ -126,25 +135,63 @@ class Publication:
                 self._parts = new_parts
         self.started_tasks.remove(task)
 
-    def receive_audit(self, audit: Audit, moved: ReplicasByName, now: float) -> None:
-        """A file without a copy is recomputed: at once if all its replicas were listed, and else after a timeout."""
+    def receive_audit(
+        self, audit: Audit, moved: ReplicasByName, get_change_time: Callable[[str], float], now: float
+    ) -> None:
+        """Decide on listings that have just been taken. `get_change_time` is that of `Placement`."""
+        self.moved = moved
         if self.unaudited_files is None or audit.new_files is not self.unaudited_files:
             return
-        if not (absent_files := [file for file in self.unaudited_files if not audit.has_copy(file)]):
-            self._set_outcome(moved)
-            return
-        deadline = now + self._unavailable_timeout
-        deadlines = {file.name: self._deadlines_by_name.get(file.name, deadline) for file in absent_files}
-        lost_names = {
-            file.name
-            for file in absent_files
-            if now >= deadlines[file.name] or audit.names_by_root.keys() >= set(file.replicas)
-        }
-        self._deadlines_by_name = {name: deadlines[name] for name in deadlines.keys() - lost_names}
-        if lost_names:
+        has_repair_failed = self._failed_repair_count >= MAX_FAILED_REPAIR_COUNT
+        unverified_files = [file for file in self.unaudited_files if not audit.has_copy(file)]
+        absent_files = [file for file in unverified_files if has_repair_failed or not audit.list_holders(file.name)]
+        if lost_names := self._find_lost_files(absent_files, audit, get_change_time, now):
             self._plan_recomputations(lost_names, now)
+        elif unverified_files or ((audit.copies or audit.unverified_files) and not has_repair_failed):
+            return
+        elif self._promotion_errors and self._have_inputs_changed(get_change_time):
+            self._restart_combinations(now)
+        else:
+            self._set_outcome()
 
-    def _set_outcome(self, moved: ReplicasByName) -> None:
+    def finish_repair(self, audit: Audit, moved: ReplicasByName, has_failed: bool) -> None:
+        self.moved = moved
+        self._has_repaired_files |= bool(audit.copies) and not has_failed
+        if self.unaudited_files is not None and audit.new_files is self.unaudited_files:
+            self._failed_repair_count += has_failed
+
+    def _find_lost_files(
+        self, files: list[FileRecord], audit: Audit, get_change_time: Callable[[str], float], now: float
+    ) -> set[str]:
+        """A file is lost at once if each replica lacks it or is corrupt, and else after a timeout without a return."""
+        previous, self._absent_since_by_name, lost_names = self._absent_since_by_name, {}, set()
+        for file in map(self._relocate_file, files):
+            change_times = [get_change_time(root) for root in file.replicas if root not in audit.names_by_root]
+            absent_since = max([previous.get(file.name, now), *change_times])
+            if not (change_times or audit.list_holders(file.name)) or now >= absent_since + self._unavailable_timeout:
+                lost_names.add(file.name)
+            else:
+                self._absent_since_by_name[file.name] = absent_since
+        return lost_names
+
+    def _have_inputs_changed(self, get_change_time: Callable[[str], float]) -> bool:
+        """Return whether an outage or a corrupt copy, which have ended, can explain the failed promotions."""
+        parts = (part for group in self._promotion_errors for part in group.parts + group.templates)
+        roots = {root for part in parts for root in self._relocate_file(part.file).replicas}
+        return self._has_repaired_files or max(map(get_change_time, roots)) > self._combinations_planned_at
+
+    def _restart_combinations(self, now: float) -> None:
+        for group in self._promotion_errors:
+            self._combined_files.pop(group, None)
+        self.unaudited_files, self._promotion_errors, self._progressed_at = None, {}, now
+
+    def _relocate_file(self, file: FileRecord) -> FileRecord:
+        return replace(file, replicas=self.moved.get(file.name, file.replicas))
+
+    def _relocate_part(self, part: DerivedPart) -> DerivedPart:
+        return replace(part, file=self._relocate_file(part.file))
+
+    def _set_outcome(self) -> None:
         reasons_by_rank = {
             part.rank: f"its derived files could not get the data set's types: {self._promotion_errors[group]:.300}"
             for groups in self._groups_by_name.values()
@@ -157,7 +204,7 @@ class Publication:
                     self.failed_chunks_by_reason.setdefault(reason, BitMap()).add(chunk.index)
             return
         self.files_by_name = {
-            name: [replace(file, replicas=moved.get(file.name, file.replicas)) for file in self._list_files(groups)]
+            name: list(map(self._relocate_file, self._list_files(groups)))
             for name, groups in self._groups_by_name.items()
         }
 
@@ -170,16 +217,22 @@ class Publication:
         for group in groups:
             if group.needs_combination and group not in self._combined_files:
                 self._combined_files[group] = None
-                byte_counts = _count_bytes_by_root([part.file for part in group.parts])
+                byte_counts = _count_bytes_by_root([self._relocate_file(part.file) for part in group.parts])
                 self._queued_tasks.append(Task(group.build_request(self.job), byte_counts, group))
         changes_types = any(group.templates for group in groups)  # Such a combination also rewrites large parts.
         self._timeout = self.job.options.chunk_timeout if changes_types else COMBINATION_TIMEOUT
         self._progressed_at = now
-        if not self._queued_tasks:
-            self.unaudited_files = self._list_files(groups)
+        if self._queued_tasks:
+            self._combinations_planned_at, self._has_repaired_files = now, False
+            return
+        template_names = {part.file.name for group in self._promotion_errors for part in group.templates}
+        templates = [file for file in list_part_files(self._parts) if file.name in template_names]
+        self.unaudited_files = list({file.name: file for file in self._list_files(groups) + templates}.values())
+        self._failed_repair_count = 0
 
     def _plan_recomputations(self, lost_names: set[str], now: float) -> None:
-        self.unaudited_files, self._progressed_at, self._timeout = None, now, self.job.options.chunk_timeout
+        self._restart_combinations(now)
+        self._timeout = self.job.options.chunk_timeout
         for group, file in list(self._combined_files.items()):
             if file is not None and file.name in lost_names:
                 del self._combined_files[group]
@@ -212,6 +265,8 @@ class Publication:
                 if task.tried_roots:
                     continue
                 return
+            if isinstance(task.request, CombineParts):
+                task.request = replace(task.request, parts=tuple(map(self._relocate_part, task.request.parts)))
             task.tried_roots.add(root)
             task.running_roots.add(root)
             task.next_attempt_at = now + DUPLICATION_DELAY_SECONDS * len(task.tried_roots)
@@ -221,7 +276,7 @@ class Publication:
 
     def _retry_or_abandon_task(self, task: Task, now: float) -> None:
         task.failed_since = min(task.failed_since, now)
-        if task.is_required and now < task.failed_since + self._unavailable_timeout:
+        if now < task.failed_since + (self._unavailable_timeout if task.is_required else MIN_UNAVAILABLE_TIMEOUT):
             task.tried_roots, task.next_attempt_at = set(), now + RETRY_SECONDS
         else:
             self._abandon_task(task, task.error)

@@ -46,6 +46,9 @@ class ReferenceIndex:
             for query_id in sorted({*blobs_by_query, *sequences, *filter(self._table.is_running, known_query_ids)})
         }
 
+    def has_query(self, query_id: str) -> bool:
+        return query_id in self._table.queries
+
     async def load_saved_files(self, query_id: str, references: References) -> list[FileRecord]:
         if references.sequence is None or (query := self._table.queries.get(query_id)) is None:
             return []

@@ -17,7 +17,7 @@ from livehist.model.derived_messages import CopyFile, DownloadBlock, ExecutorReq
 from livehist.model.files import FileRecord
 from livehist.transport.interface import Network
 
-MAX_CONCURRENT_CALLS = 8  # Of one type, to one site.
+MAX_CONCURRENT_CALLS = 16  # Of one type, to one site.
 
 
 class SiteStores:
@@ -26,7 +26,7 @@ class SiteStores:
     def __init__(self, network: Network, sites: Mapping[str, Child]) -> None:
         self._network = network
         self._sites = sites
-        self._permits = defaultdict[tuple[str, type], asyncio.Semaphore](
+        self._permits = defaultdict[tuple[str, type, bool], asyncio.Semaphore](
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS)
         )
 
@@ -37,22 +37,23 @@ class SiteStores:
             for root in filter(is_derived_root, capacity.servers_by_root):
                 name, address = root.removeprefix(DERIVED_ROOT_PREFIX), capacity.servers_by_root[root][0]
                 incarnation = capacity.incarnations_by_worker.get(name, site.report.incarnation)
-                nodes[root] = StoreNode(site.name, address, incarnation, capacity.slots_by_worker.get(name, 0))
+                home_site = capacity.sites_by_guest.get(name, capacity.site)
+                nodes[root] = StoreNode(home_site, address, incarnation, capacity.slots_by_worker.get(name, 0))
         return nodes
 
     def locate_roots(self, roots: Iterable[str]) -> dict[str, list[str]]:
         return {root: site.capacity.servers_by_root[root] for root in roots if (site := self._find_site(root))}
 
-    async def call_store(self, root: str, message: StoreRequest) -> Buffer:
-        """Publications and clients limit their own calls. The other calls wait for a permit."""
+    async def call_store(self, root: str, message: StoreRequest, is_urgent: bool = False) -> Buffer:
+        """Executor requests and downloads are limited by their callers. Urgent calls have permits of their own."""
         site = self._get_site(root)
         is_exempt = isinstance(message, ExecutorRequest | DownloadBlock)
-        async with contextlib.nullcontext() if is_exempt else self._permits[site.name, type(message)]:
+        async with contextlib.nullcontext() if is_exempt else self._permits[site.name, type(message), is_urgent]:
             return await call_store(self._network, self._get_site(root).report.address, RelayCall(root, message))
 
-    async def copy_file(self, file: FileRecord, source_root: str, target_root: str, user: str) -> None:
+    async def copy_file(self, file: FileRecord, source_root: str, target_root: str, user: str, is_urgent: bool) -> None:
         address = self._get_site(source_root).capacity.servers_by_root[source_root][0]
-        await self.call_store(target_root, CopyFile(replace(file, replicas=(source_root,)), address, user))
+        await self.call_store(target_root, CopyFile(replace(file, replicas=(source_root,)), address, user), is_urgent)
 
     def _get_site(self, root: str) -> Child:
         if (site := self._find_site(root)) is None:

@@ -13,6 +13,7 @@ from livehist.environment.profile import check_profile
 from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
+from livehist.master.history import History
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.admission import MIN_RESULT_BYTES, Admission
 from livehist.master.queries.commit_queue import CommitQueue
@@ -59,6 +60,7 @@ class QueryRunner:
         table: QueryTable,
         machine: MasterMachine,
         publisher: Publisher,
+        history: History,
         tasks: TaskSet,
         profile: dict[str, str],
         memory_limit_bytes: int,
@@ -70,6 +72,7 @@ class QueryRunner:
         self._table = table
         self._machine = machine
         self._publisher = publisher
+        self._history = history
         self._tasks = tasks
         self._profile = profile
         self._on_change = on_change
@@ -188,6 +191,7 @@ class QueryRunner:
             definition.code,
             state.info.options,
             definition.metadata_by_dataset,
+            tag=self._history.create_job_tag(),
         )
         job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
         job.saved_at, query.job_times = saved_at, job.times

@@ -84,7 +84,7 @@ class RunFiles:
         upload, self._upload = self._upload or storage.store.create_upload(job.user), None
         tree = request.encoding.tree if request.encoding else ""
         position = chunk.rank, chunk.start, next(self._file_numbers)
-        name = build_file_name(job.query_id, position, tree, request.label)
+        name = build_file_name(job.query_id, job.tag, position, tree, request.label)
         index = request.index or IndexBuilder().build_index(b"", tree)
 
         async def seal_file() -> None:

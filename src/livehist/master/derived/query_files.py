@@ -1,0 +1,107 @@
+"""What the leader keeps about the derived files of one query between audits."""
+
+import logging
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from livehist.master.derived.audit import Audit, Copy, References, ReplicasByName
+from livehist.master.derived.copy_states import CopyStates
+from livehist.master.derived.placement import Placement
+from livehist.model.derived import JobTag, compute_listing_digest
+from livehist.model.files import FileRecord
+
+MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These two limit the audits of one query that changed references or digests cause.
+LISTINGS_PER_SECOND = 100
+
+logger = logging.getLogger(__name__)
+
+
+class RepairOutcome(NamedTuple):
+    """`corrupt_names_by_root` has each root that has hashed its files. Of `failed_copies`, some had a `ReadError`."""
+
+    durable_copies: list[Copy]
+    failed_copies: list[Copy]
+    unreadable_copies: list[Copy]
+    corrupt_names_by_root: dict[str, set[str]]
+    errors: list[str]
+
+    @property
+    def has_progressed(self) -> bool:
+        return bool(self.durable_copies or self.corrupt_names_by_root)
+
+
+@dataclass
+class QueryFiles:
+    references: References = field(default_factory=References)
+    digests_by_root: dict[str, int | None] = field(default_factory=dict)  # Of each root that may hold some.
+    needed_roots: set[str] = field(default_factory=set)
+    held_names_by_root: dict[str, str] = field(default_factory=dict)  # One needed file that each root may hold.
+    states: CopyStates = field(default_factory=CopyStates)
+    referenced_tags: set[JobTag] = field(default_factory=set)  # Of the files that had a reference during this term.
+    failed_audit_count: int = 0
+    error: str = ""
+    scrub_at: float = math.inf
+    moved: ReplicasByName = field(default_factory=dict)
+    is_audited: bool = False
+    new_files: list[FileRecord] | None = None  # Those that awaited publication when the running audit started.
+    audit: Audit | None = None
+    audit_started_at: float = -math.inf
+
+    @property
+    def audit_interval(self) -> float:
+        return max(MIN_AUDIT_INTERVAL_SECONDS, len(self.digests_by_root) / LISTINGS_PER_SECOND)
+
+    @property
+    def next_audit_at(self) -> float:
+        return self.audit_started_at + self.audit_interval
+
+    def record_repair(self, audit: Audit, outcome: RepairOutcome, placement: Placement) -> None:
+        """`error` is empty afterwards unless the audit must be repeated."""
+        self.audit, self.new_files, self.is_audited = None, None, True
+        self._record_outcome(audit, outcome, placement)
+        self._record_replicas(audit)
+        self.error = next(iter(outcome.errors + self._list_obstacles(audit, placement)), "")
+        self.failed_audit_count = self.failed_audit_count + 1 if self.error and not outcome.has_progressed else 0
+
+    def _record_outcome(self, audit: Audit, outcome: RepairOutcome, placement: Placement) -> None:
+        """A failed read makes its source suspect. Only a repeated one is charged to the target."""
+        states = self.states
+        for root, corrupt_names in outcome.corrupt_names_by_root.items():
+            for file in audit.unverified_files[root]:
+                states.record_state(root, file.name, is_intact=file.name not in corrupt_names)
+            if corrupt_names:
+                logger.warning("%s has %d corrupt files, such as %s", root, len(corrupt_names), min(corrupt_names))
+        audit.record_copies(outcome.durable_copies)
+        if not outcome.failed_copies and not audit.unverified_files:
+            states.failed_sources, states.failed_targets = set(), set()
+        for copy in outcome.failed_copies:
+            if copy not in outcome.unreadable_copies or copy.source_root in states.failed_sources:
+                states.failed_targets.add(copy.target_root)
+        for root in {copy.source_root for copy in outcome.unreadable_copies} - states.failed_sources:
+            states.failed_sources.add(root)
+            states.suspect_root(root)
+        for root in placement.nodes.keys() & audit.names_by_root.keys():
+            if placement.get_change_time(root) > self.audit_started_at:
+                states.suspect_root(root)
+
+    def _record_replicas(self, audit: Audit) -> None:
+        self.moved = audit.find_moved_files()
+        copies = audit.list_needed_copies(self.moved)
+        self.needed_roots = {root for root, _ in copies}
+        self.held_names_by_root = {root: name for root, name in copies if name in audit.names_by_root.get(root, {name})}
+        self.digests_by_root |= dict.fromkeys(audit.inventory.names_by_root)
+        for root, names in audit.names_by_root.items():
+            self.digests_by_root[root] = compute_listing_digest(names)
+            if not names and root not in self.needed_roots:
+                del self.digests_by_root[root]
+
+    def _list_obstacles(self, audit: Audit, placement: Placement) -> list[str]:
+        """Return the reasons, other than failed calls, for which the audit must be repeated."""
+        silent_roots = [root for root in placement.nodes if self.digests_by_root.get(root, 0) is None]
+        obstacles = [f"{root} has not listed its files" for root in silent_roots]
+        for root in sorted(placement.draining_roots & self.held_names_by_root.keys()):
+            name = self.held_names_by_root[root]
+            reason = "has not been replaced" if audit.list_holders(name) else "has no intact, reachable source"
+            obstacles.append(f"the copy of {name} on {root} {reason}")
+        return obstacles

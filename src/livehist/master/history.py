@@ -1,0 +1,70 @@
+"""The identity of a cluster's metadata, and the jobs that its leaders have started.
+
+The absence of a record does not show that a file is obsolete: the metadata may be empty, foreign or restored from a
+backup. So the name of a derived file has the tag of its job, and only a job of this history loses its files.
+"""
+
+import asyncio
+import secrets
+
+from msgspec import Struct
+
+from livehist.model.codec import check_format_version, decode, encode
+from livehist.model.derived import JobTag
+from livehist.storage.metadata.fenced import FencedStore
+
+PREFIX = "history/"
+RECORD_FORMAT_VERSION = 1
+MAX_TERM_COUNT = 10_000  # The files of an older term's jobs are deleted only if a leader has seen a reference to them.
+SAVE_INTERVAL_SECONDS = 1.0
+
+
+class _TermRecord(Struct, frozen=True):
+    """Its key ends with the term's token, since a restored store repeats term numbers. `index` orders the records."""
+
+    format_version: int
+    cluster_id: str
+    index: int
+    job_count: int
+
+
+class History:
+    """`cluster_id` is valid after `load`. Metadata without one, whether new or of an earlier release, gets one."""
+
+    def __init__(self, store: FencedStore) -> None:
+        self.cluster_id = ""
+        self._store = store
+        self._token = secrets.token_hex(4)
+        self._index = 0
+        self._job_counts = {self._token: 0}  # By token.
+
+    async def load(self) -> None:
+        records = {key: decode(value, _TermRecord) for key, value in (await self._store.get_prefix(PREFIX)).items()}
+        for key, record in records.items():
+            check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
+            self._job_counts[key.removeprefix(PREFIX)] = record.job_count
+        keys = sorted(records, key=lambda key: records[key].index)
+        self.cluster_id = records[keys[-1]].cluster_id if keys else secrets.token_hex(8)
+        self._index = records[keys[-1]].index + 1 if keys else 0
+        await self._store.commit(dict.fromkeys(keys[:-MAX_TERM_COUNT]) | self._encode_record())
+
+    async def run(self) -> None:
+        """Save the number of jobs. No query waits for that, since a lower number only keeps obsolete files."""
+        saved_count = 0
+        while True:
+            await asyncio.sleep(SAVE_INTERVAL_SECONDS)
+            if (count := self._job_counts[self._token]) != saved_count:
+                await self._store.commit(self._encode_record())
+                saved_count = count
+
+    def create_job_tag(self) -> JobTag:
+        self._job_counts[self._token] += 1
+        return JobTag(self._token, self._job_counts[self._token])
+
+    def has_job(self, tag: JobTag, has_query_record: bool) -> bool:
+        """A record of the job's query stands in for a count that its term has not saved."""
+        return tag.token in self._job_counts and (has_query_record or tag.number <= self._job_counts[tag.token])
+
+    def _encode_record(self) -> dict[str, bytes]:
+        record = _TermRecord(RECORD_FORMAT_VERSION, self.cluster_id, self._index, self._job_counts[self._token])
+        return {PREFIX + self._token: encode(record)}

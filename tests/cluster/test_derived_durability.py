@@ -1,0 +1,133 @@
+"""Derived files survive a master with other metadata, the loss of a site or of two disks, and corrupt copies."""
+
+import mmap
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import livehist
+from livehist.errors import UnavailableError
+from livehist.model.control_messages import CLUSTER_ID_FILE_NAME
+from tests.cluster.test_derived_data import read_rows, wait_until, write_tree
+from tests.cluster.test_derived_life_cycle import read_ids, submit_skim
+
+IDS = list(range(200))
+
+
+@pytest.fixture
+def data_directory(tmp_path):
+    (directory := tmp_path / "data").mkdir()
+    for index, ids in enumerate(np.reshape(IDS, (2, -1))):
+        write_tree(directory / f"{index}.root", {"id": ids})
+    return directory
+
+
+def get_path(cluster, root, file):
+    name = root.removeprefix("derived@")
+    return cluster.get_node(name).state_directory / "derived" / name / "files" / file.name
+
+
+def replace_master_state(cluster, saved_name, restored_name):
+    directory = cluster.get_node("master-0").state_directory
+    cluster.kill_node("master-0")
+    directory.rename(directory.with_name(saved_name))
+    directory.with_name(restored_name).mkdir(0o700, exist_ok=True)
+    directory.with_name(restored_name).rename(directory)
+    cluster.restart_node("master-0")
+
+
+def wait_for_collection(cluster, client):
+    """Return once the leader has audited every store, as the deletion of a new skim's files shows."""
+    submit_skim(client, "probe", "*.root").result(120)
+    paths = [get_path(cluster, root, file) for file in client.list_files("probe") for root in file.replicas]
+    client.delete_dataset("probe")
+    wait_until(lambda: not any(path.exists() for path in paths))
+
+
+def is_refused(client):
+    try:
+        client.list_datasets()
+    except UnavailableError as error:
+        return "Mount or restore the master's state directory" in str(error)
+    return False
+
+
+def test_master_with_an_empty_state_directory_serves_nothing_and_deletes_nothing(data_directory, tmp_path, monkeypatch):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
+        replace_master_state(cluster, "disk", "mount_point")
+        with monkeypatch.context() as patch:
+            patch.setattr(client._connection, "_reconnect_timeout", 1.0)
+            wait_until(lambda: is_refused(client))
+        (identity_path := cluster.get_node("submaster-site").state_directory / CLUSTER_ID_FILE_NAME).unlink()
+        cluster.restart_node("submaster-site")
+        wait_until(identity_path.exists)
+        wait_for_collection(cluster, client)
+        identity_path.unlink()
+        cluster.restart_node("submaster-site")
+        replace_master_state(cluster, "mount_point", "disk")
+        assert read_rows(client.download_dataset("skim", tmp_path / "download")).id.tolist() == IDS
+
+
+def test_master_from_a_backup_keeps_the_files_of_later_queries(data_directory, tmp_path):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        client, directory = cluster.connect(), cluster.get_node("master-0").state_directory
+        cluster.kill_node("master-0")
+        shutil.copytree(directory, directory.with_name("backup"), ignore=shutil.ignore_patterns("ballast"))
+        cluster.restart_node("master-0")
+        submit_skim(client, "skim", "*.root").result(120)
+        paths = [get_path(cluster, root, file) for file in client.list_files("skim") for root in file.replicas]
+        replace_master_state(cluster, "disk", "backup")
+        cluster.restart_node("submaster-site")
+        assert client.list_datasets() == []
+        wait_for_collection(cluster, client)
+        assert all(path.exists() for path in paths)
+
+
+def test_saved_file_is_on_three_disks_at_two_sites(data_directory, tmp_path):
+    with livehist.LocalCluster({"a": data_directory, "b": data_directory}, workers_per_site=1) as cluster:
+        submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
+        (file,) = client.list_files("skim")
+        sites = [cluster.get_node(root.removeprefix("derived@")).site for root in file.replicas]
+        assert (len(sites), set(sites)) == (3, {"a", "b"})
+        assert all(get_path(cluster, root, file).exists() for root in file.replicas)
+        for node in cluster.nodes:
+            if node.site == sites[0]:
+                cluster.kill_node(node.name)
+        assert read_ids(client, "skim") == IDS
+
+
+def test_corrupt_copy_is_replaced_after_any_read_of_it(data_directory, tmp_path):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
+        (file,) = client.list_files("skim")
+        content = (path := get_path(cluster, file.replicas[0], file)).read_bytes()
+        for read_skim in (client.verify_dataset, lambda name: client.download_dataset(name, tmp_path / "download")):
+            with path.open("r+b") as handle, mmap.mmap(handle.fileno(), 0) as mapping:
+                mapping[file.size // 2] ^= 1
+            read_skim("skim")
+            wait_until(lambda: path.exists() and path.read_bytes() == content)
+
+
+def test_download_replaces_hidden_files_and_numbers_a_file_that_is_another_chunks_directory(data_directory, tmp_path):
+    def download_paths(first_path, second_path):
+        def write_file(events):
+            shutil.rmtree("out/result", ignore_errors=True)
+            (path := Path("out", second_path if events.id[0] else first_path)).parent.mkdir(exist_ok=True)
+            path.write_text("content")
+
+        client.submit(write_file, "*.root", output_directory="out").result(120)
+        client.download_dataset("out", directory)
+        paths = (path for path in directory.rglob("*") if path.is_file() and not path.name.startswith(".livehist"))
+        return sorted(str(path.relative_to(directory)) for path in paths)
+
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        client, directory = cluster.connect(), tmp_path / "download"
+        assert download_paths(".old", "result") == [".old", "result"]
+        assert download_paths("result", "result/part") == ["result-00000", "result/part"]
+        assert download_paths(".new", "result") == [".new", "result"]
+        (directory / ".new").write_text("edited")
+        with pytest.raises(livehist.errors.InvalidRequestError, match="not a file of this download"):
+            client.download_dataset("out", directory)
