@@ -160,7 +160,8 @@ def test_lost_copy_is_restored_and_corrupt_copy_is_not_downloaded(cluster, clien
     for path in (first, second, third):
         path.write_bytes(content[:-1] + b"?")
     problems = client.verify_dataset("copies")
-    assert len(problems) == 3 and any(f"derived@{node_name}: it has changed" in problem for problem in problems)
+    assert len(problems) == 3 and all("has changed" in problem for problem in problems)
+    assert any(f"derived@{node_name}" in problem for problem in problems)
     with pytest.raises(ReadError, match="cannot download"):
         client.download_dataset("copies", tmp_path / "corrupt")
     client.delete_dataset("copies")
