@@ -88,8 +88,6 @@ def test_expression_selects_expected_values(expression, cut, expected):
     [
         ("~nMuon", "negate with !"),
         ("trigger | ~(trigger + trigger)", "negate with !"),
-        ("trigger & nMuon > 1", "&& and"),
-        ("nMuon > 1 & trigger", "&& and"),
         ("event * event > 0", "exceeds 64 bits"),
         ("nMuon << 70", "exceeds 64 bits"),
         ("label", "non-numeric"),
@@ -140,6 +138,9 @@ def test_event_weight_applies_to_each_object():
     ("text", "message"),
     [
         ("nMuon > 1 & nJet > 2", "&& and"),
+        ("trigger & nMuon > 1", "&& and"),
+        ("nMuon > 1 & trigger", "&& and"),
+        ("nMuon > 1 | nJet", "&& and"),
         ("Muon_pt ^ 2", "not supported"),
         ("print(1)", "not a valid call"),
         ("sqrt(1, Muon_pt)", "not a valid call"),

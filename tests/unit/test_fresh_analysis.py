@@ -522,9 +522,11 @@ def test_numba_function_checks_indexes_unless_it_opts_out(project, load, caller_
         def process(events): return [read_value(numpy.arange(3)[:2], events.metadata["is_checked"])]
     """
     analysis = getattr(project, load)(source)
-    assert project.compute_outputs(analysis, metadata={"is_checked": False}) == [2, 2, 2]
+    can_opt_out = caller_decorator != "@livehist.jit"
+    if can_opt_out:
+        assert project.compute_outputs(analysis, metadata={"is_checked": False}) == [2, 2, 2]
     with pytest.raises(QueryFailedError, match="IndexError"):
-        project.compute_outputs(analysis, metadata={"is_checked": True})
+        project.compute_outputs(analysis, metadata={"is_checked": can_opt_out})
 
 
 def test_parallel_numba_loop_reports_an_index_out_of_range(project):

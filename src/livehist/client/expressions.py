@@ -18,7 +18,6 @@ from livehist.events.decoding.formulas import COMMON_OPERATORS
 MAX_EXPRESSION_LENGTH = 4000
 
 _NOT_TRANSLATION = "~+~"  # Unlike `not`, it has the precedence of C's `!`.
-_PRECEDENCE_MESSAGE = "& and | bind more tightly than comparisons; combine conditions with && and ||"
 
 _OPERATORS: dict[type[ast.AST], Any] = COMMON_OPERATORS | {
     ast.Div: np.true_divide,
@@ -111,25 +110,25 @@ def _compile_call(function: Callable[..., _Operand], nodes: list[ast.expr], *, i
     return lambda events: function(*(operand(events) for operand in operands))
 
 
-def _compile_compared_operand(comparison: ast.Compare, node: ast.expr) -> Evaluate:
-    """Python parses `trigger & nMuon > 1` as `(trigger & nMuon) > 1`, and ROOT as `trigger & (nMuon > 1)`."""
-    if not isinstance(node, ast.BinOp) or not isinstance(node.op, ast.BitAnd | ast.BitOr):
-        return _compile_node(node)
-    if node in comparison.comparators[:-1]:
-        raise ValueError(_PRECEDENCE_MESSAGE)
-    if node.col_offset != comparison.col_offset and node.end_col_offset != comparison.end_col_offset:
-        return _compile_node(node)  # It is in parentheses.
+def _check_precedence(comparison: ast.Compare) -> None:
+    """Python parses `trigger & nMuon > 1` as `(trigger & nMuon) > 1`, and ROOT as `trigger & (nMuon > 1)`.
 
-    def combine_bits(*operands: _Operand) -> _Operand:
-        if any(operand.is_boolean for operand in operands):
-            raise ValueError(_PRECEDENCE_MESSAGE)
-        return _apply_operator(node.op, *operands)
-
-    return _compile_call(combine_bits, [node.left, node.right])
+    Without parentheses, only a test of constant bits is accepted, as in `flags & 4 != 0`.
+    """
+    for node in (comparison.left, *comparison.comparators):
+        if isinstance(node, ast.BinOp) and isinstance(node.op, ast.BitAnd | ast.BitOr):
+            has_branch = any(isinstance(item, ast.Name) for item in ast.walk(node.right))
+            if (
+                node in comparison.comparators[:-1]
+                or node.end_col_offset == comparison.end_col_offset
+                or (node.col_offset == comparison.col_offset and has_branch)
+            ):
+                raise ValueError("& and | bind more tightly than comparisons; combine conditions with && and ||")
 
 
 def _compile_comparison(node: ast.Compare) -> Evaluate:
-    operands = [_compile_compared_operand(node, operand) for operand in (node.left, *node.comparators)]
+    _check_precedence(node)
+    operands = [_compile_node(operand) for operand in (node.left, *node.comparators)]
 
     def compare(events: ak.Array) -> _Operand:
         pairs = zip(node.ops, itertools.pairwise(operand(events) for operand in operands), strict=True)

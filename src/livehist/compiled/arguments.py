@@ -19,9 +19,11 @@ from livehist.compiled.corrections import CorrectionTable, CorrectionType, is_co
 from livehist.compiled.direct_fill import count_direct_sums, open_descriptor
 from livehist.compiled.fill_buffer import list_fill_parameters, open_buffer
 from livehist.compiled.histogram_types import HistogramType
+from livehist.compiled.list_arguments import ListArgumentType
 from livehist.compiled.parameters import Parameter
 from livehist.compiled.schema import Node, RecordNode, Schema
 from livehist.events.lazy_events import get_chunk_columns
+from livehist.outputs.fills.variations import has_stock_fill
 
 UsedNodes = Mapping[str, Node | None]  # The pruned root of each array argument, by its label.
 
@@ -75,11 +77,14 @@ class _ArrayArgument(Argument):
         else:
             self._schema, numba_type = _describe_chunk(self._columns, names, label)
         super().__init__(array, numba_type)
+        self._table: BufferTable | None = None
 
     def iter_schemas(self) -> Iterator[Schema]:
         yield self._schema
 
     def bind_value(self, used_nodes: UsedNodes, stack: ExitStack) -> Any:
+        if self._table is not None:  # The array occurs several times in the call.
+            return self._table.address
         self._table = BufferTable(self._schema.slot_count, len(self.value))
         node = used_nodes[self._schema.root.label]
         if self._columns is not None and isinstance(node, RecordNode):
@@ -138,6 +143,9 @@ def _iter_histograms(values: Iterable[Any]) -> Iterator[Any]:
 
 def _convert_histograms(values: Sequence[Any]) -> dict[int, Argument]:
     """Return arguments by `id`. Histograms with equal parameters share a type, so that one variable can hold either."""
+    for histogram in _iter_histograms(values):
+        if not has_stock_fill(histogram):
+            raise TypeError(f"{type(histogram).__name__} overrides `fill`, which compiled code cannot call")
     histograms = [(histogram, list_fill_parameters(histogram)) for histogram in _iter_histograms(values)]
     sum_counts: dict[tuple[Parameter, ...], int] = {}
     for histogram, parameters in histograms:
@@ -151,30 +159,33 @@ def _convert_histograms(values: Sequence[Any]) -> dict[int, Argument]:
 
 def convert_arguments(values: Sequence[Any], names: frozenset[str], labels: Sequence[str]) -> list[Argument]:
     """`names` are the field names that the function may use; `labels` name the arguments in messages."""
-    histograms = _convert_histograms(values)
-    return [_convert_argument(value, names, labels[index], histograms) for index, value in enumerate(values)]
+    argument_by_id = _convert_histograms(values)
+    return [_convert_argument(value, names, labels[index], argument_by_id) for index, value in enumerate(values)]
 
 
-def _convert_argument(value: Any, names: frozenset[str], label: str, histograms: dict[int, Argument]) -> Argument:
-    if isinstance(value, ak.Array):
-        return _ArrayArgument(value, names, label)
-    if isinstance(value, bh.Histogram):
-        return histograms[id(value)]
+def _convert_argument(value: Any, names: frozenset[str], label: str, known: dict[int, Argument]) -> Argument:
+    """`known` has the histograms and the earlier arrays by `id`, so that records of one array have one type."""
+    if isinstance(value, ak.Array) and id(value) not in known:
+        known[id(value)] = _ArrayArgument(value, names, label)
+    if id(value) in known:
+        return known[id(value)]
     if is_correction(value):
         return _CorrectionArgument(value, CorrectionType(value))
     if is_correction_set(value):
         value = {key: value[key] for key in sorted(names.intersection(value))}
     if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
         value = np.array(value)
-        value.flags.writeable = False  # A write to this copy would be lost.
+        value.flags.writeable = False
+        if value.dtype != object:
+            return Argument(value, ListArgumentType(numba.from_dtype(value.dtype)))
     if isinstance(value, tuple | list):
-        items = [_convert_argument(item, names, f"{label}[{index}]", histograms) for index, item in enumerate(value)]
+        items = [_convert_argument(item, names, f"{label}[{index}]", known) for index, item in enumerate(value)]
         return _TupleArgument(items, type(value) if isinstance(value, tuple) else tuple)
     if isinstance(value, dict):
         are_supported = (isinstance(item, bh.Histogram) or is_correction(item) for item in value.values())
         if not all(are_supported) or not all(isinstance(key, str) for key in value):
             raise TypeError(f"argument {label} is a dict, so it must map strings to histograms or corrections")
-        return _DictArgument({key: _convert_argument(item, names, label, histograms) for key, item in value.items()})
+        return _DictArgument({key: _convert_argument(item, names, label, known) for key, item in value.items()})
     try:
         return Argument(value, numba.typeof(value))
     except ValueError:

@@ -7,7 +7,7 @@ import functools
 import itertools
 import math
 import operator
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Any
 
 import numpy as np
@@ -119,6 +119,7 @@ class _CheckedTargetContext(_ContextProxy):
 
 class CheckedLower(lowering.Lower):
     _condition: Any = None  # While statements are executed speculatively, whether their effects apply.
+    _key_names: Container[str] = ()
 
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
         super().__init__(*arguments, **keywords)
@@ -130,7 +131,44 @@ class CheckedLower(lowering.Lower):
         location = f"in {self.func_ir.func_id.func_name}, line {statement.loc.line}"
         self.context.emitter = Emitter(self._unchecked_context, self.builder, location, self._condition)
         self.context.must_be_exact = not self._converts_in_python(statement)
+        self._key_names = self._list_key_names(statement)
         super().lower_inst(statement)
+        self._key_names = ()
+
+    def _list_key_names(self, statement: Any) -> list[str]:
+        """Return the variables that `statement` uses as keys of a dict."""
+        node: Any = statement.value if isinstance(statement, ir.Assign) else statement
+        kind = node.op if isinstance(node, ir.Expr) else type(node)
+        if kind == "build_map":
+            return [key.name for key, _ in node.items]
+        if kind == "call":
+            container_type, keys = getattr(self.typeof(node.func.name), "this", None), node.args[:1]
+        elif kind == "binop" and node.fn is operator.contains:
+            container_type, keys = self.typeof(node.lhs.name), [node.rhs]
+        elif kind in ("getitem", ir.SetItem, ir.DelItem):
+            container_type, keys = self.typeof((node.value if kind == "getitem" else node.target).name), [node.index]
+        else:
+            return []
+        return [key.name for key in keys] if isinstance(container_type, types.DictType) else []
+
+    def loadvar(self, name: str) -> Any:
+        value = super().loadvar(name)
+        return self._normalize_key(Operand(value, self.typeof(name))) if name in self._key_names else value
+
+    def _normalize_key(self, key: Operand) -> Any:
+        """numba's dicts compare numbers by their bytes, so -0.0 must become 0.0."""
+        if isinstance(key.type, types.Float):
+            return self.builder.select(
+                self.builder.fcmp_ordered("==", key.value, zero := key.value.type(0)), zero, key.value
+            )
+        if isinstance(key.type, types.Optional):
+            optional = self.context.make_helper(self.builder, key.type, key.value)
+            optional.data = self._normalize_key(Operand(optional.data, key.type.type))
+            return optional._getvalue()
+        if isinstance(key.type, types.BaseTuple):
+            items = map(self._normalize_key, self.context.emitter.unpack_tuple(key))
+            return self.context.make_tuple(self.builder, key.type, list(items))
+        return key.value
 
     def _converts_in_python(self, statement: Any) -> bool:
         """Return whether Python too would convert between integers and floats. It does not when it stores a value."""

@@ -5,7 +5,6 @@ reference counting. It cannot be returned to Python, so it does not outlive the 
 """
 
 import hashlib
-import itertools
 import operator
 from typing import Any
 
@@ -17,7 +16,6 @@ from numba.core.inline_closurecall import length_of_iterator
 from numba.core.types.common import SimpleIteratorType
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, infer_global
 from numba.cpython import slicing
-from numba.cpython.builtins import generic_is
 from numba.extending import (
     NativeValue,
     infer_getattr,
@@ -42,7 +40,7 @@ def _format_type_name(node: Node) -> str:
 
 class RecordType(types.Type):
     def __init__(self, node: RecordNode) -> None:
-        self.fields = dict(node.fields)
+        self.node, self.fields = node, dict(node.fields)
         super().__init__(_format_type_name(node))
 
 
@@ -248,39 +246,3 @@ def _lower_next(context: Any, builder: Any, signature: Any, arguments: Any, resu
     with builder.if_then(is_valid):
         result.yield_(_load_item(context, builder, signature.args[0].content, table, index))
         builder.store(cgutils.increment_index(builder, index), index_pointer)
-
-
-def _are_records_of_one_array(*value_types: Any) -> bool:
-    left, right = (item.type if isinstance(item, types.Optional) else item for item in value_types)
-    return isinstance(left, RecordType) and bool(left == right)
-
-
-def _get_record_index(context: Any, builder: Any, record_type: Any, record: Any) -> Any:
-    """Return the index of `record` in its array, or -1 for None."""
-    if isinstance(record_type, RecordType):
-        return builder.extract_value(record, 1)
-    optional = context.make_helper(builder, record_type, record)
-    index = builder.extract_value(optional.data, 1)
-    return builder.select(cgutils.as_bool_bit(builder, optional.valid), index, index.type(-1))
-
-
-def _lower_identity(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """Two records are identical if they are the same item. numba's own `is` is false if only one may be None."""
-    if not _are_records_of_one_array(*signature.args):
-        return generic_is(context, builder, signature, values)
-    indexes = (_get_record_index(context, builder, *pair) for pair in zip(signature.args, values, strict=True))
-    return builder.icmp_signed("==", *indexes)
-
-
-for _operand_types in itertools.product((RecordType, types.Optional), repeat=2):
-    lower_builtin(operator.is_, *_operand_types)(_lower_identity)
-
-
-@overload(operator.eq)
-def _overload_equal(left, right):  # type: ignore[no-untyped-def]
-    return (lambda left, right: left is right) if _are_records_of_one_array(left, right) else None
-
-
-@overload(operator.ne)
-def _overload_not_equal(left, right):  # type: ignore[no-untyped-def]
-    return (lambda left, right: left is not right) if _are_records_of_one_array(left, right) else None

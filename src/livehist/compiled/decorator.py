@@ -78,7 +78,10 @@ def _call_kernel(function: FunctionType, values: tuple[Any, ...], keywords: dict
 def _convert_result(value: Any) -> Any:
     """Replace numba's containers, whose items may refer to the call's buffers, by Python's."""
     if isinstance(value, typed.Dict):
-        return {key: _convert_result(item) for key, item in value.items()}
+        items = {key: _convert_result(item) for key, item in value.items()}
+        if len(items) != len(value):
+            raise ValueError("a returned dict has the two keys 0.0 and -0.0; build it with a comprehension")
+        return items
     if isinstance(value, list | typed.List):
         return list(map(_convert_result, value))
     if isinstance(value, tuple):

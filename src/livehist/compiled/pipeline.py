@@ -18,9 +18,12 @@ from livehist.compiled.array_types import ListIteratorType
 from livehist.compiled.direct_fill import emit_direct_fill
 from livehist.compiled.emitter import emit_select
 from livehist.compiled.four_vectors import check_identity_test
+from livehist.compiled.identity import check_record_identity
 from livehist.compiled.if_conversion import find_conditional_bodies
+from livehist.compiled.list_arguments import check_list_operation, convert_numpy_arguments
 from livehist.compiled.list_methods import find_borrowed_receivers, find_list_method
 from livehist.compiled.sorting import emit_sort, resolve_sort
+from livehist.compiled.unbound_variables import UnboundVariablePass
 from livehist.compiled.variations import WeightDictPass
 
 # One masked iteration then covers most lists. A `vectorize.width` would also permit LLVM to reorder float additions.
@@ -33,7 +36,9 @@ _SHORT_LOOP_HINTS = (
 
 class _EventLoopTypingContext(CheckedTypingContext):
     def resolve_function_type(self, function: Any, arguments: Any, keywords: Any) -> Any:
-        check_identity_test(function, arguments)
+        for check_call in (check_identity_test, check_record_identity, check_list_operation):
+            check_call(function, arguments)
+        arguments = convert_numpy_arguments(function, arguments)
         signature = resolve_sort(self, function, arguments, dict(keywords))
         return signature or super().resolve_function_type(function, arguments, keywords)
 
@@ -131,7 +136,7 @@ class _NestedFunctionPass(untyped_passes.MakeFunctionToJitFunction):
         return is_mutated
 
 
-class _EventLoopCompiler(compiler.CompilerBase):
+class EventLoopCompiler(compiler.CompilerBase):
     def define_pipelines(self) -> list[Any]:
         self.state.typingctx = _EventLoopTypingContext(self.state.typingctx)
         self.state.targetctx.get_ufunc_info = get_checked_ufunc_loops  # The context is this compilation's own copy.
@@ -139,10 +144,11 @@ class _EventLoopCompiler(compiler.CompilerBase):
         pipeline = compiler.DefaultPassBuilder.define_nopython_pipeline(self.state)
         pipeline.passes = [(replacements.get(step, step), name) for step, name in pipeline.passes]
         pipeline.add_pass_after(WeightDictPass, untyped_passes.IRProcessing)
+        pipeline.add_pass_after(UnboundVariablePass, untyped_passes.LiteralUnroll)
         pipeline.finalize()
         return [pipeline]
 
 
 def create_checked_dispatcher(function: Any, **options: Any) -> Any:
     # The numpy error model makes a float division by zero give inf or NaN, as it does in awkward code.
-    return numba.njit(function, boundscheck=True, error_model="numpy", pipeline_class=_EventLoopCompiler, **options)
+    return numba.njit(function, boundscheck=True, error_model="numpy", pipeline_class=EventLoopCompiler, **options)

@@ -8,16 +8,20 @@ from collections.abc import Callable, Hashable, Iterable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+import numba
 import numpy as np
 import xxhash
+from numba.core.compiler import Compiler
 from numba.core.registry import cpu_target
 from numba.extending import is_jitted, register_jitable
 
 from livehist.compiled.corrections import is_correction
-from livehist.compiled.pipeline import create_checked_dispatcher
+from livehist.compiled.pipeline import EventLoopCompiler, create_checked_dispatcher
+from livehist.shipping.local_modules import is_local_path
 
 SOURCE_ATTRIBUTE = "__livehist_source__"  # The undecorated function, on the result of `jit`.
 _MAX_INLINED_BYTECODE_BYTES = 1000
+_CHECKED_OPTIONS = {"boundscheck": True, "parallel": False}  # A parallel loop would discard exceptions.
 _LIBRARY_NAMES = sys.stdlib_module_names | {"awkward", "livehist", "numba", "numpy", "vector"}
 
 _ReplaceFunction = Callable[[Any], Any]  # Returns the numba function for a helper, and any other value unchanged.
@@ -203,17 +207,22 @@ def _replace_helper(dispatchers: dict[Any, Any], value: Any) -> Any:
 
 
 def _copy_numba_helper(dispatchers: dict[Any, Any], value: Any) -> Any:
-    """A numba helper keeps the values of its first compilation, so a copy with the current ones replaces it."""
+    """A numba helper keeps the values of its first compilation, so a copy with the current ones replaces it.
+
+    The copy checks its indexes and its arithmetic. The arithmetic of installed packages may rely on wraparound.
+    """
     if (source := _get_numba_source(value)) is None or is_library_object(source):
         return value
     if value not in dispatchers:
         copy = _create_copy(source, source.__module__)
+        pipeline_class = Compiler if value is source else value._compiler.pipeline_class
+        if pipeline_class is Compiler and is_local_path(source.__module__ or "", source.__code__.co_filename):
+            pipeline_class = EventLoopCompiler
         if value is source:
-            template = (_list_templates(source) or [])[0]
-            dispatchers[value] = register_jitable(**template._jit_options, inline=template._inline._inline)(copy)
+            options = (_list_templates(source) or [])[0]._jit_options | _CHECKED_OPTIONS
+            dispatchers[value] = numba.jit(copy, pipeline_class=pipeline_class, **options)
         else:
-            pipeline_class = value._compiler.pipeline_class
-            dispatchers[value] = type(value)(copy, value.locals, dict(value.targetoptions), pipeline_class)
+            dispatchers[value] = type(value)(copy, value.locals, value.targetoptions | _CHECKED_OPTIONS, pipeline_class)
         _copy_values(source, copy, functools.partial(_copy_numba_helper, dispatchers))
         if value is not source and not value._can_compile:
             for signature in value.nopython_signatures:

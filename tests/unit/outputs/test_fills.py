@@ -92,6 +92,19 @@ def draw_weight(generator, count):
     return [None, 0.3, weights.astype("f4"), ak.Array(weights), weights > 0, *[weights] * 4][generator.integers(9)]
 
 
+@pytest.mark.parametrize("coordinate", [7.5, np.array([0.5, 7.5, -3.0])])
+@pytest.mark.parametrize("axis", [bh.axis.Regular(2, 0, 2, growth=True), bh.axis.Variable([0, 1, 2], growth=True)])
+def test_continuous_axis_grows_in_fast_fills(low_thresholds, axis, coordinate):
+    expected, filled, varied = (hist.Hist(bh.axis.Integer(0, 1), axis, bh.axis.Regular(1, 0, 1)) for _ in range(3))
+    others = coordinate, np.full(3, 0.5)
+    expected.fill(0, *others)
+    fill_variations(varied, {0: None}, *others, axis=0)
+    with install_fast_fills():
+        for histogram in (filled.copy(), filled):  # Only repeated coordinates take the fast path.
+            histogram.fill(0, *others)
+    assert read_state(filled) == read_state(varied) == read_state(expected)
+
+
 def read_state(histogram):
     bins = np.asarray(histogram.view(flow=True))
     return repr(histogram.axes), [vars(axis) for axis in histogram.axes], vars(histogram), bins.shape, bins.tobytes()

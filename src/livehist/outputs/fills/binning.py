@@ -43,6 +43,7 @@ def _check_values(axis: CoreAxis, values: NDArray[Any]) -> None:
 def find_indexes(axis: CoreAxis, values: NDArray[Any]) -> Any:
     """Return the index of each value, counted from the underflow bin. One outside `axis.extent` has no bin."""
     _check_values(axis, values)
+    check_supported(not (axis.traits_growth and axis.traits_continuous))  # It would grow instead of using a flow bin.
     try:
         return axis.index(values if values.ndim else values.item()) + axis.traits_underflow
     except KeyError:  # An unknown category.

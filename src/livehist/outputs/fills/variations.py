@@ -16,6 +16,10 @@ from livehist.outputs.fills.sparse_storage import CORE_SLOT
 HistogramT = TypeVar("HistogramT")
 
 
+def has_stock_fill(histogram: Any) -> bool:
+    return type(histogram).fill in (bh.Histogram.fill, hist.Hist.fill, hist.NamedHist.fill)
+
+
 def fill_variations(
     histogram: HistogramT,
     weights: Mapping[Any, Any],
@@ -50,8 +54,7 @@ def fill_variations(
         ((*others[:axis_index], label, *others[axis_index:]), None if weight is None else np.asarray(weight))
         for label, weight in weights.items()
     ]
-    has_stock_fill = type(target).fill in (bh.Histogram.fill, hist.Hist.fill, hist.NamedHist.fill)
-    done_count = _fill_supported(target, fills) if has_stock_fill and sample is None else 0
+    done_count = _fill_supported(target, fills) if has_stock_fill(target) and sample is None else 0
     for coordinates, weight in fills[done_count:]:
         coordinates = broadcast_scalars(CORE_SLOT.__get__(target), coordinates)
         options = {"weight": weight} | ({} if sample is None else {"sample": sample})
