@@ -7,6 +7,8 @@ import time
 import pytest
 
 from livehist import LocalCluster, RegistrationError, Snapshot
+from livehist.errors import ReadError
+from livehist.events.listing import list_files
 from tests.cluster.test_catalog import copy_file, write_events
 from tests.storage_servers import start_https_server, start_xrootd_cluster, start_xrootd_server
 
@@ -109,9 +111,6 @@ def test_url_glob_has_its_matches_outside_the_root(require_program):
 
 
 def test_glob_at_a_redirector_finds_a_file_whose_absence_is_cached(require_program):
-    from livehist.errors import ReadError
-    from livehist.events.listing import list_files
-
     with start_xrootd_cluster(require_program) as (redirector, server, _):
         (server.directory / "job1").mkdir()
         deadline = time.monotonic() + 60
@@ -139,3 +138,10 @@ def test_http_root_is_asked_for_its_registered_files(tmp_path, monkeypatch, requ
             assert list_names(client, tmp_path / "local/a.root") == ["a.root"]
             with pytest.raises(RegistrationError, match="cannot list storage root fnal"):
                 list_names(client, "b.root")
+
+
+def test_literal_last_component_matches_a_broken_link(require_program):
+    with start_xrootd_server(require_program) as server:
+        (server.directory / "job1").mkdir()
+        (server.directory / "job1/out.root").symlink_to("unmounted")
+        assert list_files(server.url, "job*/out.root") == ["job1/out.root"]

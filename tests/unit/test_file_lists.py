@@ -78,6 +78,8 @@ def test_fileset_json_keeps_trees_and_metadata(tmp_path):
     [
         ({"ttbar": ["a.root"], "data": ["b.root"]}, "no data set 'dy', only 'ttbar', 'data'"),
         ({"a.root": {"object_path": "T", "steps": [[0, 4]], "num_entries": 9}}, "steps of a.root"),
+        ({"a.root": {"object_path": "T", "steps": [], "num_entries": 9}}, "steps of a.root"),
+        ({"files": ["a.root"], "tree": "T"}, "belongs in 'treename'"),
         ([3], "not int"),
     ],
 )

@@ -20,6 +20,7 @@ from livehist.catalog.manifests import (
     MAX_FILE_COUNT,
     assign_public_names,
     find_missing_directories,
+    index_matches,
     inherit_revisions,
     raise_problems,
     truncate_problems,
@@ -57,6 +58,7 @@ from livehist.model.client_messages import (
     ListDatasets,
     RefreshDataset,
     RegisterDataset,
+    Resolution,
     ResolveFiles,
     Verification,
     VerifyDataset,
@@ -420,8 +422,8 @@ class Catalog:
                 )
             case RefreshDataset() as refresh:
                 return functools.partial(self._refresh_dataset, refresh, user, next(self._request_numbers))
-            case ResolveFiles(name):
-                return functools.partial(self._resolve_files, name, request.payload, user)
+            case ResolveFiles() as resolution:
+                return functools.partial(self._resolve_files, resolution, request.payload, user)
             case CheckFiles():
                 return functools.partial(self._check_files, request.payload, user)
             case VerifyDataset(name):
@@ -516,23 +518,25 @@ class Catalog:
             message, patterns, user, request_number, entry, scan, commit, request.allow_missing
         )
 
-    async def _resolve_files(self, name: str, payload: Buffer, user: str, scan: ClusterScan) -> Reply:
-        _check_registration(RegisterDataset(name))
+    async def _resolve_files(self, request: ResolveFiles, payload: Buffer, user: str, scan: ClusterScan) -> Reply:
+        _check_registration(RegisterDataset(name := request.name))
         patterns = await run_gil_bound(_decode_all_patterns, payload)
         datasets = self._entries.list_datasets(user)
-        files: Sequence[FileRecord]
-        files, origin = await match_skim(patterns, datasets, self.get_manifest)
-        file_indexes: Sequence[Sequence[int]] = [[]] * len(patterns)
-        if origin is None:
+        skim_files, origin = await match_skim(patterns, datasets, self.get_manifest)
+        files: Sequence[FileRecord] = sorted(skim_files, key=lambda file: file.name)
+        if origin is not None:
+            matches = enumerate(item.pattern for item in patterns)
+            resolution = Resolution(await run_gil_bound(index_matches, len(patterns), matches, files), [])
+        else:
             with self.url_indexes.open_cache() as url_cache:
-                _, files, file_indexes = await scan.find_files(
-                    patterns, self._known_roots, allow_duplicates=False, url_cache=url_cache, needs_all_replicas=False
+                files, resolution = await scan.resolve_files(
+                    patterns, self._known_roots, url_cache, request.skips_unreadable
                 )
                 self.url_indexes.expire_table(await self.url_indexes.store_table(url_cache, files))
         async with self._manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as info:
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         self._blob_bytes_by_user.pop(user, None)
-        return Reply(Datasets([info], sorted(scan.unlisted_roots)), [await run_gil_bound(encode, file_indexes)])
+        return Reply(Datasets([info], sorted(scan.unlisted_roots)), [await run_gil_bound(encode, resolution)])
 
     async def _check_files(self, payload: Buffer, user: str, scan: ClusterScan) -> CheckedFiles:
         patterns = await run_gil_bound(_decode_patterns, payload)

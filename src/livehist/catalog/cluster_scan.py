@@ -20,6 +20,7 @@ from livehist.catalog.manifests import (
     list_replicas,
     list_uncompared_files,
     list_unmatched_patterns,
+    omit_unreadable_files,
     raise_problems,
     select_readable_files,
 )
@@ -30,7 +31,7 @@ from livehist.events.wildcards import remove_escapes
 from livehist.file_service.patterns import is_absolute, matches_name, prefer_literal_names
 from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanDepth, ScanSite
-from livehist.model.client_messages import CheckedFiles
+from livehist.model.client_messages import CheckedFiles, Resolution
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.files import FilePattern, FileRecord, is_url
@@ -70,6 +71,18 @@ def _list_matches(listings: Mapping[str, Listing]) -> list[tuple[int, str]]:
     return [match for listing in listings.values() for match in listing.matches]
 
 
+def _list_replicas(listings: Mapping[str, Listing]) -> set[tuple[str, str]]:
+    return {(root, name) for root, listing in listings.items() for _, name in listing.matches}
+
+
+def _separate_replicas(files_by_root: FilesByRoot, replicas: set[tuple[str, str]]) -> tuple[FilesByRoot, FilesByRoot]:
+    """Return the files that are not among `replicas`, and those that are."""
+    return (
+        {root: [file for file in files if (root, file[0]) not in replicas] for root, files in files_by_root.items()},
+        {root: [file for file in files if (root, file[0]) in replicas] for root, files in files_by_root.items()},
+    )
+
+
 def _narrow_matches(patterns: Sequence[str], listings: Mapping[str, Listing]) -> None:
     """Whether a pattern is a literal name depends on the matches under all storage roots."""
     names_by_index = {index: set[str]() for index, pattern in enumerate(patterns) if glob.has_magic(pattern)}
@@ -107,6 +120,7 @@ class ClusterScan:
         self._network = network
         self._get_sites = get_sites
         self._site_by_root: dict[str, str] = {}
+        self._further_replicas: set[tuple[str, str]] = set()  # (storage root, logical name)
         self._max_index_bytes = 0
         self.described_count = 0
         self.total_count = 0
@@ -123,33 +137,53 @@ class ClusterScan:
         allow_duplicates: bool,
         url_cache: UrlCache,
         depth: ScanDepth = ScanDepth.HEADER,
-        needs_all_replicas: bool = True,
         allow_missing: bool = False,
     ) -> ListedFiles:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
-        listings = None if needs_all_replicas else await self._match_named_files(patterns)
-        if listings is None:
-            raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
-            listings = await self._match_patterns(patterns)
-        if not allow_missing:
-            raise_problems(await self._history.find_emptied_directories(listings))
+        listings = await self._match_under_all_roots(patterns, known_roots, allow_missing)
         raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, depth, url_cache)
+        await self._hash_uncompared_files(descriptions, listings, url_cache)
+        files = await run_gil_bound(combine_replicas, descriptions, allow_duplicates)
+        file_indexes = await run_gil_bound(index_matches, len(patterns), _list_matches(listings), files)
+        return ListedFiles(patterns, files, file_indexes)
+
+    async def resolve_files(
+        self, patterns: Sequence[FilePattern], known_roots: Collection[str], url_cache: UrlCache, skips_unreadable: bool
+    ) -> tuple[list[FileRecord], Resolution]:
+        """Like `find_files`, for one query. That needs only the replicas that `patterns` themselves match."""
+        listings = await self._match_named_files(patterns) or await self._match_under_all_roots(patterns, known_roots)
+        problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
+        raise_problems([] if skips_unreadable else problems)
+        files_by_root = await run_gil_bound(_group_files, patterns, listings)
+        required_files, further_files = await run_gil_bound(_separate_replicas, files_by_root, self._further_replicas)
+        descriptions, further_descriptions = await run_all(
+            self._describe_files(files, listings, ScanDepth.HEADER, url_cache)
+            for files in (required_files, further_files)
+        )
+        for root, item in further_descriptions.items():
+            descriptions[root].files += item.files
+        await self._hash_uncompared_files(descriptions, listings, url_cache)
+        if skips_unreadable:
+            problems += sorted(list_read_problems(descriptions))
+            descriptions = await run_gil_bound(omit_unreadable_files, required_files, descriptions)
+        files = await run_gil_bound(combine_replicas, descriptions, False)
+        file_indexes = await run_gil_bound(index_matches, len(patterns), _list_matches(listings), files)
+        return files, Resolution(file_indexes, problems)
+
+    async def _hash_uncompared_files(
+        self, descriptions: dict[str, Descriptions], listings: Mapping[str, Listing], url_cache: UrlCache
+    ) -> None:
         uncompared = await run_gil_bound(list_uncompared_files, descriptions)
         for root, hashed in (await self._describe_files(uncompared, listings, ScanDepth.CONTENT, url_cache)).items():
             names = {name for name, _ in uncompared[root]}
             descriptions[root].files = [file for file in descriptions[root].files if file.name not in names]
             descriptions[root].extend(hashed)
-        files = await run_gil_bound(combine_replicas, descriptions, allow_duplicates)
-        file_indexes = await run_gil_bound(index_matches, len(patterns), _list_matches(listings), files)
-        return ListedFiles(patterns, files, file_indexes)
 
     async def check_files(self, patterns: Sequence[FilePattern], known_roots: Collection[str]) -> CheckedFiles:
         """Separate the readable matches of `patterns` from the others. An unreachable root is a `RegistrationError`."""
-        raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
-        listings = await self._match_patterns(patterns)
-        raise_problems(await self._history.find_emptied_directories(listings))
+        listings = await self._match_under_all_roots(patterns, known_roots)
         problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, ScanDepth.INDEX)
@@ -200,6 +234,15 @@ class ClusterScan:
                 return problems
             await asyncio.sleep(RETRY_INTERVAL)
 
+    async def _match_under_all_roots(
+        self, patterns: Sequence[FilePattern], known_roots: Collection[str], allow_missing: bool = False
+    ) -> dict[str, Listing]:
+        raise_problems(await self._locate_roots(known_roots, require_all_sites=True))
+        listings = await self._match_patterns(patterns)
+        if not allow_missing:
+            raise_problems(await self._history.find_emptied_directories(listings))
+        return listings
+
     async def _match_named_files(self, patterns: Sequence[FilePattern]) -> dict[str, Listing] | None:
         """Return the listings of the reachable storage roots, unless the others may hold more than further replicas."""
         if any(glob.has_magic(strip_credentials(item.pattern)) for item in patterns):
@@ -241,9 +284,11 @@ class ClusterScan:
         matches = sorted({match for match in _list_matches(listings) if match[0] in absolute_indexes})
         unmatched_indexes = sorted(absolute_indexes - {index for index, _ in matches})
         # An absolute pattern names one replica, and the logical name finds the others.
+        named_replicas = _list_replicas(listings)
         await self._add_matches(
             listings, [(index, glob.escape(name)) for index, name in matches if not is_url(name)], roots
         )
+        self._further_replicas = _list_replicas(listings) - named_replicas
         urls = [(index, patterns[index]) for index in unmatched_indexes if is_url(patterns[index])]
         await self._add_matches(listings, urls, [EXTERNAL_ROOT])
         await run_gil_bound(_narrow_matches, patterns, listings)

@@ -22,6 +22,7 @@ from livehist.model.urls import strip_credentials
 TEXT_LIST_SUFFIXES = (".txt", ".list", ".lst", ".dat")
 MAX_LIST_BYTES = 512 << 20
 
+_MISTAKEN_TREE_KEYS = frozenset({"tree", "tree_name", "treeName", "object_path"})
 _COMMENT = re.compile(r"(^|\s)#.*")
 _FILE_URL = re.compile(r"file:(?://(?:localhost(?=/))?)?(.+)")
 _PATH_WITH_TREE = re.compile(r"(.+\.root(?:\.\d+)?):([^:]+)")
@@ -108,8 +109,8 @@ def _parse_path(path: str, tree: str) -> FilePattern:
 
 def _check_steps(path: str, specification: Mapping[str, Any]) -> None:
     """Refuse coffea `steps` that may select a part of the file, since a data set consists of whole files."""
-    if steps := specification.get("steps"):
-        steps = [steps] if isinstance(steps[0], int) else sorted(steps)
+    if (steps := specification.get("steps")) is not None:
+        steps = [steps] if steps and isinstance(steps[0], int) else sorted(steps)
         if [*(start for start, _ in steps), specification.get("num_entries")] != [0, *(stop for _, stop in steps)]:
             raise InvalidRequestError(
                 f"the steps of {strip_credentials(path)} do not cover entries 0 to num_entries; "
@@ -137,10 +138,20 @@ def _parse_item(item: Any, tree: str) -> list[FilePattern]:
     return [_parse_path(path, tree) for path in paths]
 
 
+def _override_trees(files: Any, tree: str) -> Any:
+    if not isinstance(files, Mapping):
+        return files
+    return {
+        path: {**value, "object_path": tree} if isinstance(value, Mapping) else tree for path, value in files.items()
+    }
+
+
 def _parse_entry(name: str, files: Any, tree: str) -> DatasetSpec:
     """Parse the value of one data set in a fileset."""
     files, metadata = _load_source(files), None
     if isinstance(files, Mapping) and "files" in files:
+        if keys := sorted(_MISTAKEN_TREE_KEYS.intersection(files)):
+            raise InvalidRequestError(f"data set {name!r} has the key {keys[0]!r}, but its tree belongs in 'treename'")
         files, tree, metadata = files["files"], files.get("treename") or tree, files.get("metadata")
     if not isinstance(tree, str) or not isinstance(metadata, Mapping | None):
         raise InvalidRequestError(f"data set {name!r} needs a string as its tree and a mapping as its metadata")
@@ -163,6 +174,20 @@ def parse_fileset(fileset: Any, tree: str = "Events") -> dict[str, DatasetSpec]:
     if not isinstance(fileset, Mapping) or not fileset:
         raise InvalidRequestError("a fileset must be a non-empty mapping from data set names to their files")
     return {name: _parse_entry(name, files, tree) for name, files in fileset.items()}
+
+
+def parse_runner_fileset(fileset: Any, treename: str | None) -> dict[str, DatasetSpec]:
+    """As in coffea's `Runner`, an entry's "treename", or else `treename`, overrides the trees of its files."""
+
+    def apply_treename(entry: Any) -> Any:
+        if isinstance(entry := _load_source(entry), Mapping) and "files" in entry:
+            tree = entry.get("treename", treename)
+            return {**entry, "files": _override_trees(entry["files"], tree)} if tree else entry
+        return _override_trees(entry, treename) if treename else entry
+
+    if isinstance(fileset := _load_source(fileset), Mapping):
+        fileset = {name: apply_treename(entry) for name, entry in fileset.items()}
+    return parse_fileset(fileset, treename or "Events")
 
 
 def parse_dataset(name: str, source: Any, tree: str = "Events") -> DatasetSpec:

@@ -83,14 +83,35 @@ def list_read_problems(descriptions_by_root: Mapping[str, Descriptions]) -> list
     return [problem for descriptions in descriptions_by_root.values() for problem in descriptions.problems]
 
 
+def _list_unreadable_replicas(
+    files_by_root: Mapping[str, list[tuple[str, str]]], descriptions_by_root: Mapping[str, Descriptions]
+) -> set[tuple[str, str]]:
+    """Return each (logical name, tree) that lacks a description from any root that lists it."""
+    return set().union(
+        *(
+            set(files_by_root[root]) - {(file.name, file.tree) for file in descriptions.files}
+            for root, descriptions in descriptions_by_root.items()
+        )
+    )
+
+
 def select_readable_files(
     files_by_root: Mapping[str, list[tuple[str, str]]], descriptions_by_root: Mapping[str, Descriptions]
 ) -> list[FilePattern]:
     """Return a literal pattern for each (logical name, tree) that has a description from every root that lists it."""
-    files = set().union(*files_by_root.values())
-    for root, descriptions in descriptions_by_root.items():
-        files -= set(files_by_root[root]) - {(file.name, file.tree) for file in descriptions.files}
+    files = set().union(*files_by_root.values()) - _list_unreadable_replicas(files_by_root, descriptions_by_root)
     return [FilePattern(name if is_url(name) else glob.escape(name), tree) for name, tree in sorted(files)]
+
+
+def omit_unreadable_files(
+    files_by_root: Mapping[str, list[tuple[str, str]]], descriptions_by_root: Mapping[str, Descriptions]
+) -> dict[str, Descriptions]:
+    """Remove the problems, and each file that has an unreadable replica among `files_by_root`."""
+    omitted = _list_unreadable_replicas(files_by_root, descriptions_by_root)
+    return {
+        root: Descriptions([file for file in item.files if (file.name, file.tree) not in omitted])
+        for root, item in descriptions_by_root.items()
+    }
 
 
 def list_uncompared_files(descriptions_by_root: Mapping[str, Descriptions]) -> dict[str, list[tuple[str, str]]]:

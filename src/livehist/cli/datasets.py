@@ -91,6 +91,7 @@ def register_dataset(
             info = client.register_dataset(
                 dataset,
                 specification.patterns,
+                tree,
                 metadata=specification.metadata | overrides,
                 allow_duplicates=allow_duplicates,
                 friends=friends,

@@ -89,6 +89,7 @@ def print_summary(view: View) -> None:
     _print_rows(["Output", ">Value"], list(_summarize_outputs(view.outputs)))
     if view.status is Status.INCOMPLETE:
         _print_rows(["Data set", "Missing file", ">Start", ">Stop", "Reason"], view.missing)
+    _print_rows(["Skipped file"], [[problem] for problem in view.info.skipped_files])
     seconds = view.info.committed_at - view.info.submitted_at
     summary = view.info.format_status()
     if view.status is Status.COMPLETE:

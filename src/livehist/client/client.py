@@ -21,20 +21,21 @@ from msgspec.structs import replace
 
 from livehist.catalog.file_lists import DatasetSpec, add_local_path, check_metadata, parse_dataset, parse_fileset
 from livehist.catalog.friends import parse_friend_patterns
+from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
 from livehist.catalog.selections import parse_entries, parse_friend_names
 from livehist.client.connection import PROBE_INTERVAL, LeaderConnection
 from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
-from livehist.client.query_inputs import DatasetNames, parse_inputs
+from livehist.client.query_inputs import DatasetNames, ResolvedFiles, parse_inputs
 from livehist.client.settings import ClientSettings, resolve_settings
 from livehist.client.sources import describe_source
 from livehist.environment.requirements import RequirementsArgument, load_requirements
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
-from livehist.model.chunks import PLAN_VERSION, SPLIT_VERSION
-from livehist.model.codec import Buffer, encode
+from livehist.model.chunks import FIXED_CHUNKS_PLAN_VERSION, PLAN_VERSION, SPLIT_VERSION
+from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived_messages import ShareDataset
 from livehist.model.derived_values import SelectedEntries
 from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Origin
@@ -84,6 +85,16 @@ def _build_options(options: Mapping[str, Any]) -> QueryOptions:
 def _list_dataset_infos(response: Response) -> list[DatasetInfo]:
     infos = response.get_message(messages.Datasets).datasets
     return [replace(info, metadata=decode_metadata(info.metadata)) for info in infos]
+
+
+def _get_manifest_blob(response: Response) -> str:
+    return response.get_message(messages.Datasets).datasets[0].manifest_blob
+
+
+def _attach_artifact(attached: dict[str, bytes], value: Any) -> str:
+    digest = hashlib.sha256(content := encode(value)).hexdigest()
+    attached[digest] = content
+    return digest
 
 
 def _get_origin(info: DatasetInfo) -> Origin:
@@ -178,8 +189,18 @@ class Client:
 
     def scan_fileset(self, fileset: Any) -> dict[str, list[FileRecord]]:
         """Like `list_files`, for each data set of a coffea fileset. This registers nothing."""
-        blobs = self._resolve_files(parse_fileset(fileset))
-        return {name: list(self._plans.get_manifest(blob).files) for name, blob in blobs.items()}
+        return {name: list(item.files) for name, item in self.resolve_datasets(parse_fileset(fileset)).items()}
+
+    def resolve_datasets(
+        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool = False
+    ) -> dict[str, ResolvedFiles]:
+        """Scan for `coffea.Runner`, which needs the files before it can build its analysis."""
+        resolved = {}
+        for name, response in self._scan_datasets(datasets, skips_unreadable).items():
+            files = self._plans.get_manifest(blob := _get_manifest_blob(response)).files
+            resolution = decode(response.payload, messages.Resolution)
+            resolved[name] = ResolvedFiles(blob, files, resolution, datasets[name].metadata)
+        return resolved
 
     def list_datasets(self) -> list[DatasetInfo]:
         return _list_dataset_infos(self._connection.call(messages.ListDatasets()))
@@ -236,6 +257,7 @@ class Client:
         requirements: RequirementsArgument = None,
         friends: str | Iterable[str] = (),
         entries: Iterable[Any] | None = None,
+        skipped_files: Iterable[str] = (),
         **options: Any,
     ) -> Query:
         """Start `analysis(events)` on every chunk of `datasets`: one name, several, or {name: metadata}.
@@ -244,6 +266,7 @@ class Client:
         `files`, `modules` and the variables in `environment` are shipped with the code.
         `requirements` lists packages to install for the query, such as "xgboost==3.0.2", or is a requirements file.
         `friends` names `Friend` outputs of earlier queries. `entries` restricts the query as in `read_events`.
+        `skipped_files` has a message for each input that the caller has left out, and is stored with the query.
         `options` are the fields of `QueryOptions`.
         """
         # Imported here because clients that only inspect the cluster should start quickly.
@@ -251,7 +274,7 @@ class Client:
         from livehist.shipping.bundle import build_bundle
 
         list_names = functools.cache(lambda: {info.name for info in self.list_datasets()})
-        metadata_by_dataset, unregistered = parse_inputs(datasets, list_names)
+        metadata_by_dataset, unregistered, resolved = parse_inputs(datasets, list_names)
         query_options = _build_options(options)
         code, artifacts = build_bundle(analysis, files, modules, environment)
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
@@ -261,14 +284,18 @@ class Client:
         request.friends = parse_friend_names(friends)
         attached = _select_inline_artifacts(artifacts)
         if entries is not None:
-            request.entries_digest = hashlib.sha256(content := encode(parse_entries(entries))).hexdigest()
-            attached[request.entries_digest] = content
+            request.entries_digest = _attach_artifact(attached, parse_entries(entries))
+        if boundaries := {key: item.chunk_boundaries for key, item in resolved.items() if item.chunk_boundaries}:
+            request.boundaries_digest = _attach_artifact(attached, boundaries)
+            request.options = replace(query_options, plan_version=FIXED_CHUNKS_PLAN_VERSION)
+        request.skipped_files = truncate_problems(list(map(str, skipped_files)), MAX_REPORTED_PROBLEMS)
+        request.manifest_by_dataset = {key: item.manifest_blob for key, item in resolved.items()}
         if unregistered:
-            request.manifest_by_dataset = self._resolve_files(unregistered)
+            request.manifest_by_dataset |= self._resolve_files(unregistered)
             with contextlib.suppress(NotFoundError):  # A new leader does not know the previous one's file lists.
                 return self._send_submission(request, attached, artifacts)
             request.request_id = secrets.token_hex(16)  # The previous ID would get the stored refusal.
-            request.manifest_by_dataset = self._resolve_files(unregistered)
+            request.manifest_by_dataset |= self._resolve_files(unregistered)
         return self._send_submission(request, attached, artifacts)
 
     def _send_submission(
@@ -367,10 +394,14 @@ class Client:
 
     def _resolve_files(self, datasets: Mapping[str, DatasetSpec]) -> dict[str, str]:
         """Scan the files of unregistered `datasets`, and return the manifest blob of each."""
+        return {name: _get_manifest_blob(response) for name, response in self._scan_datasets(datasets).items()}
 
-        def resolve_dataset(name: str) -> str:
-            response = self._run_scan(messages.ResolveFiles(name), [_encode_patterns(datasets[name].patterns)], None)
-            return response.get_message(messages.Datasets).datasets[0].manifest_blob
+    def _scan_datasets(
+        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool = False
+    ) -> dict[str, Response]:
+        def resolve_dataset(name: str) -> Response:
+            payload = _encode_patterns(datasets[name].patterns)
+            return self._run_scan(messages.ResolveFiles(name, skips_unreadable), [payload], None)
 
         pool = ThreadPoolExecutor(MAX_CONCURRENT_SCANS)
         try:
@@ -386,6 +417,13 @@ class Client:
                 if report_progress is not None:
                     report_progress(progress.described_count, progress.total_count)
                 response = self._connection.call(AwaitScan(progress.scan_id))
+            if isinstance(response.message, messages.Datasets) and (roots := response.message.unlisted_roots):
+                warnings.warn(
+                    f"HTTP has no directory listing, so under the storage roots {roots} a glob matches only files that "
+                    "are registered or have a replica elsewhere; name any other file",
+                    RuntimeWarning,
+                    stacklevel=3,
+                )
             if not isinstance(response.message, Done):
                 return response
         raise UnavailableError(f"the masters lost or could not store the scan's result {MAX_SCAN_ATTEMPTS} times")

@@ -3,7 +3,7 @@
 import glob
 import os
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from livehist.catalog.file_lists import (
@@ -15,7 +15,8 @@ from livehist.catalog.file_lists import (
     parse_fileset,
 )
 from livehist.errors import InvalidRequestError
-from livehist.model.files import DatasetInfo, is_url
+from livehist.model.client_messages import Resolution
+from livehist.model.files import DatasetInfo, FileRecord, is_url
 
 DEFAULT_DATASET = "files"
 
@@ -25,11 +26,25 @@ _Item = str | os.PathLike[str] | DatasetInfo
 DatasetNames = _Item | Iterable[_Item] | Mapping[str, Any]
 
 
+class ResolvedFiles(NamedTuple):
+    """A data set that the leader has scanned. `submit` takes it in place of its patterns, and does not scan again.
+
+    `chunk_boundaries` has those of each file, if the caller chooses the chunks. See also `Resolution`.
+    """
+
+    manifest_blob: str
+    files: Sequence[FileRecord]
+    resolution: Resolution
+    metadata: Mapping[str, Any]
+    chunk_boundaries: list[tuple[int, ...]] | None = None
+
+
 class QueryInputs(NamedTuple):
     """`metadata_by_dataset` has every data set of the query. `unregistered` has those that are given by their files."""
 
     metadata_by_dataset: dict[str, dict[str, Any]]
     unregistered: dict[str, DatasetSpec]
+    resolved: dict[str, ResolvedFiles]
 
 
 def _resembles_files(text: str) -> bool:
@@ -50,13 +65,18 @@ def parse_inputs(datasets: DatasetNames, list_registered_names: Callable[[], Col
         value_by_key = datasets
     if not value_by_key:
         raise InvalidRequestError("datasets must name at least one data set")
-    inputs, patterns, specifications = QueryInputs({}, {}), list[Any](), list[tuple[str, DatasetSpec]]()
+    inputs, patterns, specifications = QueryInputs({}, {}, {}), list[Any](), list[tuple[str, DatasetSpec]]()
     for key, value in value_by_key.items():
+        if isinstance(value, ResolvedFiles):
+            inputs.metadata_by_dataset[key], inputs.resolved[key] = check_metadata(key, value.metadata), value
+            continue
         is_pattern = isinstance(key, os.PathLike) or (
             isinstance(key, str) and _resembles_files(key) and key not in list_registered_names()
         )
         if is_pattern and has_suffix(key, ".json"):
-            specifications += parse_fileset(key).items()
+            if not isinstance(value, str | None):
+                raise InvalidRequestError(f"the value for the fileset {key} must be a tree name, not {value!r:.100}")
+            specifications += parse_fileset(key, value or "Events").items()
         elif is_pattern and isinstance(value, str | None):
             patterns.append(key if value is None else {key: value})
         elif _is_metadata(value):

@@ -3,12 +3,13 @@
 import copy
 import posixpath
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import uproot
 from coffea.nanoevents import NanoAODSchema
 from coffea.nanoevents.util import key_to_tuple
+from coffea.processor import ProcessorABC
 
 from livehist.coffea.accumulators import mark_coffea_merges
 from livehist.coffea.nanoevents import build_nanoevents
@@ -23,23 +24,30 @@ def compute_file_uuid(file: FileRecord) -> uuid.UUID:
     return uuid.uuid5(uuid.NAMESPACE_OID, file.fingerprint.hex())
 
 
+def _get_process_function(processor: Any) -> Any:
+    """As in coffea, a callable that is no `ProcessorABC` is called, whatever methods it has."""
+    is_called = callable(processor) and not isinstance(processor, ProcessorABC)
+    return processor if is_called else getattr(processor, "process", None)
+
+
 class FilesetEntry:
     """One data set as the fileset has it: the cluster knows its files under logical names."""
 
     __livehist_shared__ = True
 
-    def __init__(self, name: str, paths: Iterable[str], metadata: Mapping[str, Any]) -> None:
+    def __init__(self, name: str, path_by_name: Mapping[str, str], metadata: Mapping[str, Any]) -> None:
         if reserved_keys := RESERVED_METADATA_KEYS.intersection(metadata):
             raise InvalidRequestError(f"the metadata of data set {name!r} has reserved keys: {sorted(reserved_keys)}")
         self.name = name
         self._metadata = dict(metadata)
-        self._paths_by_base_name: dict[str, list[str]] = {}
-        for path in sorted(paths, key=len):
-            self._paths_by_base_name.setdefault(posixpath.basename(path), []).append(path)
+        self._path_by_name = dict(path_by_name)
 
     def find_path(self, logical_name: str) -> str:
-        paths = self._paths_by_base_name.get(posixpath.basename(logical_name), [])
-        return next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
+        # The analysis of an older stored query has only the paths. Resuming it must give the same names as before.
+        if (paths_by_base_name := vars(self).get("_paths_by_base_name")) is not None:
+            paths = paths_by_base_name.get(posixpath.basename(logical_name), [])
+            return next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
+        return self._path_by_name.get(logical_name, logical_name)
 
     def build_metadata(self, logical_name: str) -> dict[str, Any]:
         return copy.deepcopy(self._metadata) | {"dataset": self.name, "filename": self.find_path(logical_name)}
@@ -98,7 +106,7 @@ class ProcessorAnalysis:
         lists_columns: bool = False,
         iteritems_options: Mapping[str, Any] | None = None,
     ) -> None:
-        if isinstance(processor, type) or not callable(getattr(processor, "process", processor)):
+        if isinstance(processor, type) or not callable(_get_process_function(processor)):
             raise InvalidRequestError(f"expected a processor instance or a function, not {processor!r}")
         if not callable(schema):
             raise InvalidRequestError(f"schema must be a NanoEvents schema class, not {schema!r}")
@@ -118,7 +126,7 @@ class ProcessorAnalysis:
         self._schema_settings.apply_attributes()
         access_log: list[Any] = []
         nanoevents = build_nanoevents(columns, self._schema, metadata, access_log)
-        if (output := getattr(self._processor, "process", self._processor)(nanoevents)) is None:
+        if (output := _get_process_function(self._processor)(nanoevents)) is None:
             raise ValueError("the processor returned None instead of an accumulator")
         output = mark_coffea_merges(output)
         if not self._lists_columns:

@@ -1,39 +1,39 @@
 """The input of a `Runner`, a fileset or coffea's work items, as the data sets of a query."""
 
 import contextlib
+import dataclasses
 import os
+import uuid
 import warnings
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING, Any, Self
 
 from coffea.processor.executor import FileMeta, WorkItem
 from pyroaring import BitMap
 
-from livehist.catalog.file_lists import DatasetSpec, check_metadata, parse_fileset
+from livehist.catalog.file_lists import DatasetSpec, check_metadata, parse_runner_fileset
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
 from livehist.coffea.adapter import FilesetEntry, compute_file_uuid
 from livehist.coffea.errors import ExceptionClasses, classify_problem
-from livehist.errors import InvalidRequestError, RegistrationError
+from livehist.errors import InvalidRequestError
+from livehist.file_service.patterns import is_literal_match
 from livehist.model.codec import encode
-from livehist.model.files import FilePattern, FileRecord
+from livehist.model.files import FilePattern, FileRecord, is_url
+from livehist.model.urls import split_parameters
 from livehist.model.view import EventRange
 
 if TYPE_CHECKING:  # Executors import this package, and need no client.
     from livehist.client.client import Client
+    from livehist.client.query_inputs import ResolvedFiles
 
-T = TypeVar("T")
-FilesByDataset = Mapping[str, Sequence[FileRecord]]
-
-MAX_CONCURRENT_CHECKS = 8
 MAX_METADATA_ITEM_BYTES = 16 << 10
 
 
 def _resolve_pattern(item: FilePattern) -> FilePattern:
     """A relative path means what it does in coffea if that file exists here, and is a logical name otherwise."""
     is_local_file = not os.path.isabs(item.pattern) and os.path.isfile(item.pattern)
-    return FilePattern(os.path.abspath(item.pattern), item.tree) if is_local_file else item
+    return FilePattern(os.path.join(os.getcwd(), item.pattern), item.tree) if is_local_file else item
 
 
 def _select_plain_metadata(dataset: str, metadata: Mapping[str, Any]) -> dict[str, Any]:
@@ -62,99 +62,122 @@ def _group_work_items(items: list[WorkItem]) -> dict[str, DatasetSpec]:
     return {name: DatasetSpec(list(patterns_by_dataset[name]), value) for name, value in metadata_by_dataset.items()}
 
 
+def _build_path(pattern: str, name: str) -> str:
+    """Return a pattern for only the file `name`, which `pattern` has matched. A URL keeps its user and parameters."""
+    if is_literal_match(pattern, name):
+        return pattern
+    if not is_url(name):
+        return name
+    return "/".join([*pattern.split("/", 3)[:3], name.split("/", 3)[3]]) + split_parameters(pattern)[1]
+
+
+def _check_file_uuid(item: WorkItem, file: FileRecord) -> None:
+    """The UUID of an item from coffea's own `preprocess` is that of the ROOT file, which has another version."""
+    expected = compute_file_uuid(file)
+    is_own = len(item.fileuuid) == len(expected.bytes) and uuid.UUID(bytes=item.fileuuid).version == expected.version
+    if is_own and item.fileuuid != expected.bytes:
+        raise InvalidRequestError(f"{file.name} is not the file that its work items were made from; preprocess again")
+
+
 class Fileset:
-    """`work_items` is None unless the caller gave work items. `skipped_files` has a message per omitted file."""
+    """`work_items` is None unless the caller gave work items. `scan_files` sets the other attributes.
+
+    `skipped_files` has a message per omitted file.
+    """
 
     def __init__(self, datasets: Mapping[str, DatasetSpec], work_items: list[WorkItem] | None = None) -> None:
         self.work_items = work_items
         self.skipped_files: list[str] = []
-        self.entries = {
-            name: FilesetEntry(name, [item.pattern for item in patterns], metadata)
-            for name, (patterns, metadata) in datasets.items()
-        }
-        self._datasets = {
-            name: dataset._replace(patterns=list(map(_resolve_pattern, dataset.patterns)))
-            for name, dataset in datasets.items()
-        }
+        self.entries: dict[str, FilesetEntry] = {}
+        self.resolved: dict[str, ResolvedFiles] = {}
+        self._datasets = datasets
+        self._file_by_path: dict[tuple[str, str], FileRecord] = {}  # By data set and path.
 
     @classmethod
     def parse(cls, source: Any, treename: str | None, max_pattern_count: int | None = None) -> Self:
         if isinstance(source, list | tuple | set | Iterator):
             return cls(_group_work_items(items := list(source)), items)
-        datasets = parse_fileset(source, treename or "Events").items()
+        datasets = parse_runner_fileset(source, treename).items()
         return cls({name: item._replace(patterns=item.patterns[:max_pattern_count]) for name, item in datasets})
 
-    def call_with_datasets(
-        self, function: Callable[[dict[str, Any]], T], client: "Client", skipped_classes: ExceptionClasses
-    ) -> T:
-        """Return `function(datasets)`. If it fails to scan them, omit the files with errors of `skipped_classes`."""
-        try:
-            return function(self._build_datasets())
-        except RegistrationError:
-            with ThreadPoolExecutor(MAX_CONCURRENT_CHECKS) as pool:
-                results = pool.map(client.check_files, [item.patterns for item in self._datasets.values()])
-                checks = dict(zip(self._datasets, results, strict=True))
-            if not (problems := [f"data set {name}: {text}" for name in checks for text in checks[name].problems]):
-                raise
-        if fatal_problems := [text for text in problems if not issubclass(classify_problem(text), skipped_classes)]:
-            raise classify_problem(fatal_problems[0])(_join_problems(fatal_problems))
-        self._datasets = {
-            name: self._datasets[name]._replace(patterns=item.patterns)
-            for name, item in checks.items()
-            if item.patterns
-        }
-        if not self._datasets:
-            raise classify_problem(problems[0])(f"no file of the fileset can be opened:\n{_join_problems(problems)}")
-        warnings.warn(f"skipbadfiles: the result lacks these files:\n{_join_problems(problems)}", stacklevel=2)
-        self.skipped_files += problems
-        return function(self._build_datasets())
-
-    def _build_datasets(self) -> dict[str, Any]:
-        return {
-            name: {"files": patterns, "metadata": _select_plain_metadata(name, metadata)}
+    def scan_files(self, client: "Client", skipped_classes: ExceptionClasses) -> None:
+        """Find the files, and omit those with errors of `skipped_classes`."""
+        datasets = {
+            name: DatasetSpec(list(map(_resolve_pattern, patterns)), _select_plain_metadata(name, metadata))
             for name, (patterns, metadata) in self._datasets.items()
         }
+        resolved = client.resolve_datasets(datasets, skips_unreadable=True)
+        problems = [f"data set {name}: {text}" for name, item in resolved.items() for text in item.resolution.problems]
+        if fatal_problems := [text for text in problems if not issubclass(classify_problem(text), skipped_classes)]:
+            raise classify_problem(fatal_problems[0])(_join_problems(fatal_problems))
+        self.resolved = {name: item for name, item in resolved.items() if item.files or not item.resolution.problems}
+        if not self.resolved:
+            raise classify_problem(problems[0])(f"no file of the fileset can be opened:\n{_join_problems(problems)}")
+        if problems:
+            warnings.warn(f"skipbadfiles: the result lacks these files:\n{_join_problems(problems)}", stacklevel=2)
+        self.skipped_files, self._file_by_path = problems, {}
+        self.entries = {name: self._build_entry(name) for name in self.resolved}
 
-    def split_files(
-        self, dataset: str, files: Iterable[FileRecord], chunksize: int, align_clusters: bool
-    ) -> Iterator[WorkItem]:
-        """Yield the work items that coffea would make of `files`."""
-        entry = self.entries[dataset]
-        for file in files:
+    def _build_entry(self, dataset: str) -> FilesetEntry:
+        """A file that several patterns match has the first path that names it."""
+        (patterns, metadata), resolved = self._datasets[dataset], self.resolved[dataset]
+        path_by_name: dict[str, str] = {}
+        for item, indexes in zip(patterns, resolved.resolution.file_indexes, strict=True):
+            for file in map(resolved.files.__getitem__, indexes):
+                self._file_by_path[dataset, path := _build_path(item.pattern, file.name)] = file
+                if path_by_name.get(file.name, file.name) == file.name:
+                    path_by_name[file.name] = path
+        entry = FilesetEntry(dataset, path_by_name, metadata)
+        self._file_by_path |= {(dataset, entry.find_path(file.name)): file for file in resolved.files}
+        return entry
+
+    def split_files(self, dataset: str, chunksize: int, align_clusters: bool) -> Iterator[WorkItem]:
+        """Yield the work items that coffea would make of the files of `dataset`."""
+        for file in self.resolved[dataset].files:
             metadata = self._datasets[dataset].metadata | {
                 "numentries": file.entry_count,
                 "uuid": compute_file_uuid(file).bytes,
                 "clusters": file.cluster_boundaries,
             }
-            file_meta = FileMeta(dataset, entry.find_path(file.name), file.tree, metadata)
+            file_meta = FileMeta(dataset, self.entries[dataset].find_path(file.name), file.tree, metadata)
             yield from file_meta.chunks(chunksize, align_clusters)
 
-    def list_selected_ranges(self, files_by_dataset: FilesByDataset) -> list[EventRange] | None:
-        """Return the ranges of `work_items` under their logical names, or None if they cover all of the files."""
-        items_by_path = defaultdict[tuple[str, str], list[WorkItem]](list)
-        for item in self.work_items or ():
-            items_by_path[item.dataset, item.filename].append(item)
-        ranges, covers_all = [], True
-        for dataset, files in files_by_dataset.items():
-            for file in files:
-                if not (items := items_by_path[dataset, self.entries[dataset].find_path(file.name)]):
+    def align_chunks(self, items: Iterable[WorkItem]) -> list[EventRange] | None:
+        """Make each of `items` one chunk. Return their ranges, or None if they cover all of the files."""
+        ranges_by_file = defaultdict[tuple[str, str], list[EventRange]](list)
+        for item in items:
+            if (file := self._file_by_path.get((item.dataset, item.filename))) is not None:  # Otherwise it is skipped.
+                _check_file_uuid(item, file)
+                if not 0 <= item.entrystart <= item.entrystop <= file.entry_count:
                     raise InvalidRequestError(
-                        f"no work item of data set {dataset!r} has a path that ends in {file.name}"
+                        f"a work item has the entries [{item.entrystart}, {item.entrystop}), "
+                        f"but {file.name} has {file.entry_count}"
                     )
+                key = item.dataset, file.name
+                ranges_by_file[key].append(EventRange(*key, item.entrystart, item.entrystop))
+        covers_all = True
+        for dataset, resolved in self.resolved.items():
+            boundaries = []
+            for file in resolved.files:
+                if not (ranges := ranges_by_file[dataset, file.name]):
+                    raise InvalidRequestError(f"no work item of data set {dataset!r} names {file.name} itself")
                 entries = BitMap()
-                for item in items:
-                    entries.add_range(item.entrystart, item.entrystop)
-                    ranges.append(EventRange(dataset, file.name, item.entrystart, item.entrystop))
-                covers_all &= entries == BitMap(range(file.entry_count))
-        return None if covers_all else ranges
+                for *_, start, stop in ranges:
+                    entries.add_range(start, stop)
+                covers_all &= len(entries) == file.entry_count
+                boundaries.append(tuple(sorted({0, file.entry_count}.union(*(item[2:] for item in ranges)))))
+            self.resolved[dataset] = resolved._replace(chunk_boundaries=boundaries)
+        return None if covers_all else [item for ranges in ranges_by_file.values() for item in ranges]
 
     def select_covered_items(self, items: Iterable[WorkItem], coverage: Iterable[EventRange]) -> set[WorkItem]:
-        ranges_by_path = defaultdict[tuple[str, str], list[tuple[int, int]]](list)
+        """Return the parts of `items` that are in `coverage`. Only a limit or a sample covers a part of an item."""
+        ranges_by_file = defaultdict[tuple[str, str], list[tuple[int, int]]](list)
         for dataset, logical_name, start, stop in coverage:
-            ranges_by_path[dataset, self.entries[dataset].find_path(logical_name)].append((start, stop))
+            ranges_by_file[dataset, logical_name].append((start, stop))
         return {
-            item
+            dataclasses.replace(item, entrystart=max(start, item.entrystart), entrystop=min(stop, item.entrystop))
             for item in items
-            for start, stop in ranges_by_path[item.dataset, item.filename]
-            if start <= item.entrystart and item.entrystop <= stop
+            if (file := self._file_by_path.get((item.dataset, item.filename))) is not None
+            for start, stop in ranges_by_file[item.dataset, file.name]
+            if max(start, item.entrystart) < min(stop, item.entrystop) or not file.entry_count
         }

@@ -1,14 +1,16 @@
 """NanoEvents over livehist's reader. This uses coffea's private API, which is why its version has an upper bound.
 
 coffea applies the schema and builds a virtual array for every branch of every chunk. Here the schema is applied once
-per distinct set of branches, and a collection's virtual arrays are built when the processor first uses it.
+per distinct set of branches, unless it reads the metadata, and a collection's virtual arrays are built when
+the processor first uses it.
 """
 
 import copy
 import functools
 import json
 import weakref
-from collections.abc import Iterator, Mapping, Sequence
+from collections import UserDict
+from collections.abc import Callable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple, NoReturn, Self
 
@@ -29,6 +31,7 @@ from livehist.fast_awkward.layouts import create_indexed
 
 _ANONYMOUS_PREFIX = "_collection"  # ROOT's RNTuple importer adds these; other fields are projections of them.
 _MAX_CACHED_SCHEMA_COUNT = 16
+_OPTION_CLASSES = ("BitMaskedArray", "ByteMaskedArray", "IndexedOptionArray", "UnmaskedArray")
 _MIN_LAZY_FIELD_COUNT = 50  # Larger records, such as HLT, are built one field at a time.
 
 
@@ -37,13 +40,33 @@ class _AppliedSchema(NamedTuple):
     form_by_field: dict[str, ak.forms.Form]
 
 
+def _remove_option_types(form: dict[str, Any]) -> dict[str, Any]:
+    if form["class"] in _OPTION_CLASSES:
+        return _remove_option_types(form["content"])
+    return form | {"content": _remove_option_types(form["content"])} if "content" in form else form
+
+
+def _fill_nulls(name: str, layout: ak.contents.Content) -> ak.contents.Content:
+    """NanoEvents has no None. As in coffea, a null list is empty and a null floating-point number is NaN."""
+    if layout.is_option:
+        if (present := layout.project()).length < layout.length:
+            if not present.is_list and not (present.is_numpy and present.dtype.kind == "f"):
+                raise ValueError(f"column {name!r} has null values, which NanoEvents cannot represent")
+            value = [] if present.is_list else present.dtype.type("nan")
+            present = ak.fill_none(layout, value, axis=0, highlevel=False)
+        return _fill_nulls(name, present.to_packed())
+    return layout.copy(content=_fill_nulls(name, layout.content)) if layout.is_list else layout
+
+
 def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
     """Describe the branches as coffea's uproot mapping does, leaving out those that NanoEvents cannot represent."""
     forms = {}
     for branch in map(columns.get_branch, columns.branch_names):
         if "," not in branch.path and "!" not in branch.path and not branch.path.startswith(_ANONYMOUS_PREFIX):
             with suppress(CannotBeNanoEvents):
-                forms[branch.path] = _lazify_form(json.loads(branch.form), f"{branch.path},!load", docstr="")
+                form = json.loads(branch.form)
+                form = _remove_option_types(form) if columns.index.is_parquet else form
+                forms[branch.path] = _lazify_form(form, f"{branch.path},!load", docstr="")
     return {
         "class": "RecordArray",
         "contents": list(forms.values()),
@@ -67,15 +90,45 @@ def _mark_computed_fields(schema: NanoAODSchema, columns: ChunkColumns) -> None:
                 record["contents"][index] = _set_description(record["contents"][index], text)
 
 
-@cachetools.cached(
-    cachetools.LRUCache(_MAX_CACHED_SCHEMA_COUNT), key=lambda columns, schema_class: (columns.schema_key, schema_class)
-)
-def _apply_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSchema:
-    schema = schema_class(_build_base_form(columns))
+class _MetadataProbe(UserDict[str, Any]):
+    """Empty metadata that a schema may add to. Any other use calls `report_read`."""
+
+    def __init__(self, report_read: Callable[[], None]) -> None:
+        self._report_read = report_read
+        self.added_items: dict[str, Any] = {}
+
+    def __getattribute__(self, name: str) -> Any:
+        if name == "data":  # Every method of `UserDict` uses it.
+            self._report_read()
+            return self.added_items
+        return super().__getattribute__(name)
+
+    def __setitem__(self, key: str, value: Any) -> None:
+        self.added_items[key] = value
+
+
+def _apply_schema(columns: ChunkColumns, schema_class: Any, metadata: MutableMapping[str, Any]) -> _AppliedSchema:
+    base_form = _build_base_form(columns)
+    base_form["parameters"]["metadata"] = metadata
+    schema = schema_class(base_form)
+    if isinstance(probe := schema.form["parameters"].get("metadata"), _MetadataProbe):
+        schema.form["parameters"]["metadata"] = probe.added_items
     if isinstance(schema, NanoAODSchema):
         _mark_computed_fields(schema, columns)
     forms = map(ak.forms.from_dict, schema.form["contents"])
     return _AppliedSchema(schema, dict(zip(schema.form["fields"], forms, strict=True)))
+
+
+@cachetools.cached(
+    cachetools.LRUCache(_MAX_CACHED_SCHEMA_COUNT), key=lambda columns, schema_class: (columns.schema_key, schema_class)
+)
+def _apply_shared_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSchema | None:
+    """Return None if the schema needs the metadata, which differs between chunks."""
+    reads: list[None] = []
+    with suppress(Exception):  # If the cause is not the lack of metadata, the caller's attempt raises it again.
+        applied = _apply_schema(columns, schema_class, _MetadataProbe(lambda: reads.append(None)))
+        return None if reads else applied
+    return None
 
 
 class _ColumnMapping(BaseSourceMapping):
@@ -96,7 +149,8 @@ class _ColumnMapping(BaseSourceMapping):
         return name
 
     def extract_column(self, columnhandle: str, start: int, stop: int, allow_missing: bool, **_: Any) -> ak.Array:
-        return self._columns.read_column(columnhandle)
+        column = self._columns.read_column(columnhandle)
+        return ak.Array(_fill_nulls(columnhandle, column.layout)) if self._columns.index.is_parquet else column
 
     def __len__(self) -> int:
         return self._columns.stop - self._columns.start
@@ -145,7 +199,9 @@ class _Factory(NanoEventsFactory):
     def __init__(
         self, columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any], access_log: list[Any]
     ) -> None:
-        schema, self._form_by_field = _apply_schema(columns, schema_class)
+        schema, self._form_by_field = _apply_shared_schema(columns, schema_class) or _apply_schema(
+            columns, schema_class, dict(metadata)
+        )
         key = tuple_to_key((columns.file.fingerprint.hex(), columns.file.tree, f"{columns.start}-{columns.stop}"))
         super().__init__(schema, _ColumnMapping(columns, access_log), key, mode="virtual")
         self._columns = columns

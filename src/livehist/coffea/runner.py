@@ -1,6 +1,6 @@
 """The counterpart of `coffea.processor.Runner`."""
 
-import functools
+import contextlib
 import itertools
 import warnings
 from collections.abc import Callable, Generator, Mapping
@@ -12,10 +12,19 @@ from coffea.processor.executor import WorkItem
 
 from livehist.coffea.adapter import ProcessorAnalysis
 from livehist.coffea.errors import ExceptionClasses, MissingTreeError, is_caused_by, rebuild_cause
-from livehist.coffea.filesets import FilesByDataset, Fileset
+from livehist.coffea.filesets import Fileset
 from livehist.coffea.query import ProcessorQuery
-from livehist.errors import IncompleteResultError, InvalidRequestError, LivehistError, QueryFailedError, ReadError
+from livehist.errors import (
+    IncompleteResultError,
+    InvalidRequestError,
+    LivehistError,
+    NotFoundError,
+    QueryCancelledError,
+    QueryFailedError,
+    ReadError,
+)
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
+from livehist.model.queries import Status
 from livehist.model.view import View
 
 if TYPE_CHECKING:  # Executors import this package, and need no client.
@@ -66,7 +75,7 @@ class Runner:
 
     def __call__(self, fileset: Any, processor_instance: Any, **options: Any) -> Any:
         """Return the output, or (output, metrics) with `savemetrics`. `options` are those of `run`."""
-        result = self.run(fileset=fileset, processor_instance=processor_instance, **options)
+        result = self._run_fileset(fileset, processor_instance, False, **options)
         if self.use_result_type and result.is_err():
             return result
         fields = result.unwrap() if self.use_result_type else result
@@ -88,15 +97,30 @@ class Runner:
 
         `report_view` receives each live view. The other arguments are those of `submit`.
         """
+        aligns_chunks = bool(self.skipbadfiles)  # The caller can repeat a skipped chunk only if it is a work item.
+        return self._run_fileset(
+            fileset, processor_instance, aligns_chunks, treename=treename, report_view=report_view, **options
+        )
+
+    def _run_fileset(
+        self,
+        fileset: Any,
+        processor_instance: Any,
+        aligns_chunks: bool,
+        *,
+        treename: str | None = None,
+        report_view: ReportView | None = None,
+        **options: Any,
+    ) -> Any:
         inputs = Fileset.parse(fileset, treename)
         try:
-            query = self._submit_fileset(inputs, processor_instance, **options)
+            query = self._submit_fileset(inputs, processor_instance, aligns_chunks, **options)
             view, exception = self._wait_for_result(query, report_view)
         except LivehistError as error:
             if self.use_result_type and is_caused_by(error, self._tolerated_classes):
                 return processor.Err(error)
             raise
-        items = inputs.work_items or self._split_datasets(inputs, query.query.list_files())
+        items = inputs.work_items or self._split_datasets(inputs)
         fields = {
             "out": view.outputs,
             "processed": inputs.select_covered_items(items, view.coverage),
@@ -113,11 +137,14 @@ class Runner:
 
         `options` are coffea's `iteritems_options`, `uproot_options` and `trace`. The last two have no effect.
         """
-        return self._submit_fileset(Fileset.parse(fileset, treename), processor_instance, **options)
+        return self._submit_fileset(Fileset.parse(fileset, treename), processor_instance, False, **options)
 
     def get_query(self, query_id: str, processor_instance: Any = None) -> ProcessorQuery:
         """Attach to the query of a runner with the same `savemetrics`. `processor_instance` provides `postprocess`."""
-        return ProcessorQuery(self.executor.get_query(query_id), processor_instance, self.savemetrics)
+        query = self.executor.get_query(query_id)
+        if skipped_files := query.last_info.skipped_files:
+            warnings.warn("\n".join(["skipbadfiles: the result lacks these files:", *skipped_files]), stacklevel=2)
+        return ProcessorQuery(query, processor_instance, self.savemetrics, skipped_files)
 
     def preprocess(
         self,
@@ -130,7 +157,8 @@ class Runner:
     ) -> Generator[WorkItem, None, None]:
         """Scan the files, and return their work items. The arguments after `treename` have no effect."""
         inputs = Fileset.parse(fileset, treename, None if self.skipbadfiles else self.maxchunks)
-        return self._split_datasets(inputs, self._scan_files(inputs), self.maxchunks)
+        inputs.scan_files(self.executor, self._skipped_classes)
+        return self._split_datasets(inputs, self.maxchunks)
 
     @property
     def _tolerated_classes(self) -> ExceptionClasses:
@@ -141,40 +169,42 @@ class Runner:
         """With `use_result_type`, a tolerated error is returned instead of skipped."""
         return () if self.use_result_type else self._tolerated_classes
 
-    def _scan_files(self, inputs: Fileset) -> FilesByDataset:
-        return inputs.call_with_datasets(self.executor.scan_fileset, self.executor, self._skipped_classes)
-
-    def _split_datasets(
-        self, inputs: Fileset, files_by_dataset: FilesByDataset, max_item_count: int | None = None
-    ) -> Generator[WorkItem, None, None]:
-        for name, files in files_by_dataset.items():
-            items = inputs.split_files(name, files, self.chunksize, self.align_clusters)
-            yield from itertools.islice(items, max_item_count)
+    def _split_datasets(self, inputs: Fileset, max_item_count: int | None = None) -> Generator[WorkItem, None, None]:
+        for name in inputs.resolved:
+            yield from itertools.islice(inputs.split_files(name, self.chunksize, self.align_clusters), max_item_count)
 
     def _submit_fileset(
         self,
         inputs: Fileset,
         processor_instance: Any,
+        aligns_chunks: bool,
         *,
         iteritems_options: Mapping[str, Any] | None = None,
         uproot_options: object = None,
         trace: object = None,
     ) -> ProcessorQuery:
-        analysis = ProcessorAnalysis(
-            processor_instance,
-            self.schema,
-            inputs.entries,
-            lists_columns=self.savemetrics,
-            iteritems_options=iteritems_options,
-        )
-        options: dict[str, Any] = {"chunk_size": self.chunksize, "empty_files": True, **self._query_options}
-        if inputs.work_items is not None:
-            options["entries"] = inputs.list_selected_ranges(self._scan_files(inputs))
-        elif self.maxchunks is not None:
-            options.setdefault("max_events", self.maxchunks * self.chunksize)
-        submit = functools.partial(self.executor.submit, analysis, **options)
-        query = inputs.call_with_datasets(submit, self.executor, self._skipped_classes)
-        return ProcessorQuery(query, processor_instance, self.savemetrics, inputs.skipped_files)
+        def scan_and_submit() -> ProcessorQuery:
+            inputs.scan_files(self.executor, self._skipped_classes)
+            analysis = ProcessorAnalysis(
+                processor_instance,
+                self.schema,
+                inputs.entries,
+                lists_columns=self.savemetrics,
+                iteritems_options=iteritems_options,
+            )
+            options: dict[str, Any] = {"chunk_size": self.chunksize, "empty_files": True, **self._query_options}
+            if inputs.work_items is not None:
+                options["entries"] = inputs.align_chunks(inputs.work_items)
+            elif aligns_chunks:
+                inputs.align_chunks(self._split_datasets(inputs))
+            if inputs.work_items is None and self.maxchunks is not None:
+                options.setdefault("max_events", self.maxchunks * self.chunksize)
+            query = self.executor.submit(analysis, inputs.resolved, skipped_files=inputs.skipped_files, **options)
+            return ProcessorQuery(query, processor_instance, self.savemetrics, inputs.skipped_files)
+
+        with contextlib.suppress(NotFoundError):  # A new leader does not know the previous one's file lists.
+            return scan_and_submit()
+        return scan_and_submit()
 
     def _wait_for_result(
         self, query: ProcessorQuery, report_view: ReportView | None
@@ -184,7 +214,7 @@ class Runner:
             if report_view is not None:
                 for view in query.iter_views():
                     report_view(view)
-            return query.result(), None
+            view = query.result()
         except IncompleteResultError as error:
             error.__cause__ = ReadError(error.view.missing[0].reason)
             if not is_caused_by(error, self._tolerated_classes):
@@ -198,3 +228,9 @@ class Runner:
         except KeyboardInterrupt:
             query.query.stop()
             raise
+        if view.status is Status.STOPPED:  # The output alone would not show that it lacks events.
+            raise QueryCancelledError(
+                f"query {view.info.id} was stopped after {view.event_count} of {view.total_event_count} events; "
+                "Runner.get_query attaches to it, for its partial output or to resume it"
+            )
+        return view, None

@@ -25,6 +25,7 @@ from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_po
 DEFAULT_CHUNK_SIZE = 100_000
 MAX_CHUNK_COUNT = 5_000_000
 PLAN_VERSION = 2  # Version 1 shuffles whole files, without regard to their data sets.
+FIXED_CHUNKS_PLAN_VERSION = 3  # Like version 2, but the submitter has chosen each file's boundaries as its chunks.
 SPLIT_VERSION = 1  # The rule of `livehist.executor.splitting`. Version 0 splits a chunk only to fit in memory.
 MOMENT_CHUNKS_PER_DATASET = 64
 
@@ -101,11 +102,16 @@ def _check_chunk_count(chunk_count: int, chunk_size: int) -> None:
         raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
 
 
-def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int) -> Integers:
+def _split_files(
+    files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int, has_fixed_chunks: bool
+) -> Integers:
     """Return a row (index in `files`, start, stop) for each chunk, in sequential order."""
 
     def iter_rows(file_index: int) -> Iterator[tuple[int, int, int]]:
-        for start, stop in split_file(files[file_index], chunk_size):
+        file = files[file_index]
+        for start, stop in (
+            itertools.pairwise(file.cluster_boundaries) if has_fixed_chunks else split_file(file, chunk_size)
+        ):
             if stop >= event_counts[file_index]:
                 yield file_index, start, event_counts[file_index]
                 return
@@ -113,7 +119,7 @@ def _split_files(files: Sequence[FileRecord], event_counts: Sequence[int], chunk
 
     rows = np.zeros((len(files), 3), np.int64)
     rows[:, 0], rows[:, 2] = np.arange(len(files)), event_counts
-    is_split = np.array([file.entry_count > chunk_size for file in files], bool)
+    is_split = np.array([has_fixed_chunks or file.entry_count > chunk_size for file in files], bool)
     parts = itertools.chain.from_iterable(map(iter_rows, np.flatnonzero(is_split).tolist()))
     values = np.fromiter(itertools.chain.from_iterable(itertools.islice(parts, MAX_CHUNK_COUNT + 1)), np.int64)
     rows = np.concatenate([rows[~is_split], values.reshape(-1, 3)])
@@ -183,10 +189,10 @@ class ChunkPlan:
         for name in self._dataset_names:
             files, counts = _select_files(files_by_dataset[name], max_events, fraction)
             if sample is None or not files:
-                rows = _split_files(files, counts, chunk_size)
+                rows = _split_files(files, counts, chunk_size, version == FIXED_CHUNKS_PLAN_VERSION)
             else:
                 size = min(chunk_size, math.ceil(sum(counts) / MIN_SAMPLE_CHUNK_COUNT))
-                rows = sample_chunks(_split_files(files, counts, size), sample)
+                rows = sample_chunks(_split_files(files, counts, size, version == FIXED_CHUNKS_PLAN_VERSION), sample)
             rows = _apply_selections(rows, files)
             rows_by_dataset.append(self._add_dataset(name, files_by_dataset[name], files, rows, empty_files))
             _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)

@@ -49,10 +49,21 @@ class DeleteDataset(Mutation):
 class ResolveFiles(Message):
     """Scan like `RegisterDataset`, with the same payload and answer, but only for use in a `Submit` to this leader.
 
-    The response's payload is an encoded `list[list[int]]`: for each pattern, the manifest's files that it matches.
+    The response's payload is an encoded `Resolution`.
     """
 
     name: str
+    skips_unreadable: bool = False
+
+
+class Resolution(Struct):
+    """`file_indexes` has, for each pattern, the manifest's files that it matches.
+
+    With `skips_unreadable`, `problems` names each unmatched pattern and each file that was omitted as unreadable.
+    """
+
+    file_indexes: list[list[int]]
+    problems: list[str]
 
 
 class CheckFiles(Message):
@@ -102,6 +113,8 @@ class Submit(Mutation):
     The client chooses `query_id`: 16 random hexadecimal digits. `metadata_by_dataset` names the data sets, each with
     metadata that overrides the registered keys. `entries_digest` names an artifact in the payload that has an encoded
     `list[FileSelection]`. `manifest_by_dataset` has the manifest blob of each data set that is from `ResolveFiles`.
+    `boundaries_digest` names an artifact in the payload with an encoded `dict[str, list[tuple[int, ...]]]`: by data
+    set, the chunk boundaries of each file of its manifest. See `QueryInfo` for `skipped_files`.
     """
 
     query_id: str
@@ -115,6 +128,8 @@ class Submit(Mutation):
     entries_digest: str | None = None
     requirements: list[str] = []  # The master resolves them to `code.requirements`.
     manifest_by_dataset: dict[str, str] = {}
+    boundaries_digest: str | None = None
+    skipped_files: list[str] = []
 
 
 class MissingArtifacts(Message):

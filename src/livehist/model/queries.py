@@ -178,6 +178,7 @@ class QueryInfo(Struct, frozen=True):
     source: str = ""
     derived_byte_count: int = 0
     requirements: Lock = ()
+    skipped_files: list[str] = []  # Why each input was left out before the submission, as by `skipbadfiles`.
 
     def matches_search(self, search: str) -> bool:
         """Return whether each word of `search` occurs in the ID, name, source, owner, status or a data set's name."""
@@ -185,7 +186,8 @@ class QueryInfo(Struct, frozen=True):
         return all(map("\n".join(names).lower().__contains__, search.lower().split()))
 
     def format_status(self) -> str:
-        return f"Query {self.id} is {self.status}: {self.event_count:,} of {self.total_event_count:,} events"
+        omission = " (files were skipped)" if self.skipped_files else ""
+        return f"Query {self.id} is {self.status}: {self.event_count:,} of {self.total_event_count:,} events{omission}"
 
     def _repr_html_(self) -> str:
         properties = {
@@ -194,6 +196,7 @@ class QueryInfo(Struct, frozen=True):
             "User": self.user,
             "Status": self.status,
             "Error": self.error,
+            "Skipped files": "; ".join(self.skipped_files) or None,
             "Data sets": ", ".join(dataset.name for dataset in self.datasets),
             "Events": f"{self.event_count:,} of {self.total_event_count:,}",
         }

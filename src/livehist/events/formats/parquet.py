@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 
+from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.formats.interface import CopyEntries, SourceFile, UnsupportedTypeError, translate_type_errors
 from livehist.events.forms import UNKNOWN_FORM
@@ -116,6 +117,9 @@ class ParquetTable:
         footer_range = _locate_footer(file)
         self._metadata_ranges = [(0, _MAGIC_SIZE), footer_range, (file.size - _TAIL_SIZE, _TAIL_SIZE)]
         metadata = pyarrow.parquet.read_metadata(pyarrow.BufferReader(file.read_ranges([footer_range])[0]))
+        groups = map(metadata.row_group, range(metadata.num_row_groups))
+        if path := next((group.column(0).file_path for group in groups if group.num_columns), None):
+            raise ReadError(f"{file.name} is a summary of other files, such as {path}; name only the files with rows")
         self._file = pyarrow.parquet.ParquetFile(
             file, metadata=metadata, pre_buffer=False, page_checksum_verification=True
         )

@@ -14,7 +14,7 @@ from livehist.errors import InvalidRequestError, NotFoundError
 from livehist.model.client_messages import Submit
 from livehist.model.codec import decode, encode
 from livehist.model.entries import FileSelection
-from livehist.model.files import DatasetInfo, Manifest, Origin
+from livehist.model.files import DatasetInfo, FileRecord, Manifest, Origin
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.tasks import run_gil_bound
 
@@ -45,7 +45,7 @@ class InputResolver:
         with contextlib.ExitStack() as resources:
             self._open_inputs[resources] = [*datasets, *friend_versions]
             resources.callback(self._open_inputs.pop, resources)
-            if request.friends or request.entries_digest is not None:
+            if request.friends or request.entries_digest is not None or request.boundaries_digest is not None:
                 files_by_dataset = await self._select_files(datasets, request, artifacts)
                 friends = [await self._load_friend(*item) for item in versions_by_friend.items()]
                 origin_by_file = await self._index_versions(friend_versions)
@@ -104,10 +104,24 @@ class InputResolver:
         self, datasets: list[DatasetInfo], request: Submit, artifacts: Mapping[str, bytes]
     ) -> FilesByDataset:
         files = {info.name: (await self._catalog.get_manifest(info.manifest_blob)).files for info in datasets}
+        if request.boundaries_digest is not None:
+            boundaries = decode(artifacts.get(request.boundaries_digest, b""), dict[str, list[tuple[int, ...]]])
+            files = {
+                name: await run_gil_bound(_assign_boundaries, files[name], boundaries.get(name, [])) for name in files
+            }
         if request.entries_digest is None:
             return files
         selections = decode(artifacts.get(request.entries_digest, b""), list[FileSelection])
         return await run_gil_bound(select_entries, files, selections)
+
+
+def _assign_boundaries(files: list[FileRecord], boundaries: list[tuple[int, ...]]) -> list[FileRecord]:
+    if len(boundaries) != len(files) or any(
+        list(items) != sorted({0, *items, file.entry_count}) or items[0] != 0 or items[-1] != file.entry_count
+        for file, items in zip(files, boundaries, strict=True)
+    ):
+        raise InvalidRequestError("the chunk boundaries of each file must ascend from 0 to its entry count")
+    return [replace(file, cluster_boundaries=items) for file, items in zip(files, boundaries, strict=True)]
 
 
 def _pin_friends(info: DatasetInfo, manifest: Manifest, origin_by_file: Mapping[str, Origin]) -> DatasetInfo:
