@@ -17,6 +17,7 @@ import livehist
 from benchmarks.large_catalog import read_peak_megabytes
 from benchmarks.timing import QUERY_TIMEOUT, format_times, run_query, time_call, wait_until
 from livehist.model.codec import encode
+from livehist.storage.metadata.record_checksum import CHECKSUM_KEY
 from livehist.testing.generator import generate_dataset
 
 COPIES_PER_START = 50_000
@@ -45,6 +46,7 @@ def read_entries(master, query_id):
 def copy_query(master, info, entries, indexes):
     blob_paths = list(master.state_directory.glob(f"blobs/{info.id}.*"))
     with open_database(master) as database, database:
+        database.execute("DELETE FROM entries WHERE key = ?", [CHECKSUM_KEY.encode()])
         for index in indexes:
             ids = info.id.encode(), get_copy_id(index).encode()
             times = encode(info.submitted_at), encode(time.time())

@@ -34,8 +34,8 @@ def test_failed_transaction_is_rolled_back(tmp_path):
 
 
 def test_later_schema_version_is_refused(tmp_path):
-    execute_script(tmp_path / "metadata.db", "PRAGMA user_version = 2")
-    with pytest.raises(ProtocolError, match="version 2"):
+    execute_script(tmp_path / "metadata.db", "PRAGMA user_version = 3")
+    with pytest.raises(ProtocolError, match="version 3"):
         SqliteStore(tmp_path / "metadata.db")
 
 

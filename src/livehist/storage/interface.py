@@ -1,7 +1,7 @@
 """What a node needs from durable storage. The simulator implements both protocols in memory."""
 
 from collections.abc import Mapping, Sequence
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from livehist.model.codec import Buffer
 
@@ -19,6 +19,14 @@ class MetadataStore(Protocol):
 
         After `UnavailableError` the outcome is unknown, and the transaction may still take effect later.
         """
+
+
+@runtime_checkable
+class ReplicatedMetadataStore(MetadataStore, Protocol):
+    """A store whose reads come from one of several databases, which may be corrupt."""
+
+    async def confirm_entries(self, entries: Mapping[str, bytes | None]) -> None:
+        """Raise `UnavailableError` unless a majority of the databases has `entries`."""
 
 
 class BlobStore(Protocol):

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-STATE_VERSION = 1
+STATE_VERSION = 2
 
 
 class Phase(enum.Enum):
@@ -31,6 +31,7 @@ class MemberState(Struct, frozen=True):
     phase: Phase = Phase.EMPTY
     initial_disk_ids: list[str] = []  # of the members that bootstrapped the cluster
     counters: dict[str, int] = {}  # by member name
+    applied_index: int = 0  # of an entry that the log must have
 
 
 class Announcement(Struct, frozen=True):

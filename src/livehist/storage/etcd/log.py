@@ -27,6 +27,7 @@ _LENGTH_DELIMITED = 2
 _HEADER_BYTES, _SIZE_MASK, _PADDING_FLAG = 8, (1 << 56) - 1, 0x80
 # More than etcd flushes at once: a follower that lags by over 10,000 entries receives a snapshot instead.
 _MAX_TORN_RECORDS = 12_000
+_SECTOR_BYTES = 512
 _MAX_RECORD_BYTES = 16 << 20  # above etcd's `max-request-bytes`
 # The type and checksum of a record, and the size of its data. The zeros of a torn write never match.
 _RECORD_PREFIX = re.compile(rb"\x08[\x01-\x05]\x10[\x80-\xff]{0,4}[\x01-\x7f]\x1a([\x80-\xff]{0,3}[\x01-\x7f])")
@@ -125,13 +126,29 @@ def has_corrupt_frame(data_directory: Path) -> bool:
     return False
 
 
+def has_zeroed_sector(data_directory: Path) -> bool:
+    """Return whether the intact records of the last log file end at zeros that are followed by data.
+
+    etcd takes that for a torn write and truncates the log, but the disk may also have lost an acknowledged sector.
+    """
+    log_file = max(data_directory.glob("member/wal/*.wal"), default=None)
+    if log_file is None or bytes(_SECTOR_BYTES) not in (content := log_file.read_bytes().rstrip(b"\0")):
+        return False
+    end_offset = 0
+    with contextlib.suppress(ValueError, KeyError, TypeError):
+        for record in _read_records(log_file):
+            end_offset = record.end_offset
+    return content.find(bytes(_SECTOR_BYTES), end_offset - end_offset % _SECTOR_BYTES) >= 0
+
+
 def read_log_position(data_directory: Path) -> tuple[int, int]:
     """Return the term and index of the last intact entry, or of a later snapshot."""
     snapshot_position = (0, 0)
+    record_count = None if has_zeroed_sector(data_directory) else _MAX_TORN_RECORDS
     for log_file in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
         last_entry = None
         with contextlib.suppress(ValueError, KeyError, TypeError):  # A power loss can tear the last record.
-            for record in _read_records(log_file, _MAX_TORN_RECORDS):
+            for record in _read_records(log_file, record_count):
                 if record.type == _ENTRY_RECORD:
                     last_entry = record.data
                 elif record.type == _SNAPSHOT_RECORD:

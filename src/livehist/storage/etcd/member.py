@@ -12,8 +12,9 @@ from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
 from livehist.storage.etcd.admission import Admission, Announcement, Phase, decide_admission
 from livehist.storage.etcd.announcements import receive_announcements, send_announcements
+from livehist.storage.etcd.consistency import MemberStore, is_member_corrupt
 from livehist.storage.etcd.leadership import colocate_leaders
-from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, read_log_position
+from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, has_zeroed_sector, read_log_position
 from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd.state_file import MemberStateFile
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
@@ -32,6 +33,7 @@ _FORCED_COUNTER_INCREMENT = 10**9
 _COUNTER_PREFIX = "etcd/counters/"
 _BARRIER_KEY = "etcd/barrier"  # never exists; its deletion is a commit that changes nothing
 _MONITOR_INTERVAL_SECONDS = 0.5
+_COMPARISON_INTERVAL_SECONDS = 30.0
 _RESTART_DELAY_SECONDS = 0.5
 _ADMISSION_POLL_SECONDS = 0.05
 _ALL_PEERS_TIMEOUT_SECONDS = 1.5
@@ -84,7 +86,7 @@ class EtcdMember:
 
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
-        return EtcdStore([member.endpoint for member in (self._member, *self._peers)], self._client_context)
+        return MemberStore([member.endpoint for member in (self._member, *self._peers)], self._client_context)
 
     async def can_vote(self) -> bool:
         with contextlib.suppress(UnavailableError):
@@ -98,8 +100,7 @@ class EtcdMember:
         try:
             with contextlib.suppress(OSError):  # repeated by the supervisor
                 await self._reconcile_phase()
-            if self._state_file.is_copy:
-                self._log_position = await asyncio.to_thread(read_log_position, self._configuration.data_directory)
+            await self._inspect_log()
             await run_with_background(
                 self._supervise_process(),
                 colocate_leaders(self._member.name, self._store, self._local_gateway, self._peer_gateways),
@@ -133,9 +134,20 @@ class EtcdMember:
                 finally:
                     self._is_running = False
                     await self._outdate_snapshots()
+                await self._inspect_log()
             except OSError as error:  # includes UnavailableError and a full disk
                 self._log_problem(error)
             await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+    async def _inspect_log(self) -> None:
+        """A log that may have lost acknowledged entries is admitted like a restored copy of the disk."""
+        directory, state = self._configuration.data_directory, self._state_file.state
+        self._log_position = await asyncio.to_thread(read_log_position, directory)
+        if state.phase is Phase.VOTER and (
+            self._log_position[1] < state.applied_index or await asyncio.to_thread(has_zeroed_sector, directory)
+        ):
+            logger.warning("the log of etcd member %s may have lost entries after %s", state.name, self._log_position)
+            self._state_file.is_copy = True
 
     async def _outdate_snapshots(self) -> None:
         """Increment the counter after etcd's last write, so that every snapshot of the running member is older."""
@@ -256,7 +268,7 @@ class EtcdMember:
         await self._state_file.update_state(phase=Phase.STALE)
         await asyncio.to_thread(self._discard_data)
         peer_urls = await replace_with_learner(gateway, self._configuration.get_peer_url(self._member))
-        await self._state_file.update_state(phase=Phase.LEARNER)
+        await self._state_file.update_state(phase=Phase.LEARNER, applied_index=0)
         self._crash_count = 0
         logger.warning("etcd member %s rejoins as a learner", self._member.name)
         return [member for member in self._members if self._configuration.get_peer_url(member) in peer_urls]
@@ -278,8 +290,25 @@ class EtcdMember:
             return 1
         async with run_etcd(self._configuration.program.path, arguments) as process:
             return await run_with_background(
-                process.wait(), self._monitor_process(process), self._promote_member(), self._reset_crash_count()
+                process.wait(),
+                self._monitor_process(process),
+                self._compare_databases(),
+                self._promote_member(),
+                self._reset_crash_count(),
             )
+
+    async def _compare_databases(self) -> None:
+        """Make this member rejoin once its database differs from that of both peers."""
+        delay = _MONITOR_INTERVAL_SECONDS
+        while True:
+            await asyncio.sleep(delay)
+            try:
+                if await is_member_corrupt(self._local_gateway, self._peer_gateways):
+                    logger.error("the database of etcd member %s differs from that of both peers", self._member.name)
+                    return await self._state_file.update_state(phase=Phase.STALE)
+                delay = _COMPARISON_INTERVAL_SECONDS
+            except OSError:  # A member is down or still starting.
+                delay = min(2 * delay, _COMPARISON_INTERVAL_SECONDS)
 
     async def _reset_crash_count(self) -> None:
         await asyncio.sleep(_MIN_HEALTHY_UPTIME_SECONDS)
@@ -316,7 +345,7 @@ class EtcdMember:
                 has_alarm = any("NOSPACE" in error for error in status.get("errors", ()))
                 if has_alarm or int(status["dbSize"]) >= quota_bytes:
                     await reclaim_space(self._local_gateway, status, quota_bytes)
-                await self._increment_counter()
+                await self._increment_counter(int(status["raftAppliedIndex"]))
             except OSError as error:
                 self._log_problem(error)
         if process.returncode is None:
@@ -334,15 +363,16 @@ class EtcdMember:
 
     async def _record_voter(self) -> None:
         (self._directory / FORCE_FILE_NAME).unlink(missing_ok=True)
-        await self._state_file.update_state(phase=Phase.VOTER)
+        if self._state_file.state.phase is not Phase.STALE:
+            await self._state_file.update_state(phase=Phase.VOTER)
         await asyncio.to_thread(shutil.rmtree, self._discarded_directory, ignore_errors=True)
 
-    async def _increment_counter(self) -> None:
+    async def _increment_counter(self, applied_index: int) -> None:
         """A higher counter in etcd is adopted: a member that answers has caught up, and a quorum may now need it."""
         name = self._member.name
         counters = self._merge_counters([committed := await self._read_counters()])
         counters[name] = counters.get(name, 0) + 1
-        await self._state_file.update_state(counters=counters)
+        await self._state_file.update_state(counters=counters, applied_index=applied_index)
         # These include the peers' counters after a forced recovery.
         raised_names = Counter(counters) - Counter(committed)
         await self._store.transact({}, {_COUNTER_PREFIX + key: b"%d" % counters[key] for key in raised_names})

@@ -90,7 +90,8 @@ class MemberStateFile:
         except msgspec.DecodeError as error:
             logger.error("%s is corrupt: %s", self._path, error)
             return
-        check_format_version(self._path, record.state.version, STATE_VERSION)
+        if record.state.version != 1:
+            check_format_version(self._path, record.state.version, STATE_VERSION)
         if record.state.name != self.state.name:
             raise ProtocolError(f"{self._path} belongs to member {record.state.name}, not to {self.state.name}")
         marker_path = self._get_marker_path(record.marker_index)
@@ -101,7 +102,7 @@ class MemberStateFile:
             self.state, self.is_copy, self._marker_index = record.state, is_copy, record.marker_index
 
     def _write_record(self, changes: dict[str, Any]) -> None:
-        state = msgspec.structs.replace(self.state, **changes)
+        state = msgspec.structs.replace(self.state, version=STATE_VERSION, **changes)
         marker_index = 1 - self._marker_index
         marker_path = self._get_marker_path(marker_index)
         create_directory(self.data_directory)

@@ -87,7 +87,7 @@ class EtcdStore:
 
     async def get(self, key: str) -> bytes | None:
         response = await self._call_any_member("kv/range", {"key": key.encode()}, is_idempotent=True)
-        return _decode_entries(response).get(key)
+        return decode_entries(response).get(key)
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         # The byte 0xff never occurs in UTF-8, and etcd refuses an empty key.
@@ -95,7 +95,7 @@ class EtcdStore:
         entries: dict[str, bytes] = {}
         while True:
             response = await self._call_any_member("kv/range", request, is_idempotent=True)
-            entries |= _decode_entries(response)
+            entries |= decode_entries(response)
             if not response.get("more"):
                 return entries
             request.setdefault("revision", response["header"]["revision"])
@@ -149,10 +149,10 @@ async def confirm_quorum(gateway: EtcdGateway) -> None:
     await gateway.call("kv/range", {"key": b"\0"})
 
 
-def _decode_entries(response: Any) -> dict[str, bytes]:
+def decode_entries(response: Any) -> dict[str, bytes]:
     """The gateway omits every field that is empty, zero or false."""
     return {
-        base64.b64decode(entry["key"]).decode(): base64.b64decode(entry.get("value", ""))
+        base64.b64decode(entry["key"]).decode(errors="replace"): base64.b64decode(entry.get("value", ""))
         for entry in response.get("kvs", ())
     }
 

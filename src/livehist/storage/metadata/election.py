@@ -17,7 +17,7 @@ from livehist.tasks import TaskSet, get_time, run_with_background
 
 logger = logging.getLogger(__name__)
 
-RECORD_VERSION = 1
+RECORD_VERSION = 2  # A release that writes version 1 does not update the checksum of the records.
 LEASE_SECONDS = 3.0
 RESIGNATION_BACKOFF_SECONDS = 6.0
 MAX_STALL_SECONDS = 5.0  # Renewals pause once the leader's event loop has not run for this long.
@@ -49,7 +49,8 @@ def _decode_record(value: bytes | None) -> _LeaderRecord:
     if value is None:
         return _LeaderRecord(RECORD_VERSION, 0, "", None)
     record = decode(value, _LeaderRecord)
-    check_format_version(_LEADER_KEY, record.version, RECORD_VERSION)
+    if record.version != 1:
+        check_format_version(_LEADER_KEY, record.version, RECORD_VERSION)
     return record
 
 

@@ -6,12 +6,14 @@ it takes over. A transaction therefore takes effect at most once, in order, and 
 
 import asyncio
 import contextlib
+import functools
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple, TypeVar
 
-from livehist.errors import InvalidRequestError, NotLeaderError, UnavailableError
-from livehist.storage.interface import MetadataStore
+from livehist.errors import InvalidRequestError, NotLeaderError, ProtocolError, UnavailableError
+from livehist.storage.interface import MetadataStore, ReplicatedMetadataStore
+from livehist.storage.metadata.record_checksum import CHECKSUM_KEY, CheckedRecords
 from livehist.tasks import get_time
 
 T = TypeVar("T")
@@ -50,12 +52,33 @@ class FencedStore:
         self._ended = asyncio.Event()
         self._confirmation_permits = asyncio.Semaphore(_MAX_CONCURRENT_CONFIRMATIONS)
         self._next_confirmation: asyncio.Task[None] | None = None  # a read of the fence that has not started
+        self._records: CheckedRecords | None = None
+        self._load_lock = asyncio.Lock()
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
-        """Return a snapshot that contains no write of a later term."""
-        entries = await self._retry_operation(lambda: self._metadata.get_prefix(prefix))
+        """Return a snapshot of intact records that contains no write of a later term."""
+        records = await self._load_records()
         await self.confirm_leadership()
-        return entries
+        return dict(sorted(item for item in records.entries.items() if item[0].startswith(prefix)))
+
+    async def _load_records(self) -> CheckedRecords:
+        """Read and verify the store once, before the term's first transaction. A corrupt store ends the term."""
+        async with self._load_lock:
+            if self._records is None:
+                entries = await self._retry_operation(lambda: self._metadata.get_prefix(""))
+                if entries.get(FENCE_KEY) != encode_fence(self.term, 0):
+                    self.end_term("another term has begun")
+                elif isinstance(self._metadata, ReplicatedMetadataStore):
+                    # A member with a corrupt fence has rejected transactions, so its old records match their checksum.
+                    expected_entries = {key: entries.get(key) for key in (FENCE_KEY, CHECKSUM_KEY)}
+                    await self._retry_operation(functools.partial(self._metadata.confirm_entries, expected_entries))
+                try:
+                    self._records = CheckedRecords(entries)
+                except ProtocolError as error:
+                    self.end_term(f"cannot load the metadata store: {error}")
+            self._check_term()
+            assert self._records is not None
+            return self._records
 
     async def confirm_leadership(self) -> None:
         """Raise `NotLeaderError` if a later term began before this call. Waiting calls share one read."""
@@ -133,7 +156,9 @@ class FencedStore:
         return group
 
     async def _apply_group(self, group: list[_Commit]) -> None:
+        records = await self._load_records()
         writes = {key: value for commit in group for key, value in commit.writes.items()}
+        writes[CHECKSUM_KEY] = records.encode_checksum(writes)
         conditions = {FENCE_KEY: encode_fence(self.term, self._transaction_count)}
         self._transaction_count += 1
         writes[FENCE_KEY] = encode_fence(self.term, self._transaction_count)
@@ -141,6 +166,7 @@ class FencedStore:
         # A retry is also rejected if an earlier attempt, whose response was lost, took effect.
         if not is_applied and await self._read_fence() != writes[FENCE_KEY]:
             raise NotLeaderError("another term has begun")
+        records.apply_writes(writes)
 
     async def _read_fence(self) -> bytes | None:
         return await self._retry_operation(lambda: self._metadata.get(FENCE_KEY))

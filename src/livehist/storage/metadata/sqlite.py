@@ -1,6 +1,7 @@
 """The embedded metadata store of a cluster with one master."""
 
 import asyncio
+import contextlib
 import sqlite3
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -8,11 +9,13 @@ from pathlib import Path
 from typing import TypeVar
 
 from livehist.errors import ProtocolError, UnavailableError
+from livehist.storage.metadata.commit_counter import read_commit_count, write_commit_count
+from livehist.storage.metadata.record_checksum import CheckedRecords
 from livehist.system.durable_files import create_directory
 
 T = TypeVar("T")
 
-SCHEMA_VERSION = 1
+SCHEMA_VERSION = 2
 
 
 class SqliteStore:
@@ -22,7 +25,11 @@ class SqliteStore:
         self._path = Path(path)
         create_directory(self._path.parent)
         self._executor = ThreadPoolExecutor(1, "sqlite-store")
+        self._counter_path = self._path.with_name(self._path.name + "-commits")
+        self._confirmed_count = read_commit_count(self._counter_path)
         try:
+            if self._path.exists():
+                self._verify_database()
             self._connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
             self._create_schema()
         except sqlite3.Error as error:
@@ -32,10 +39,18 @@ class SqliteStore:
         return await self._run_operation(lambda: self._select_value(key))
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
-        return await self._run_operation(lambda: self._select_prefix(prefix.encode()))
+        return await self._run_operation(lambda: _select_prefix(self._connection, prefix.encode()))
 
     async def transact(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
-        return await self._run_operation(lambda: self._apply_transaction(conditions, writes))
+        def apply_and_confirm() -> bool:
+            is_applied = self._apply_transaction(conditions, writes)
+            # Also after a rejection, which may be that of a repeated transaction whose counter was not written.
+            if (count := _select_commit_count(self._connection)) != self._confirmed_count:
+                write_commit_count(self._counter_path, count)
+                self._confirmed_count = count
+            return is_applied
+
+        return await self._run_operation(apply_and_confirm)
 
     async def close(self) -> None:
         await self._run_operation(self._connection.close)
@@ -44,30 +59,44 @@ class SqliteStore:
     async def _run_operation(self, operation: Callable[[], T]) -> T:
         try:
             return await asyncio.wrap_future(self._executor.submit(operation))
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             raise UnavailableError(f"the metadata store {self._path} failed: {error}") from error
 
+    def _verify_database(self) -> None:
+        """The connection is read-only, since closing any other would delete a damaged log."""
+        with contextlib.closing(sqlite3.connect(f"{self._path.absolute().as_uri()}?mode=ro", uri=True)) as connection:
+            (version,) = connection.execute("PRAGMA user_version").fetchone()
+            if version not in (0, 1, SCHEMA_VERSION):
+                raise ProtocolError(f"{self._path} has schema version {version}; expected {SCHEMA_VERSION}")
+            try:
+                if (problem := connection.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+                    raise ProtocolError(problem)
+                count = _select_commit_count(connection) if version == SCHEMA_VERSION else 0
+                if count < self._confirmed_count:
+                    raise ProtocolError(
+                        f"it has {count} of the {self._confirmed_count} commits in {self._counter_path}"
+                    )
+                if version:
+                    CheckedRecords(_select_prefix(connection, b""))
+            except ProtocolError as error:
+                raise ProtocolError(
+                    f"{self._path} or its log is damaged, so restore the state directory from a backup: {error}"
+                ) from error
+
     def _create_schema(self) -> None:
-        (version,) = self._connection.execute("PRAGMA user_version").fetchone()
-        if version not in (0, SCHEMA_VERSION):
-            raise ProtocolError(f"{self._path} has schema version {version}; expected {SCHEMA_VERSION}")
         self._connection.executescript(f"""
             PRAGMA journal_mode = WAL;
             PRAGMA synchronous = FULL;
+            BEGIN;
             CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+            CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count;
             PRAGMA user_version = {SCHEMA_VERSION};
+            COMMIT;
         """)
 
     def _select_value(self, key: str) -> bytes | None:
         row = self._connection.execute("SELECT value FROM entries WHERE key = ?", (key.encode(),)).fetchone()
         return row[0] if row else None
-
-    def _select_prefix(self, prefix: bytes) -> dict[str, bytes]:
-        # The byte 0xff never occurs in UTF-8.
-        rows = self._connection.execute(
-            "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key", (prefix, prefix + b"\xff")
-        )
-        return {key.decode(): value for key, value in rows}
 
     def _apply_transaction(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
         with self._connection as connection:
@@ -79,4 +108,18 @@ class SqliteStore:
                     connection.execute("DELETE FROM entries WHERE key = ?", (key.encode(),))
                 else:
                     connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key.encode(), value))
+            connection.execute("UPDATE commits SET count = count + 1")
         return True
+
+
+def _select_prefix(connection: sqlite3.Connection, prefix: bytes) -> dict[str, bytes]:
+    # The byte 0xff never occurs in UTF-8.
+    rows = connection.execute(
+        "SELECT key, CAST(value AS BLOB) FROM entries WHERE key >= ? AND key < ? ORDER BY key",
+        (prefix, prefix + b"\xff"),
+    )
+    return {key.decode(errors="replace"): value for key, value in rows}
+
+
+def _select_commit_count(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("SELECT total(count) FROM commits").fetchone()[0])
