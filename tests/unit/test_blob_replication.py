@@ -1,14 +1,17 @@
 import asyncio
 import random
+from unittest import mock
 
 import pytest
 
 from livehist.errors import AuthenticationError, DiskFullError, NotLeaderError, UnavailableError
+from livehist.master.drains import Drains
 from livehist.model.blob_messages import DeleteBlobs, ListBlobs
-from livehist.storage.blobs.maintenance import FULL_REPLICATION_AGE_SECONDS
+from livehist.model.node_messages import MasterState
 from livehist.storage.blobs.names import ARCHIVE_OWNER
 from livehist.storage.blobs.replication import ReplicatedBlobStore, handle_blob_request
 from livehist.storage.metadata.election import Election
+from livehist.tasks import TaskSet
 from livehist.transport.interface import Request
 from tests.unit.storage_fakes import BlobNetwork, MemoryBlobStore, MemoryMetadataStore, get_time, run_with_virtual_clock
 
@@ -65,13 +68,12 @@ async def test_put_without_a_majority_fails_and_its_copy_is_collected():
 
 
 @run_with_virtual_clock
-async def test_peer_that_wins_a_hedged_write_becomes_preferred():
+async def test_large_blob_has_three_copies_when_it_is_confirmed():
     masters = Masters()
     _, blobs = await masters.elect_leader("a")
-    masters.unreachable_addresses.add("b")
-    await blobs.put("query", [LARGE_CONTENT])
-    masters.unreachable_addresses.clear()
-    assert masters.list_holders(await blobs.put("query", [LARGE_CONTENT])) == ["a", "c"]
+    masters.stores["b"].write_seconds = 0.2
+    for _ in range(3):
+        assert masters.list_holders(await blobs.put("query", [LARGE_CONTENT])) == ["a", "b", "c"]
 
 
 @run_with_virtual_clock
@@ -101,7 +103,7 @@ async def test_stalled_local_disk_delays_only_the_first_put_and_blocks_no_get():
 
 
 @run_with_virtual_clock
-async def test_superseded_large_blobs_cross_the_network_once_and_the_last_gets_three_copies():
+async def test_superseded_large_blobs_are_deleted_and_each_copy_is_sent_once():
     masters, referenced_names = Masters(), set()
     blobs = await masters.start_leader("a", referenced_names)
     for _ in range(30):
@@ -109,8 +111,8 @@ async def test_superseded_large_blobs_cross_the_network_once_and_the_last_gets_t
         referenced_names &= {name}
         await asyncio.sleep(1)
         assert len(masters.stores["a"].blobs) <= 3
-    assert masters.payload_byte_count == 30 * len(LARGE_CONTENT)
-    await asyncio.sleep(FULL_REPLICATION_AGE_SECONDS + 3)
+    assert masters.payload_byte_count == 2 * 30 * len(LARGE_CONTENT)
+    await asyncio.sleep(3)
     assert [list(store.blobs) for store in masters.stores.values()] == [[name]] * 3
 
 
@@ -120,12 +122,14 @@ async def test_new_leader_fetches_a_large_blob_once(unreachable_addresses):
     masters = Masters()
     _, old_blobs = await masters.elect_leader("a")
     name = await old_blobs.put("query", [LARGE_CONTENT])
+    masters.stores["c"].blobs.clear()
+    masters.payload_byte_count = 0
     masters.unreachable_addresses.update(unreachable_addresses)
     _, blobs = await masters.elect_leader("c")
     assert await blobs.get(name) == LARGE_CONTENT
     assert get_time() < 1
     await asyncio.sleep(10)
-    assert masters.payload_byte_count == 2 * len(LARGE_CONTENT)
+    assert masters.payload_byte_count == len(LARGE_CONTENT)
 
 
 @run_with_virtual_clock
@@ -142,13 +146,14 @@ async def test_get_rejects_wrong_content_from_a_peer():
 
 
 @run_with_virtual_clock
-async def test_young_blob_is_copied_when_a_holder_fails():
+async def test_young_blob_gets_its_third_copy_as_soon_as_the_disk_accepts_it():
     masters, referenced_names = Masters(), set()
     blobs = await masters.start_leader("a", referenced_names)
+    masters.stores["c"].is_full = True
     name = await put_referenced(blobs, referenced_names, LARGE_CONTENT)
-    masters.unreachable_addresses.add("b")
-    await asyncio.sleep(FULL_REPLICATION_AGE_SECONDS - 3)
-    assert "c" in masters.list_holders(name)
+    masters.stores["c"].is_full = False
+    await asyncio.sleep(3)
+    assert masters.list_holders(name) == ["a", "b", "c"]
 
 
 @pytest.mark.parametrize("address", "ab")
@@ -228,15 +233,29 @@ async def test_users_cannot_send_blob_requests():
 
 
 @run_with_virtual_clock
-async def test_concurrent_large_blobs_use_the_links_to_both_peers():
-    masters = Masters()
-    _, blobs = await masters.elect_leader("a")
-    for store in masters.stores.values():
-        store.write_seconds = 0.2
-    first_put = asyncio.create_task(blobs.put("query", [LARGE_CONTENT]))
-    await asyncio.sleep(0.1)
-    names = [await blobs.put("query", [LARGE_CONTENT]), await first_put]
-    assert sorted("".join(sorted(masters.list_holders(name))) for name in names) == ["ab", "ac"]
+async def test_drain_waits_until_each_other_master_has_the_blobs():
+    async def get_state(address):
+        return MasterState(address, can_vote=True)
+
+    masters, referenced_names = Masters(), set()
+    blobs = await masters.start_leader("a", referenced_names)
+    name = await put_referenced(blobs, referenced_names, LARGE_CONTENT)
+    drains = Drains("a", masters, blobs, mock.Mock(drain_node=mock.AsyncMock(return_value=None)), TaskSet())
+    drains._get_master_state = get_state
+    await asyncio.sleep(3)
+    assert await drains.drain_node("b")
+    store = masters.stores["c"]
+    store.blobs.clear()
+    store.write_seconds = 4
+    while name not in store.blobs:
+        assert not await drains.drain_node("b") or name in store.blobs
+    await asyncio.sleep(1)
+    assert await drains.drain_node("b")
+    store.blobs.clear()
+    store.available_bytes = 0
+    await asyncio.sleep(3)
+    with pytest.raises(DiskFullError, match="at c has no space"):
+        await drains.drain_node("b")
 
 
 @pytest.mark.parametrize("addresses", ["a", "abc"])

@@ -3,12 +3,27 @@
 import contextlib
 
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
-from livehist.errors import NotFoundError, NotLeaderError, UnavailableError
+from livehist.errors import DiskFullError, NotFoundError, NotLeaderError, UnavailableError
 from livehist.master.workers import REATTACH_TIMEOUT_SECONDS, WorkerTable
 from livehist.model.node_messages import GetMasterState, MasterState
+from livehist.storage.blobs.names import sum_blob_bytes
+from livehist.storage.blobs.replica import REPLICA_ERRORS, Replica
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.tasks import TaskSet, get_time, run_all
 from livehist.transport.interface import Network
+
+
+async def _has_blobs_of(source: Replica, replica: Replica) -> bool:
+    """Raises `DiskFullError` if `replica` has no space for the blobs that it lacks."""
+    expected_count = len(replica.stored_names)
+    try:
+        has_current_inventory = await replica.count_blobs() >= expected_count and replica.is_listed
+    except REPLICA_ERRORS:
+        return False
+    missing_names = source.stored_names & replica.missing_names
+    if missing_names and (byte_count := sum_blob_bytes(missing_names)) > replica.available_bytes:
+        raise DiskFullError(f"the master at {replica.address} has no space for the {byte_count:,} bytes that it lacks")
+    return has_current_inventory and not missing_names
 
 
 class Drains:
@@ -38,8 +53,9 @@ class Drains:
         del others[target]
         if not others:  # A sole master has no successor.
             return True
-        has_quorum = all(state and state.can_vote and replica.is_listed for replica, state in others.items())
-        if not has_quorum or target.stored_names & set.intersection(*(replica.missing_names for replica in others)):
+        if not all(state and state.can_vote for state in others.values()):
+            return False
+        if not all(await run_all(_has_blobs_of(target, replica) for replica in others)):
             return False
         if name == self._leader_name:
             self._tasks.fail(NotLeaderError("it is being drained"))

@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import itertools
 import logging
+import math
 from collections.abc import AsyncIterator, Callable, Collection
 from typing import Protocol
 
@@ -18,8 +19,7 @@ logger = logging.getLogger(__name__)
 
 TOMBSTONE_KEY = "blobs/tombstones"
 TOMBSTONE_VERSION = 1
-# A blob gets more copies than a majority only at this age, which a checkpoint of a running query rarely reaches.
-FULL_REPLICATION_AGE_SECONDS = 10.0
+_BUSY_PERIOD_SECONDS = 10.0  # For this long after a new blob, repairs leave half of the uplink to queries.
 _INTERVAL_SECONDS = 1.0
 # A collection takes time in proportion to the result of `list_referenced`. This bounds its share of the CPU.
 _COLLECTION_INTERVAL_SECONDS_PER_NAME = 4e-5
@@ -36,7 +36,6 @@ class MaintainedStore(Protocol):
     """The part of `ReplicatedBlobStore` that maintenance uses."""
 
     replicas: list[Replica]
-    quorum_size: int
 
     async def get(self, name: str) -> Buffer: ...
 
@@ -69,7 +68,7 @@ class BlobMaintenance:
         self._referenced_names = set(list_referenced())
         self._archived_names = archived_names
         self._candidate_names: set[str] = set()  # possibly stored and unreferenced
-        self._reference_times: dict[str, float] = {}  # of blobs younger than FULL_REPLICATION_AGE_SECONDS
+        self._busy_until = -math.inf
 
     async def run(self) -> None:
         """Run until cancelled, or until the term ends."""
@@ -97,15 +96,13 @@ class BlobMaintenance:
         return name in self._referenced_names or name in self._archived_names
 
     def _update_references(self) -> None:
-        now = get_time()
         previous_names, self._referenced_names = self._referenced_names, set(self._list_referenced())
         added_names = self._referenced_names - previous_names
         candidate_names = self._candidate_names | self._store.pop_released_names()
         candidate_names |= previous_names - self._referenced_names
         self._candidate_names = set(itertools.filterfalse(self._is_referenced, candidate_names))
-        self._reference_times = {
-            name: time for name, time in self._reference_times.items() if now - time < FULL_REPLICATION_AGE_SECONDS
-        } | dict.fromkeys(added_names, now)
+        if added_names:
+            self._busy_until = get_time() + _BUSY_PERIOD_SECONDS
         for replica in self._store.replicas:
             replica.missing_names |= added_names - replica.stored_names
             replica.missing_names -= self._candidate_names
@@ -173,7 +170,7 @@ class BlobMaintenance:
             for failure in await asyncio.gather(*(self._copy_blob(name, replica) for name in names)):
                 if failure:
                     return failure
-            if self._reference_times:  # queries are writing blobs, so use the uplink for half of the time at most
+            if get_time() < self._busy_until:
                 await asyncio.sleep(get_time() - start_time)
         return None
 
@@ -186,10 +183,10 @@ class BlobMaintenance:
                 names_by_copy_count[sum([name in inventory for inventory in other_inventories])].append(name)
         group: list[str] = []
         byte_count = 0
-        for copy_count, names in enumerate(names_by_copy_count[1:], start=1):
+        for names in names_by_copy_count[1:]:
             for name in names:
                 blob = parse_blob_name(name)
-                if blob is None or (copy_count >= self._store.quorum_size and name in self._reference_times):
+                if blob is None or name in replica.writing_names:
                     continue
                 is_full = len(group) == _MAX_COPY_GROUP_BLOBS or byte_count + blob.byte_count > _MAX_COPY_GROUP_BYTES
                 if group and is_full:

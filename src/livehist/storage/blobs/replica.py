@@ -2,12 +2,13 @@
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Sequence
 
 from livehist.errors import DiskFullError, LivehistError, NotFoundError, UnavailableError
 from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes, decode
-from livehist.storage.blobs.names import ARCHIVE_OWNER, SMALL_BLOB_BYTES, parse_blob_name
+from livehist.storage.blobs.names import ARCHIVE_OWNER, parse_blob_name
 from livehist.storage.interface import BlobStore
 from livehist.transport.interface import Network
 
@@ -75,7 +76,7 @@ class Replica:
         self.is_reachable = True
         self.is_listed = False
         self.available_bytes = math.inf  # as last measured, less the later writes
-        self.large_write_count = 0  # in progress
+        self.writing_names: Counter[str] = Counter()
         self.small_read_permits = asyncio.Semaphore(_MAX_SMALL_READS)
         self.stored_names: set[str] = set()
         self.missing_names: set[str] = set()
@@ -86,8 +87,7 @@ class Replica:
         byte_count = count_bytes(content)
         if byte_count > self.available_bytes and not name.startswith(ARCHIVE_OWNER):
             return DiskFullError(f"{self.address}: the disk has no space for {byte_count:,} bytes")
-        is_large = byte_count > SMALL_BLOB_BYTES
-        self.large_write_count += is_large
+        self.writing_names[name] += 1
         try:
             await write_to_store(self.store, name, content)
         except DiskFullError as error:
@@ -95,7 +95,7 @@ class Replica:
         except LivehistError as error:
             return UnavailableError(f"{self.address}: {error}")
         finally:
-            self.large_write_count -= is_large
+            self.writing_names -= Counter([name])
         self.available_bytes -= byte_count
         self.stored_names.add(name)
         self.missing_names.discard(name)
