@@ -2,19 +2,20 @@
 
 import asyncio
 import contextlib
+import ssl
 from collections.abc import Mapping, Sequence
-from typing import Any
 
 from livehist.errors import UnavailableError
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, decode_entries
 from livehist.tasks import cancel_tasks, run_all
 
-_COMPARISON_TIMEOUT_SECONDS = 30.0
-_ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
-
 
 class MemberStore(EtcdStore):
     """Implements `ReplicatedMetadataStore`, given the endpoints of all members."""
+
+    async def read_revision(self) -> int:
+        response = await self._call_any_member("kv/range", {"key": b"\0"}, is_idempotent=True)
+        return int(response["header"]["revision"])
 
     async def confirm_entries(self, entries: Mapping[str, bytes | None]) -> None:
         async def has_entries(gateway: EtcdGateway) -> bool:
@@ -34,23 +35,13 @@ class MemberStore(EtcdStore):
         raise UnavailableError(f"only {member_count} of {len(tasks)} etcd members confirm the keys {list(entries)}")
 
 
-async def is_member_corrupt(local: EtcdGateway, peers: Sequence[EtcdGateway]) -> bool:
-    """Return whether all `peers` have equal entries, and `local` has others. Needs an answer from every member.
-
-    etcd's hash also depends on the release and on the progress of compaction, so it serves only to skip the comparison.
-    """
-    gateways = [local, *peers]
-
-    async def call_members(method: str, request: object) -> list[Any]:
-        return await run_all(gateway.call(method, request, timeout=_COMPARISON_TIMEOUT_SECONDS) for gateway in gateways)
-
-    revision = min(int(answer["header"]["revision"]) for answer in await call_members("kv/range", {"key": b"\0"}))
-    local_hash, *peer_hashes = (
-        answer.get("hash") for answer in await call_members("maintenance/hashkv", {"revision": revision})
-    )
-    if local_hash in peer_hashes:
-        return False
-    local_entries, *peer_entries = (
-        answer.get("kvs") for answer in await call_members("kv/range", _ALL_KEYS | {"revision": revision})
-    )
-    return all(entries == peer_entries[0] != local_entries for entries in peer_entries)
+async def is_member_corrupt(endpoint: str, peer_endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> bool:
+    """Return whether both peers have equal entries, and the member at `endpoint` has others. Needs all three."""
+    stores = [MemberStore([member], ssl_context) for member in (endpoint, *peer_endpoints)]
+    try:
+        revision = min(await run_all(store.read_revision() for store in stores))
+        local_entries, peer_entries = await run_all(store.get_prefix("", revision) for store in stores[:2])
+        return local_entries != peer_entries and peer_entries == await stores[2].get_prefix("", revision)
+    finally:
+        for store in stores:
+            await store.close()

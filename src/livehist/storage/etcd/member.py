@@ -33,7 +33,7 @@ _FORCED_COUNTER_INCREMENT = 10**9
 _COUNTER_PREFIX = "etcd/counters/"
 _BARRIER_KEY = "etcd/barrier"  # never exists; its deletion is a commit that changes nothing
 _MONITOR_INTERVAL_SECONDS = 0.5
-_COMPARISON_INTERVAL_SECONDS = 30.0
+_COMPARISON_INTERVAL_SECONDS = 300.0
 _RESTART_DELAY_SECONDS = 0.5
 _ADMISSION_POLL_SECONDS = 0.05
 _ALL_PEERS_TIMEOUT_SECONDS = 1.5
@@ -299,11 +299,11 @@ class EtcdMember:
 
     async def _compare_databases(self) -> None:
         """Make this member rejoin once its database differs from that of both peers."""
-        delay = _MONITOR_INTERVAL_SECONDS
+        delay, peer_endpoints = _MONITOR_INTERVAL_SECONDS, [peer.endpoint for peer in self._peers]
         while True:
             await asyncio.sleep(delay)
             try:
-                if await is_member_corrupt(self._local_gateway, self._peer_gateways):
+                if await is_member_corrupt(self._member.endpoint, peer_endpoints, self._client_context):
                     logger.error("the database of etcd member %s differs from that of both peers", self._member.name)
                     return await self._state_file.update_state(phase=Phase.STALE)
                 delay = _COMPARISON_INTERVAL_SECONDS

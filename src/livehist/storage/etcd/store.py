@@ -89,9 +89,11 @@ class EtcdStore:
         response = await self._call_any_member("kv/range", {"key": key.encode()}, is_idempotent=True)
         return decode_entries(response).get(key)
 
-    async def get_prefix(self, prefix: str) -> dict[str, bytes]:
+    async def get_prefix(self, prefix: str, revision: int | None = None) -> dict[str, bytes]:
         # The byte 0xff never occurs in UTF-8, and etcd refuses an empty key.
         request = {"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff", "limit": _PAGE_KEY_COUNT}
+        if revision is not None:
+            request["revision"] = revision
         entries: dict[str, bytes] = {}
         while True:
             response = await self._call_any_member("kv/range", request, is_idempotent=True)
