@@ -65,8 +65,8 @@ def allocate_buffer(size: int) -> memoryview:
 def store_buffers(buffers: Sequence[Buffer], group_bytes: int = 0) -> memoryview:
     """Return the concatenation of `buffers`. It spills unless `group_bytes`, of which it is a part, fit in memory."""
     size = count_bytes(buffers)
-    is_spilled = size >= MIN_SPILLED_BYTES and not has_memory(max(size, group_bytes))
-    if is_spilled and (spilled := _spill_buffer(size, buffers)):
+    should_spill = size >= MIN_SPILLED_BYTES and not has_memory(max(size, group_bytes))
+    if should_spill and (spilled := _spill_buffer(size, buffers)):
         return spilled
     result = allocate_heap_buffer(size)
     np.concatenate([np.frombuffer(buffer, np.uint8) for buffer in (b"", *buffers)], out=np.asarray(result))
@@ -93,6 +93,10 @@ def _find_mapping(buffer: Any) -> SpoolMapping | None:
     while (owner := buffer.obj if isinstance(buffer, memoryview) else getattr(buffer, "base", None)) is not None:
         buffer = owner
     return buffer if isinstance(buffer, SpoolMapping) else None
+
+
+def is_spilled(buffer: Buffer) -> bool:
+    return _find_mapping(buffer) is not None
 
 
 def count_retained_bytes(buffers: Iterable[Buffer]) -> int:

@@ -21,7 +21,7 @@ from livehist.outputs.encoding.array_codec import (
 from livehist.outputs.encoding.sections import SectionReader, pad_sections
 from livehist.outputs.kernels.calls import TILE_LENGTH, Rows, find_filled_rows
 from livehist.outputs.nodes.base import check_format
-from livehist.system.checksum import compute_checksum
+from livehist.system.checksum import compute_checksum, verify_spilled_buffers
 from livehist.system.spool import release_pages, store_buffers, track_memory
 
 SEGMENT_TILE_COUNT = 1024
@@ -97,6 +97,14 @@ class ArraySegment:
             self.known_checksum = compute_checksum(self.buffers)
         return self.known_checksum
 
+    def read_buffers(self) -> list[Buffer]:
+        verify_spilled_buffers(self.buffers, self.known_checksum)
+        return self.buffers
+
+    def read_content(self) -> EncodedArray:
+        verify_spilled_buffers(self.buffers, self.known_checksum)
+        return self.content
+
     def validate(self) -> None:
         check_format(compute_checksum(self.buffers) == self.known_checksum, "segment checksum")
         validate_arrays([self.content])
@@ -104,7 +112,7 @@ class ArraySegment:
 
     def store(self, array_bytes: int) -> "ArraySegment":
         """Return a copy in a buffer of its own, which spills unless all `array_bytes` of its array fit in memory."""
-        data = store_buffers(self.buffers, array_bytes)
+        data = store_buffers(self.read_buffers(), array_bytes)
         return self.from_buffer(self.mask, self.content.record, data, self.get_checksum())
 
     def release_pages(self) -> None:
@@ -120,7 +128,7 @@ def sum_segments(segments: Sequence[ArraySegment], mask: TileMask | None = None)
     segments = sorted(segments, key=lambda segment: segment.content.record.decoded_size, reverse=True)
     for start in range(0, len(segments), MAX_BATCH_LENGTH):
         batch = segments[start : start + MAX_BATCH_LENGTH]
-        arrays = map(_pad_last_tile, decode_arrays([segment.content for segment in batch]))
+        arrays = map(_pad_last_tile, decode_arrays([segment.read_content() for segment in batch]))
         for segment, values in zip(batch, arrays, strict=True):
             if values.length < total.length:
                 rows = Rows(_TILE_OFFSETS[: values.length // TILE_LENGTH], TILE_LENGTH)
@@ -139,7 +147,7 @@ def borrow_sum(segments: Sequence[ArraySegment], mask: TileMask) -> Iterator[Exa
     if len(segments) > 1 or not np.array_equal(segments[0].mask, mask):
         yield sum_segments(segments, mask).values
     else:
-        yield _pad_last_tile(decode_arrays([segments[0].content])[0])
+        yield _pad_last_tile(decode_arrays([segments[0].read_content()])[0])
         segments[0].release_pages()
 
 

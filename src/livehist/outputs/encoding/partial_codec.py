@@ -100,7 +100,7 @@ class _FieldWriter:
             self.records.append(_ScalarRecord(encode_integer(field.numerator), field.shift, field.non_finite))
         elif isinstance(field, Fragment):
             self._sections_by_position[position] = [field.data]
-            self.records.append(_FragmentRecord(field.rank, len(field.data)))
+            self.records.append(_FragmentRecord(field.rank, field.size))
         else:
             self.arrays_by_position[position] = field
             self.records.append(None)
@@ -138,7 +138,7 @@ class _FieldWriter:
         return body
 
     def list_segment_buffers(self) -> list[Buffer]:
-        return [buffer for segment in self._list_segments() for buffer in segment.buffers]
+        return [buffer for segment in self._list_segments() for buffer in segment.read_buffers()]
 
     def _list_segments(self) -> list[ArraySegment]:
         return [segment for array in self.long_arrays for _, segment in array.list_segments()]

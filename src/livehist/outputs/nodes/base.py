@@ -16,6 +16,8 @@ from livehist.model.codec import Buffer
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.arrays.number_types import FlagsByField, merge_flags
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
+from livehist.system.checksum import compute_checksum, verify_spilled_buffers
+from livehist.system.spool import is_spilled
 
 ORDERS_PER_RANK = 1 << 32  # See `iter_orders`.
 NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
@@ -156,11 +158,25 @@ class ArrayNode(Node):
 class Fragment:
     """The immutable part of a list or column that the chunk with `rank` returned, encoded by `encode_plain`."""
 
-    __slots__ = ("data", "rank")
+    __slots__ = ("_checksum", "_data", "rank")
 
     def __init__(self, rank: int, data: Buffer) -> None:
         self.rank = rank
         self.data = data
+
+    @property
+    def data(self) -> Buffer:
+        if self._checksum is not None:
+            verify_spilled_buffers([self._data], self._checksum)
+        return self._data
+
+    @data.setter
+    def data(self, data: Buffer) -> None:
+        self._data, self._checksum = data, compute_checksum([data]) if is_spilled(data) else None
+
+    @property
+    def size(self) -> int:
+        return len(self._data)
 
 
 class SequenceNode(Node):
@@ -202,4 +218,4 @@ class SequenceNode(Node):
         return {"kind": "column" if self.is_column else "list", "length": self.length}
 
     def validate(self, depth: int) -> None:
-        check_format(0 < self.size == sum(len(fragment.data) for fragment in self.fragments), "sequence size")
+        check_format(0 < self.size == sum(fragment.size for fragment in self.fragments), "sequence size")

@@ -143,6 +143,10 @@ class _KeyBlock(Struct, array_like=True):
         return np.frombuffer(self.key_data.data, get_key_dtype(self.width))
 
     @property
+    def key_count(self) -> int:
+        return self.key_data.size // np.dtype(get_key_dtype(self.width)).itemsize
+
+    @property
     def item_size(self) -> int:
         return self.width + (_NUMBER_BYTES if self.numbers else 0)
 
@@ -168,7 +172,7 @@ class KeyTable(Node):
 
     @property
     def length(self) -> int:
-        return sum(len(block.keys) for block in self.blocks)
+        return sum(block.key_count for block in self.blocks)
 
     def _find_keys(self, keys: Keys) -> Iterator[tuple[_KeyBlock, Offsets, Offsets]]:
         """Yield each block that has some of the ascending `keys`, with their indexes in it and in `keys`."""
@@ -234,7 +238,7 @@ class KeyTable(Node):
                 block.numbers.order_data = _wrap_array(block.numbers.orders + offset)
 
     def get_size(self) -> int:
-        return sum(len(block.keys) * block.item_size for block in self.blocks)
+        return sum(block.key_count * block.item_size for block in self.blocks)
 
     def estimate_encoded_size(self) -> int:
         return NODE_HEADER_BYTES * len(self.blocks) + self.get_size()
@@ -245,7 +249,7 @@ class KeyTable(Node):
 
     def merge(self, other: Self) -> None:
         for added in other.blocks:
-            is_new = np.ones(len(added.keys), np.bool_)
+            is_new = np.ones(added.key_count, np.bool_)
             for block, targets, sources in self._find_keys(added.keys):
                 is_new[sources] = False
                 if block.numbers and added.numbers:
@@ -255,7 +259,7 @@ class KeyTable(Node):
 
     def _insert_block(self, block: _KeyBlock) -> None:
         for index in reversed(range(len(self.blocks))):
-            if (known := self.blocks[index]).width == block.width and len(known.keys) <= 2 * len(block.keys):
+            if (known := self.blocks[index]).width == block.width and known.key_count <= 2 * block.key_count:
                 del self.blocks[index]
                 numbers = known.numbers and block.numbers and known.numbers.concatenate_items(block.numbers)
                 block = _KeyBlock.sort_items(np.append(known.keys, block.keys), numbers, has_sorted_parts=True)

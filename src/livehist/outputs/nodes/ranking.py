@@ -97,4 +97,4 @@ def _get_position(block: RankedBlock) -> tuple[int, int]:
 
 
 def _count_bytes(blocks: list[RankedBlock]) -> int:
-    return sum(8 * len(block.keys) + len(block.fragment.data) for block in blocks)
+    return sum(8 * len(block.keys) + block.fragment.size for block in blocks)
