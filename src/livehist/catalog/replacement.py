@@ -1,11 +1,15 @@
 """The rule that protects derived data: it is replaced only by a query that covers at least the same events."""
 
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
 from msgspec import Struct
 from pyroaring import BitMap
 
 from livehist.errors import OutputError
-from livehist.model.entries import encode_entries, list_ranges
-from livehist.model.files import DerivedKind, FileRecord
+from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_ranges
+from livehist.model.files import DerivedKind, FileRecord, get_fingerprint
 from livehist.model.queries import QueryOptions
 
 
@@ -18,9 +22,25 @@ class SourceFile(Struct, frozen=True):
     entries: bytes
     entry_count: int
 
-    @property
-    def is_whole(self) -> bool:
-        return len(BitMap.deserialize(self.entries)) == self.entry_count
+
+class SkimSource(Struct, frozen=True):
+    """The `files` that were read of a version of the skim `name`. See `Lineage`; unknown `roots` are None."""
+
+    name: str
+    files: list[SourceFile]
+    roots: list[SourceFile] | None
+    is_whole: bool
+
+
+class Sources(NamedTuple):
+    """What a derived data set was computed from: `files` that no query wrote, and `skims`."""
+
+    files: list[SourceFile]
+    skims: list[SkimSource]
+
+
+def count_entries(files: Iterable[SourceFile]) -> int:
+    return sum(len(BitMap.deserialize(file.entries)) for file in files)
 
 
 def list_source_files(files: list[FileRecord], options: QueryOptions) -> list[SourceFile]:
@@ -36,16 +56,45 @@ def list_source_files(files: list[FileRecord], options: QueryOptions) -> list[So
     ]
 
 
-def check_replacement(name: str, kind: DerivedKind, old_files: list[SourceFile], new_files: list[SourceFile]) -> None:
-    """Raise `OutputError` unless `new_files` cover `old_files`. A file is matched by its name, or else its content."""
-    by_name = {(file.name, file.tree): file for file in new_files}
-    by_content = {key: file for file in new_files for key in file.content_keys}
+def _list_uncovered_files(old_files: list[SourceFile], new_files: list[SourceFile], kind: DerivedKind) -> list[str]:
+    """A file is matched by its content or, if only its stamp is known, by its name and fingerprint.
 
-    def is_covered(old: SourceFile) -> bool:
-        new = by_name.get((old.name, old.tree)) or next(filter(None, map(by_content.get, old.content_keys)), None)
-        return new is not None and (new.is_whole or BitMap.deserialize(old.entries) <= BitMap.deserialize(new.entries))
+    A file with the same name and other content has other events. Only a friend is useless for those.
+    """
 
-    if uncovered := [file.name for file in old_files if not is_covered(file)]:
+    def list_keys(file: SourceFile) -> list[object]:
+        fingerprint = b"" if kind == "friend" else get_fingerprint(file.content_keys[0])
+        return [*file.content_keys, (file.name, file.tree, fingerprint)]
+
+    entries_by_key = defaultdict[object, BitMap](BitMap)
+    for file in new_files:
+        entries = BitMap.deserialize(file.entries)
+        if kind == "friend" and len(entries) == file.entry_count:
+            entries.add_range(0, MAX_ENTRY_COUNT)
+        for key in list_keys(file):
+            entries_by_key[key] |= entries
+    return [
+        file.name
+        for file in old_files
+        if not any(BitMap.deserialize(file.entries) <= entries_by_key.get(key, BitMap()) for key in list_keys(file))
+    ]
+
+
+def check_replacement(name: str, kind: DerivedKind, old: Sources, new: Sources) -> None:
+    """Raise `OutputError` unless `new` provably covers the events of `old`.
+
+    A skim's files change with each version. So another version covers them if it is read whole, and its roots cover
+    those of the first.
+    """
+    new_files = new.files + [file for skim in new.skims for file in skim.files]
+    uncovered = _list_uncovered_files(old.files, new_files, kind)
+    for skim in old.skims:
+        if (names := _list_uncovered_files(skim.files, new_files, kind)) and skim.roots is not None:
+            versions = (item for item in new.skims if item.name == skim.name and item.is_whole)
+            if roots := [file for version in versions for file in version.roots or ()]:
+                names = _list_uncovered_files(skim.roots, roots, "snapshot")
+        uncovered += names
+    if uncovered:
         suggestion = "choose another output_directory" if kind == "files" else "pass replace=True, choose another name"
         raise OutputError(
             f"an output would replace the data set {name!r}, which was made from events that this query does not "

@@ -1,9 +1,11 @@
 """The derived data of `run_local`: one directory per data set, with its files and a manifest."""
 
-import contextlib
+import functools
+import os
 import shutil
 import tempfile
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -12,28 +14,81 @@ from msgspec.structs import replace
 
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
 from livehist.catalog.derived import PartGroup, build_dataset_name, group_products, group_small_parts, list_group_files
-from livehist.catalog.replacement import SourceFile, check_replacement, list_source_files
+from livehist.catalog.replacement import (
+    SkimSource,
+    SourceFile,
+    Sources,
+    check_replacement,
+    count_entries,
+    list_source_files,
+)
 from livehist.catalog.selections import FilesByDataset
 from livehist.errors import InvalidRequestError, NotFoundError, OutputError, QueryFailedError, UnavailableError
-from livehist.model.derived import PartsByTarget, Target, assign_paths, list_part_files
+from livehist.local.files import locate_file
+from livehist.model.codec import check_format_version
+from livehist.model.derived import LOCAL_MANIFEST_NAME, PartsByTarget, Target, assign_paths, list_part_files
 from livehist.model.files import FileRecord, Manifest, StorageRoot
-from livehist.model.queries import Job
+from livehist.model.queries import Job, QueryOptions
+from livehist.system.directories import remove_empty_directories
 
 DEFAULT_DERIVED_DIRECTORY = "livehist-derived"
-_MANIFEST_NAME = ".livehist-manifest.json"
+MANIFEST_FORMAT_VERSION = 2  # Version 1 has no `skims`, and lists their files among its `sources`.
 
 
 class _Manifest(Manifest, frozen=True):
     sources: list[SourceFile] = []
+    skims: list[SkimSource] = []
 
 
 def _locate_dataset(derived_directory: Path, name: str) -> Path:
     return derived_directory / quote(name, safe="+ ")
 
 
+def _group_by_skim(files: list[FileRecord], input_root: str | None) -> dict[Path | None, list[FileRecord]]:
+    """Return `files` by the directory of the data set that `run_local` wrote them to, if any."""
+
+    @functools.cache
+    def list_fingerprints(directory: Path) -> set[bytes]:
+        is_dataset = os.path.exists(directory / LOCAL_MANIFEST_NAME)
+        return {file.fingerprint for file in _read_manifest(directory).files} if is_dataset else set()
+
+    files_by_directory = defaultdict[Path | None, list[FileRecord]](list)
+    for file in files:
+        directory = Path(locate_file(file.replicas[0], input_root)).parent
+        files_by_directory[directory.resolve() if file.fingerprint in list_fingerprints(directory) else None].append(
+            file
+        )
+    return files_by_directory
+
+
+def has_empty_skim(inputs: FilesByDataset, input_root: str | None) -> bool:
+    empty_files = [file for files in inputs.values() for file in files if not file.entry_count]
+    return any(_group_by_skim(empty_files, input_root))
+
+
+def trace_sources(files: list[FileRecord], input_root: str | None, options: QueryOptions) -> Sources:
+    """Return what a query with `options` reads of `files`."""
+    sources, file_by_name = Sources([], []), {file.name: file for file in list_source_files(files, options)}
+    for name, file in file_by_name.items():  # Under another `root`, a relative name is another file.
+        file_by_name[name] = replace(file, name=locate_file(name, input_root))
+    for directory, group in _group_by_skim(files, input_root).items():
+        read_files = [file_by_name[file.name] for file in group if file.name in file_by_name]
+        if directory is None:
+            sources.files.extend(read_files)
+            continue
+        manifest = _read_manifest(directory)
+        roots = manifest.sources + [file for skim in manifest.skims for file in skim.roots or ()]
+        is_whole = count_entries(read_files) == sum(file.entry_count for file in manifest.files)
+        is_whole &= all(skim.is_whole for skim in manifest.skims)
+        sources.skims.append(
+            SkimSource(directory.name, read_files, list({repr(file): file for file in roots}.values()), is_whole)
+        )
+    return sources
+
+
 def export_datasets(
     job: Job,
-    inputs: FilesByDataset,
+    sources_by_input: Mapping[str, Sources],
     parts_by_target: PartsByTarget,
     combine_group: Callable[[PartGroup], PartsByTarget],
     root: StorageRoot,
@@ -42,55 +97,71 @@ def export_datasets(
     """Move the files that `job` has written from `root` to `derived_directory`, unless one data set is refused."""
 
     def list_files(group: PartGroup) -> list[FileRecord]:
-        with contextlib.suppress(UnavailableError):
+        try:
             if group.needs_combination:
                 return list_group_files(group, list_part_files(combine_group(group))[0])
+        except UnavailableError as error:
+            if group.templates:
+                raise QueryFailedError(f"no data set was written, since its files need one schema: {error}") from None
         return list_group_files(group, None)
 
     products, sources_by_name = group_products(parts_by_target, job.user), {}
     for name, (targets, _) in products.items():
-        sources_by_name[name] = [
-            file for item in targets for file in list_source_files(inputs[item.source], job.options)
-        ]
-        _check_directory(_locate_dataset(derived_directory, name), targets, sources_by_name[name])
-    for name, product in products.items():
-        files = [file for group in group_small_parts(product) for file in list_files(group)]
+        sources = sources_by_name[name] = Sources([], [])
+        for target in targets:
+            sources.files.extend(sources_by_input[target.source].files)
+            sources.skims.extend(sources_by_input[target.source].skims)
+        _check_directory(_locate_dataset(derived_directory, name), targets, sources)
+    files_by_name = {
+        name: [file for group in group_small_parts(product) for file in list_files(group)]
+        for name, product in products.items()
+    }
+    for name, files in files_by_name.items():
         _export_dataset(files, sources_by_name[name], root, _locate_dataset(derived_directory, name))
 
 
-def _check_directory(directory: Path, targets: list[Target], sources: list[SourceFile]) -> None:
+def _check_directory(directory: Path, targets: list[Target], sources: Sources) -> None:
     """Raise an error unless a data set that was made from `sources` may replace the content of `directory`."""
-    if not (directory / _MANIFEST_NAME).exists():
+    if not (directory / LOCAL_MANIFEST_NAME).exists():
         if directory.exists() and any(directory.iterdir()):
             raise InvalidRequestError(
                 f"{directory} has files that run_local did not write; choose another derived_directory"
             )
     elif not all(target.replace for target in targets):
+        manifest = _read_manifest(directory)
         try:
-            check_replacement(str(directory), targets[0].kind, _read_manifest(directory).sources, sources)
+            check_replacement(str(directory), targets[0].kind, Sources(manifest.sources, manifest.skims), sources)
         except OutputError as error:
             raise QueryFailedError(str(error)) from None
 
 
-def _export_dataset(files: Sequence[FileRecord], sources: list[SourceFile], root: StorageRoot, directory: Path) -> None:
+def _export_dataset(files: Sequence[FileRecord], sources: Sources, root: StorageRoot, directory: Path) -> None:
     """Move `files` from `root` to `directory`. Those of an earlier run are deleted once all are on its file system."""
     exported = [replace(file, name=path) for file, path in zip(files, assign_paths(files), strict=True)]
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".", dir=directory.parent) as staging_directory:
-        names = [_MANIFEST_NAME, *(file.name for file in exported)]
+        names = [LOCAL_MANIFEST_NAME, *(file.name for file in exported)]
         staged_paths = [Path(staging_directory, str(index)) for index in range(len(names))]
-        staged_paths[0].write_bytes(msgspec.json.encode(_Manifest(exported, sources=sources)))
+        staged_paths[0].write_bytes(msgspec.json.encode(_Manifest(exported, MANIFEST_FORMAT_VERSION, *sources)))
         for file, staged_path in zip(files, staged_paths[1:], strict=True):
             shutil.move(Path(root.location, file.name), staged_path)
-        for file in _read_manifest(directory).files if (directory / _MANIFEST_NAME).exists() else ():
+        for file in _read_manifest(directory).files if (directory / LOCAL_MANIFEST_NAME).exists() else ():
             (directory / file.name).unlink(missing_ok=True)
+            remove_empty_directories((directory / file.name).parent, directory)
         for name, staged_path in zip(names, staged_paths, strict=True):
             (directory / name).parent.mkdir(parents=True, exist_ok=True)
             staged_path.replace(directory / name)
 
 
 def _read_manifest(directory: Path) -> _Manifest:
-    return msgspec.json.decode((directory / _MANIFEST_NAME).read_bytes(), type=_Manifest)
+    path = directory / LOCAL_MANIFEST_NAME
+    try:
+        manifest = msgspec.json.decode(path.read_bytes(), type=_Manifest)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(f"cannot read {path}: {error}; restore or delete it") from None
+    if manifest.format_version != 1:
+        check_format_version(path, manifest.format_version, MANIFEST_FORMAT_VERSION)
+    return manifest
 
 
 def load_friend(name: str, owner: str, derived_directory: Path) -> ComputedFriend:
@@ -98,7 +169,7 @@ def load_friend(name: str, owner: str, derived_directory: Path) -> ComputedFrien
     suffix = _locate_dataset(derived_directory, build_dataset_name(Target("friend", name, ""), owner)).name
     versions = []
     for path in sorted(
-        derived_directory.glob(f"*{suffix}/{_MANIFEST_NAME}"), key=lambda path: -path.stat().st_mtime_ns
+        derived_directory.glob(f"*{suffix}/{LOCAL_MANIFEST_NAME}"), key=lambda path: -path.stat().st_mtime_ns
     ):
         files = [replace(file, replicas=(str(path.parent / file.name),)) for file in _read_manifest(path.parent).files]
         versions.append(FriendVersion(str(path.parent), unquote(path.parent.name.removesuffix(suffix)), files))

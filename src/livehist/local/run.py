@@ -21,8 +21,8 @@ from pyroaring import BitMap
 
 from livehist.catalog.derived import PartGroup, check_trees
 from livehist.catalog.file_lists import DatasetSpec, check_metadata
+from livehist.catalog.replacement import Sources
 from livehist.catalog.selections import (
-    FilesByDataset,
     attach_friends,
     parse_entries,
     parse_friend_names,
@@ -34,7 +34,13 @@ from livehist.environment.store import EnvironmentStore
 from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
 from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.file_service.derived_store import DirectoryStore
-from livehist.local.derived import DEFAULT_DERIVED_DIRECTORY, export_datasets, load_friend
+from livehist.local.derived import (
+    DEFAULT_DERIVED_DIRECTORY,
+    export_datasets,
+    has_empty_skim,
+    load_friend,
+    trace_sources,
+)
 from livehist.local.files import (
     Patterns,
     attach_existing_friends,
@@ -110,12 +116,12 @@ class _LocalPool:
         return self._run_coroutine(self._pool.execute_located_run(spec))
 
     def export_datasets(
-        self, job: Job, inputs: FilesByDataset, parts_by_target: PartsByTarget, derived_directory: Path
+        self, job: Job, sources: Mapping[str, Sources], parts_by_target: PartsByTarget, derived_directory: Path
     ) -> None:
         def combine_group(group: PartGroup) -> PartsByTarget:
             return self._run_coroutine(combine_parts(self._pool, group.build_request(job)))
 
-        export_datasets(job, inputs, parts_by_target, combine_group, self._store.root, derived_directory)
+        export_datasets(job, sources, parts_by_target, combine_group, self._store.root, derived_directory)
 
     def end_job(self, job: Job) -> None:
         self._artifacts_by_job.pop(job.id, None)
@@ -272,6 +278,8 @@ def run_local(
     code = replace(code, requirements=pool.resolve_lock(requirements))
     datasets = parse_paths(paths, tree)
     files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
+    if has_empty_skim(files_by_dataset, location):  # Without any call, earlier outputs would keep their rows.
+        options = replace(options, empty_files=True)
     derived_path = Path(derived_directory).expanduser().absolute()
     if isinstance(friends, Mapping):
         files_by_dataset = attach_existing_friends(
@@ -291,8 +299,9 @@ def run_local(
     try:
         pool.start_job(job, artifacts, splits_by_chunk)
         run.process_chunks()
-        if not run.missing_chunks_by_reason:
-            pool.export_datasets(job, files_by_dataset, run.partial.derived, derived_path)
+        if run.partial.derived and not run.missing_chunks_by_reason:
+            sources = {name: trace_sources(files, location, options) for name, files in files_by_dataset.items()}
+            pool.export_datasets(job, sources, run.partial.derived, derived_path)
     finally:
         pool.end_job(job)
     return run.build_result(getattr(analysis, "__name__", type(analysis).__name__), submitted_at)

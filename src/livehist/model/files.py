@@ -115,11 +115,24 @@ class FilePattern(Struct, frozen=True, omit_defaults=True):
     friend: str = ""
 
 
+class Lineage(Struct, frozen=True):
+    """How a query has read a version of the skim `name`, which `roots` trace back to files that no query wrote.
+
+    A root is a manifest blob with the `QueryOptions` that selected its events. With `is_whole`, this query and every
+    one in between have read all rows of their skims.
+    """
+
+    name: str
+    roots: list[tuple[str, dict[str, Any]]]
+    is_whole: bool
+
+
 class Origin(Struct, frozen=True):
     """How a query has made a data set: from its output `name`, with the `QueryOptions` in `options`.
 
     `code` describes the analysis, whose pickle has the SHA-256 `code_digest`. `sources` has the manifest blob of each
-    input data set, as the query read it.
+    input data set, as the query read it, and `lineages` describes those that were skims. `row_count` is that of the
+    whole data set. An earlier release stored neither.
     """
 
     kind: DerivedKind
@@ -129,6 +142,17 @@ class Origin(Struct, frozen=True):
     code_digest: str
     sources: dict[str, str]
     options: dict[str, Any]
+    lineages: dict[str, Lineage] = {}
+    row_count: int | None = None
+
+    def list_roots(self) -> list[tuple[str, dict[str, Any]]]:
+        """Return the distinct `Lineage.roots` of this data set."""
+        roots = [(blob, self.options) for name, blob in self.sources.items() if name not in self.lineages]
+        roots += (root for lineage in self.lineages.values() for root in lineage.roots)
+        return list({repr(root): root for root in roots}.values())
+
+    def list_blobs(self) -> list[str]:
+        return [*self.sources.values(), *(blob for blob, _ in self.list_roots())]
 
     @property
     def key(self) -> str:

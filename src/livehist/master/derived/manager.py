@@ -88,6 +88,9 @@ class DerivedManager:
         self._polled_at_by_root[root] = now
         return False
 
+    def is_running(self, query_id: str) -> bool:
+        return self._references.is_running(query_id)
+
     def suspect_files(self, names: Iterable[str]) -> None:
         """Have the copies of `names` verified, and the corrupt ones replaced."""
         self._machine.suspect_files(names)

@@ -2,25 +2,22 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
-import msgspec
 from cachetools import LRUCache
 from msgspec.structs import replace
 
 from livehist.catalog.catalog import Catalog, CatalogEntry
 from livehist.catalog.derived import check_trees, group_targets
-from livehist.catalog.replacement import SourceFile, check_replacement, list_source_files
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.manager import DerivedManager
+from livehist.master.derived.origins import OriginTracer
 from livehist.master.derived.publication import Publication
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.derived import Target
-from livehist.model.files import DatasetInfo, Origin
-from livehist.model.queries import QueryOptions
-from livehist.tasks import cancel_tasks, get_time, map_bounded, run_gil_bound
+from livehist.tasks import cancel_tasks, get_time, map_bounded
 
 MAX_DATASETS_PER_QUERY = 2000
 MAX_CONCURRENT_DATASETS = 4  # Of one query. Storing each needs a connection to every other master.
@@ -29,15 +26,6 @@ RETRY_SECONDS = 0.5
 VIEW_INTERVAL_SECONDS = 3.0
 
 T = TypeVar("T")
-
-
-def _build_origin(query: StoredQuery, targets: list[Target]) -> Origin:
-    info, target, sources = query.state.info, targets[0], {target.source for target in targets}
-    manifests = {item.name: item.manifest_blob for item in query.definition.datasets if item.name in sources}
-    code, options = query.definition.code, msgspec.to_builtins(info.options)
-    return Origin(
-        target.kind, target.name, query.id, f"{info.name}: {info.source}", code.function_digest, manifests, options
-    )
 
 
 def _select_common_metadata(query: StoredQuery, targets: list[Target]) -> dict[str, Any]:
@@ -77,6 +65,7 @@ class Publisher:
     def __init__(self, catalog: Catalog, manager: DerivedManager) -> None:
         self._catalog = catalog
         self._manager = manager
+        self._origins = OriginTracer(catalog)
         # (query ID, manifest blob) for each data set that a running query has been allowed to replace.
         self._replacements = LRUCache[tuple[str, str], None](10 * MAX_DATASETS_PER_QUERY)
 
@@ -111,6 +100,8 @@ class Publisher:
                 return False
             if entries:
                 async with self._catalog.lock_names(targets_by_name):
+                    if not published:  # Two queries that have each published something must not wait for each other.
+                        self._check_predecessors(query, targets_by_name)
                     await self._check_replacements(query, targets_by_name, is_final=True)
                     await self._catalog.commit_derived_entries(entries)
                 query.record_event("data sets published")
@@ -135,7 +126,8 @@ class Publisher:
                 lambda: resources.enter_async_context(self._catalog.prepare_entry(name, query.user, files, metadata)),
                 query.state.info.options.unavailable_timeout,
             )
-            return replace(entry, info=replace(entry.info, origin=_build_origin(query, targets)))
+            origin = await self._origins.build_origin(query, targets[0], {target.source for target in targets})
+            return replace(entry, info=replace(entry.info, origin=replace(origin, row_count=entry.info.event_count)))
 
         return await map_bounded(prepare_entry, files_by_name, MAX_CONCURRENT_DATASETS)
 
@@ -148,24 +140,14 @@ class Publisher:
             if old is None or old.origin is None or all(target.replace for target in targets):
                 continue
             if is_final or (query.id, old.manifest_blob) not in self._replacements:
-                names = {target.source for target in targets}
-                sources = [info for info in query.definition.datasets if info.name in names or not is_final]
-                await self._compare_sources(name, old.origin, sources, query.state.info.options)
+                names = {target.source for target in targets} if is_final else set(query.definition.metadata_by_dataset)
+                origin = await self._origins.build_origin(query, targets[0], names)
+                await self._origins.check_replacement(name, old.origin, origin)
                 self._replacements[query.id, old.manifest_blob] = None
 
-    async def _compare_sources(self, name: str, old: Origin, sources: list[DatasetInfo], options: QueryOptions) -> None:
-        """A derived source gets other files when it is replaced, so one that is read whole covers its predecessor."""
-        old_options, old_blobs = msgspec.convert(old.options, QueryOptions), dict(old.sources)
-        if old_options == options and old_blobs.items() <= {(info.name, info.manifest_blob) for info in sources}:
-            return
-        new_files = []
-        for info in sources:
-            new_files += (files := await self._list_source_files(info.manifest_blob, options))
-            if info.origin and sum(file.entry_count for file in files if file.is_whole) == info.event_count:
-                old_blobs.pop(info.name, None)
-        old_files = [file for blob in old_blobs.values() for file in await self._list_source_files(blob, old_options)]
-        await run_gil_bound(check_replacement, name, old.kind, old_files, new_files)
-
-    async def _list_source_files(self, manifest_blob: str, options: QueryOptions) -> list[SourceFile]:
-        files = (await self._catalog.get_manifest(manifest_blob)).files
-        return await run_gil_bound(list_source_files, files, options)
+    def _check_predecessors(self, query: StoredQuery, names: Iterable[str]) -> None:
+        """A query whose leader was lost before its last commit would publish again what another has since replaced."""
+        for name in names:
+            old = self._catalog.find_replaced_dataset(name, query.user)
+            if old and old.origin and old.origin.query_id != query.id and self._manager.is_running(old.origin.query_id):
+                raise UnavailableError(f"query {old.origin.query_id} has published {name!r}, but is not complete yet")

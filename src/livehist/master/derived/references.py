@@ -46,6 +46,9 @@ class ReferenceIndex:
             for query_id in sorted({*blobs_by_query, *sequences, *filter(self._table.is_running, known_query_ids)})
         }
 
+    def is_running(self, query_id: str) -> bool:
+        return self._table.is_running(query_id)
+
     def has_query(self, query_id: str) -> bool:
         return query_id in self._table.queries
 

@@ -13,6 +13,8 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
 from livehist.catalog.catalog import ADMIN_USER, Catalog
 from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, NotFoundError, UnavailableError
 from livehist.master.derived.inputs import InputResolver
@@ -166,7 +168,11 @@ class QueryTable:
 
     def list_blobs(self) -> set[str]:
         queries = [*(submission.query for submission in self._submissions.values()), *self.queries.values()]
-        return set[str]().union(*(query.list_blobs() for query in queries), self.archive.list_volume_blobs())
+        inputs = [info for query in queries if query.holds_derived_files for info in query.definition.datasets]
+        inputs += self.inputs.list_open_inputs() + [info for info, _ in self._catalog.list_derived_datasets()]
+        lineage_blobs = (info.origin.list_blobs() for info in inputs if info.origin)
+        query_blobs = (query.list_blobs() for query in queries)
+        return set[str]().union(*query_blobs, *lineage_blobs, self.archive.list_volume_blobs())
 
     def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
         return [
@@ -327,8 +333,10 @@ class QueryTable:
         return next(filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries)), None)
 
     async def _build_query(self, request: Submit, datasets: list[DatasetInfo], user: str) -> StoredQuery:
-        now = time.time()
-        plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
+        now, options = time.time(), request.options
+        if any(info.origin and not info.event_count for info in datasets):
+            options = replace(options, empty_files=True)  # Without any call, earlier outputs would keep their rows.
+        plan = await self.load_plan(PlanKey.from_query(datasets, options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)
         info = QueryInfo(
@@ -336,7 +344,7 @@ class QueryTable:
             user,
             request.name,
             [],
-            request.options,
+            options,
             now,
             now,
             plan.total_event_count,

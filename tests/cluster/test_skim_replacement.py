@@ -1,0 +1,134 @@
+"""Which queries may replace a skim that was made from another skim, on a cluster and in `run_local`."""
+
+import functools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+import livehist
+from livehist.errors import QueryFailedError, UnavailableError
+from livehist.master.derived.publisher import Publisher
+from tests.cluster.test_derived_data import read_rows, write_tree
+
+EVENT_COUNT = 200
+
+
+def write_skim(events, name, limit, replace):
+    """Each chunk's rows exceed 2 MiB, so that they are not combined."""
+    ids = events.id[events.id < limit]
+    return livehist.Snapshot(
+        {"id": ids, "padding": np.ones((len(ids), 3000))}, name, compression="none", replace=replace
+    )
+
+
+class ClusterSkims:
+    def __init__(self, client):
+        self._client = client
+
+    def write_skim(self, name, source, limit=EVENT_COUNT, replace=False, **options):
+        analysis = functools.partial(write_skim, name=name, limit=limit, replace=replace)
+        self._client.submit(analysis, source, **options).result(120)
+
+    def list_files(self, name):
+        return [file.name for file in self._client.list_files(name)]
+
+    def count_rows(self, name):
+        return self._client.get_dataset(name).event_count
+
+
+class LocalSkims:
+    def __init__(self, data_directory, derived_directory):
+        self._data_directory, self._derived_directory = data_directory, derived_directory
+
+    def write_skim(self, name, source, limit=EVENT_COUNT, replace=False, **options):
+        if isinstance(source, str):
+            source = self._data_directory / "*.root" if source == "main" else self.list_files(source)
+        analysis = functools.partial(write_skim, name=name, limit=limit, replace=replace)
+        livehist.run_local(analysis, source, derived_directory=self._derived_directory, **options)
+
+    def list_files(self, name):
+        return sorted((self._derived_directory / name).glob("*.root"))
+
+    def count_rows(self, name):
+        return len(read_rows(self.list_files(name)))
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("data")
+    for index, ids in enumerate(np.arange(EVENT_COUNT).reshape(2, -1)):
+        write_tree(directory / f"{index}.root", {"id": ids})
+    return directory
+
+
+@pytest.fixture(scope="module")
+def cluster(data_directory):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        cluster.connect().register_dataset("main", "*.root")
+        yield cluster
+
+
+@pytest.fixture(params=["cluster", "local"])
+def skims(request, data_directory, tmp_path):
+    """The full skim "second", which was made from the full skim "first"."""
+    if request.param == "local":
+        skims = LocalSkims(data_directory, tmp_path)
+    else:
+        skims = ClusterSkims(request.getfixturevalue("cluster").connect(tmp_path.name))
+    skims.write_skim("first", "main")
+    skims.write_skim("second", "first")
+    return skims
+
+
+def check_refusal(skims, name, source):
+    with pytest.raises(QueryFailedError, match="replace=True"):
+        skims.write_skim(name, source)
+    assert skims.count_rows(name) == EVENT_COUNT
+
+
+def test_neither_one_file_of_its_source_nor_another_skim_replaces_a_skim(skims):
+    skims.write_skim("unrelated", "main", limit=1)
+    skims.write_skim("from_list", skims.list_files("first"))
+    for name in ("second", "from_list"):
+        check_refusal(skims, name, skims.list_files("first")[:1])
+        check_refusal(skims, name, skims.list_files("unrelated"))
+
+
+def test_trial_of_a_pipeline_replaces_no_later_stage(skims):
+    skims.write_skim("third", "second")
+    skims.write_skim("first", "main", replace=True, max_events=10)
+    check_refusal(skims, "second", "first")
+    skims.write_skim("second", "first", replace=True)
+    check_refusal(skims, "third", "second")
+    skims.write_skim("first", "main")
+    skims.write_skim("second", "first", max_events=10, replace=True)
+    check_refusal(skims, "third", "second")
+
+
+@pytest.mark.parametrize("limit", [50, 0])
+def test_pipeline_with_a_tighter_selection_replaces_every_stage(skims, limit):
+    skims.write_skim("third", "second")
+    skims.write_skim("first", "main", limit)
+    skims.write_skim("second", "first")
+    skims.write_skim("third", "second")
+    assert [skims.count_rows(name) for name in ("second", "third")] == [limit, limit]
+
+
+def test_other_files_with_the_same_names_do_not_replace_a_skim(data_directory, tmp_path):
+    for index in range(2):
+        write_tree(tmp_path / f"{index}.root", {"id": np.arange(EVENT_COUNT)})
+    skims = LocalSkims(data_directory, tmp_path / "derived")
+    skims.write_skim("first", ["0.root", "1.root"], root=data_directory)
+    with pytest.raises(QueryFailedError, match="replace=True"):
+        skims.write_skim("first", ["0.root", "1.root"], root=tmp_path)
+
+
+def test_query_waits_until_the_writer_of_the_current_version_is_complete():
+    old = SimpleNamespace(origin=SimpleNamespace(query_id="first"))
+    catalog, running_ids = SimpleNamespace(find_replaced_dataset=lambda *_: old), {"first"}
+    publisher = Publisher(catalog, SimpleNamespace(is_running=running_ids.__contains__))
+    with pytest.raises(UnavailableError, match="query first has published 'skim'"):
+        publisher._check_predecessors(SimpleNamespace(id="second", user="user"), ["skim"])
+    running_ids.clear()
+    publisher._check_predecessors(SimpleNamespace(id="second", user="user"), ["skim"])
