@@ -9,13 +9,17 @@ LOCK := requirements.lock
 RELEASES := 2.14-2026.5 2.15-2026.7 2.16-2026.9
 RELEASE_TESTS := -k 'awkward or coffea or nanoevents or lazy_events or event_reader or compiled_reading or adl_examples'
 
-.PHONY: demo test lint install lock demo-conda demo-lowest test-lowest test-releases
+.PHONY: demo test test-known-issues lint install lock demo-conda demo-lowest test-lowest test-releases
 
 demo: $(INSTALLED)
 	$(VENV)/bin/livehist demo
 
 test: $(INSTALLED)
 	$(VENV)/bin/pytest -n auto --dist loadscope --no-loadscope-reorder $(PYTEST_ARGS)
+
+# These scripts start clusters of their own, and have time limits, so they do not run beside the other tests.
+test-known-issues: $(INSTALLED)
+	$(VENV)/bin/pytest -n auto -rs tests/known_issues $(PYTEST_ARGS)
 
 lint: $(INSTALLED)
 	$(VENV)/bin/ruff check .
