@@ -23,6 +23,9 @@ class IdleParent(Parent):
         self.receive_report(report, now)
         return next((command.message for command in self.take_directives(LEASE_SECONDS, now)), None)
 
+    def fail_job(self, job_id, error):
+        raise error
+
     def _serve_child(self, child, job_events, now):
         """This parent assigns no chunks."""
 

@@ -4,6 +4,7 @@ A registered data set is public under its name. A derived one is private: its ow
 it is shared with USER/NAME. Another data set may have that as its name, but never hides USER::NAME.
 """
 
+import bisect
 import difflib
 
 from msgspec import Struct
@@ -16,6 +17,7 @@ ADMIN_USER = "admin"
 DATASET_PREFIX = "datasets/"
 ENTRY_FORMAT_VERSION = 3  # Versions 1 and 2 have no `shared_with`, so their derived data sets are public.
 MAX_NAME_LENGTH = 512
+_NEIGHBOR_COUNT = 4
 
 
 def _build_key(name: str, private_owner: str | None = None) -> str:
@@ -60,8 +62,7 @@ class EntryTable(dict[str, CatalogEntry]):
             choices = " or ".join(repr(self.describe_entry(entry, user).name) for entry in entries)
             raise InvalidRequestError(f"the data set name {name!r} is ambiguous; use {choices}")
         if not entries:
-            names = {info.name.lower(): info.name for info in self.list_datasets(user)}
-            matches = [names[key] for key in difflib.get_close_matches(name[:MAX_NAME_LENGTH].lower(), names)]
+            matches = self._suggest_names(name[:MAX_NAME_LENGTH].lower(), user)
             suggestion = f"; close matches: {', '.join(map(repr, matches))}" if matches else "; register it first"
             raise NotFoundError(f"no data set is called {name!r}{suggestion}")
         return entries[0]
@@ -75,6 +76,18 @@ class EntryTable(dict[str, CatalogEntry]):
     def list_datasets(self, user: str) -> list[DatasetInfo]:
         infos = (self.describe_entry(entry, user) for entry in self.values() if entry.is_readable_by(user))
         return sorted(infos, key=lambda info: info.name)
+
+    def _suggest_names(self, name: str, user: str) -> list[str]:
+        """A comparison takes about a millisecond, so only the names with the closest prefix or suffix are compared."""
+        entries = {entry.info.name.lower(): entry for entry in self.values() if entry.is_readable_by(user)}
+        candidates = set[str]()
+        for step in (1, -1):
+            keys = sorted(key[::step] for key in entries)
+            index = bisect.bisect(keys, name[::step])
+            candidates.update(key[::step] for key in keys[max(0, index - _NEIGHBOR_COUNT) : index + _NEIGHBOR_COUNT])
+        names = [self.describe_entry(entries[key], user).name for key in sorted(candidates)]
+        names_by_key = {item.lower(): item for item in names}
+        return [names_by_key[key] for key in difflib.get_close_matches(name, names_by_key)]
 
     def _match_name(self, name: str, user: str) -> list[CatalogEntry]:
         """Both a user and a name may contain slashes."""

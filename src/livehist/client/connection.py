@@ -106,6 +106,9 @@ class LeaderConnection:
                     ) from error
                 if now - started_at >= timeout:
                     timeout *= 2
+            except TimeoutError:
+                self._probe_masters(excluded_address=address)  # The next call must not go to a silent leader too.
+                raise
             finally:
                 call.cancel()  # An abandoned call would still download its response.
             wait(self._probe_masters(), PROBE_INTERVAL)

@@ -3,18 +3,23 @@
 import itertools
 import math
 from abc import ABC, abstractmethod
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
 
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
+from livehist.control.directive_budget import DirectiveBudget
+from livehist.control.job_errors import isolate_job_errors
 from livehist.control.ledger import Ledger
+from livehist.model.codec import encode
 from livehist.model.control_messages import Assignment, Capacity, Directive, JobDirective, JobEvents, JobReport, Report
 from livehist.model.queries import Job
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
+ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5.0  # Of a directive, beside the time for its bytes.
 DRAIN_TIMEOUT_SECONDS = 10.0  # A worker offers no slots for up to this long before it returns to its own site.
 MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chunks.
 MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
@@ -39,6 +44,7 @@ class Child:
     `dirty_job_ids` and builds on directive `base_sequence`. A job is reconciled when the child acknowledges the
     directive in `reconcile_sequences`, even if its report is unchanged. `ended_job_ids` have ended since its last
     directive. Its report may not list them yet, but a renewed lease must not start their chunks.
+    It has owed an acknowledgement of directive `awaited_sequence`, or of a later one, since `awaited_since`.
     """
 
     name: str
@@ -53,6 +59,18 @@ class Child:
     ended_job_ids: set[str] = field(default_factory=set)
     base_sequence: int = 0
     reconcile_sequences: dict[str, int] = field(default_factory=dict)
+    awaited_sequence: int = 0
+    awaited_since: float = math.inf
+    budget: DirectiveBudget = field(default_factory=DirectiveBudget)
+
+    @property
+    def active_worker_count(self) -> int:
+        return sum(map(bool, self.capacity.slots_by_worker.values()))
+
+    def is_lost(self, now: float) -> bool:
+        """Return whether its reports or its directives have stopped arriving."""
+        timeout = ACKNOWLEDGEMENT_TIMEOUT_SECONDS + self.budget.max_transfer_seconds
+        return now - self.last_received_at > SILENCE_TIMEOUT_SECONDS or now - self.awaited_since > timeout
 
     def is_responsive(self, now: float) -> bool:
         return now - self.last_received_at < MAX_REPORT_AGE_SECONDS
@@ -92,6 +110,9 @@ class Parent(ABC, Generic[J]):
             return []
         changed_job_ids = _complete_report(report, child.report)
         child.report, child.last_received_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
+        child.budget.acknowledge_directive(report.acknowledged_sequence)
+        if report.acknowledged_sequence >= child.awaited_sequence:
+            child.awaited_since = math.inf
         if report.capacity is not None:
             child.base_sequence = 0
             changed_job_ids += child.job_ids
@@ -138,6 +159,8 @@ class Parent(ABC, Generic[J]):
             lease = min(LEASE_SECONDS, now - child.last_received_at + lease_seconds)
             directive = self._build_directive(child.report, lease)
             directive.base_sequence, child.base_sequence = child.base_sequence, self._sequence
+            if child.awaited_since == math.inf:
+                child.awaited_sequence, child.awaited_since = self._sequence, now
             directive.job_directives = self._take_job_directives(child)
             directive.priorities = {job_id: self.jobs[job_id].priority for job_id in child.job_ids}
             job_ids = {*child.report.job_reports, *child.report.executor_job_ids, *child.ended_job_ids}
@@ -149,6 +172,13 @@ class Parent(ABC, Generic[J]):
             self._sequence += 1
             self._due_children, self._unattached = {}, []
         return commands
+
+    @abstractmethod
+    def fail_job(self, job_id: str, error: Exception) -> None:
+        """Have the job's query fail because of `error`."""
+
+    def isolate_errors(self, job_id: str) -> AbstractContextManager[None]:
+        return isolate_job_errors(job_id, self.fail_job)
 
     @abstractmethod
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
@@ -186,18 +216,23 @@ class Parent(ABC, Generic[J]):
         for child in list(self.children.values()):
             if gap > MAX_TICK_GAP_SECONDS:
                 child.last_received_at = min(now, child.last_received_at + gap)
-            elif now - child.last_received_at > SILENCE_TIMEOUT_SECONDS:
+                child.awaited_since += gap
+            elif child.is_lost(now):
                 self._remove_child(child)
                 self._removal_sequence = self._sequence
 
-    def _assign(self, child: Child, job: J, chunks: BitMap, assignment: Assignment) -> None:
-        job.ledger.assign_chunks(child.name, chunks, self._sequence)
-        child.job_ids[job.spec.id] = None
+    def _assign(self, child: Child, job: J, assignment: Assignment) -> None:
+        """The chunks of `assignment` must be charged to `child.budget`."""
+        # A restarted sub-master reports the batches of a job without knowing the job, and so without a backlog.
+        job_report = child.report.job_reports.get(job.spec.id)
         job_directive = self._get_job_directive(child.name, job.spec.id)
+        if job_directive.job is None and not (job_report and job_report.backlog):
+            child.budget.charge_bytes(self._sequence, len(encode(job.spec)))
+            job_directive.job = job.spec
+        job.ledger.assign_chunks(child.name, BitMap([chunk.index for chunk in assignment.chunks]), self._sequence)
+        child.job_ids[job.spec.id] = None
         job_directive.assignments.append(assignment)
         self._schedule_directive(child.name)
-        if job.spec.id not in child.report.job_reports:
-            job_directive.job = job.spec
 
     def _notify_child(self, name: str, job_id: str) -> None:
         """Send the holder `name` what `_complete_job_directive` now gives for `job_id`."""
@@ -223,7 +258,8 @@ class Parent(ABC, Generic[J]):
         job_ids, child.dirty_job_ids = child.dirty_job_ids, {}
         for job_id in filter(child.job_ids.__contains__, job_ids):
             job_directive = job_directives.setdefault(job_id, JobDirective())
-            self._complete_job_directive(child, self.jobs[job_id], job_directive)
+            with self.isolate_errors(job_id):
+                self._complete_job_directive(child, self.jobs[job_id], job_directive)
         return job_directives
 
     def _complete_job_directive(self, child: Child, job: J, job_directive: JobDirective) -> None:
@@ -239,7 +275,8 @@ class Parent(ABC, Generic[J]):
         for job_id in dict.fromkeys([*changed_job_ids, *acknowledged_job_ids, *itertools.islice(child.job_ids, 1)]):
             if job := self.jobs.get(job_id):
                 child.dirty_job_ids[job_id] = None
-                self._reconcile(child, job, child.report.job_reports.get(job_id) or JobReport(), now)
+                with self.isolate_errors(job_id):
+                    self._reconcile(child, job, child.report.job_reports.get(job_id) or JobReport(), now)
 
     def _reconcile(self, child: Child, job: J, job_report: JobReport, now: float) -> None:
         job_id = job.spec.id

@@ -1,40 +1,63 @@
 """What the servers of the sub-master and the worker share: both merge partials and fetch code for a parent."""
 
 import asyncio
-from typing import Protocol
+import contextlib
+from collections.abc import Coroutine, Iterator
+from typing import Any, Protocol
 
 from cachetools import LRUCache
 
 from livehist import metrics
 from livehist.control.commands import Merge
+from livehist.control.job_errors import build_job_failure
 from livehist.control.uplink import Uplink
 from livehist.environment.profile import check_profile
-from livehist.errors import OutputError, VersionMismatchError
-from livehist.model.codec import decode
+from livehist.errors import UnavailableError, VersionMismatchError
+from livehist.model.codec import decode, encode
 from livehist.model.control_messages import Directive
-from livehist.model.node_messages import GetArtifacts
-from livehist.model.queries import ChunkFailure, FailureKind
+from livehist.model.message import Done, Message
+from livehist.model.node_messages import ArtifactsPending, GetArtifacts
+from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.tasks import TaskSet, run_in_thread_if_large
-from livehist.transport.interface import Network
+from livehist.transport.interface import Network, Reply
 
 CALL_TIMEOUT_SECONDS = 5.0
+MAX_QUICK_DELIVERY_BYTES = 1 << 20
 
 
 class MergingMachine(Protocol):
     def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None: ...
 
 
+@contextlib.contextmanager
+def isolate_merge_errors(machine: MergingMachine, merge: Merge) -> Iterator[None]:
+    """On any exception, have `machine` discard the outputs of `merge`, which may be half merged, and fail the job."""
+    try:
+        yield
+    except Exception as error:
+        machine.fail_merge(merge, build_job_failure(merge.job_id, error))
+
+
 async def perform_merge(machine: MergingMachine, merge: Merge) -> Partial | None:
-    """Return the merged partial, or None after telling `machine` that the chunks' outputs do not match."""
+    """Return the merged partial, or None after `machine.fail_merge`."""
     partials, merge.partials = merge.partials, []
     inputs = (partials.pop() for _ in range(len(partials)))  # Each is freed once it has been added.
-    try:
-        with metrics.MERGE_SECONDS.time():
-            return await run_in_thread_if_large(merge.byte_count * (len(partials) > 1), merge_partials, inputs)
-    except OutputError as error:
-        machine.fail_merge(merge, ChunkFailure(merge.coverage.min(), FailureKind.USER, str(error)))
-        return None
+    with isolate_merge_errors(machine, merge), metrics.MERGE_SECONDS.time():
+        return await run_in_thread_if_large(merge.byte_count * (len(partials) > 1), merge_partials, inputs)
+    return None
+
+
+async def answer_delivery(tasks: TaskSet, byte_count: int, receipt: Coroutine[Any, Any, Message]) -> Reply:
+    """Decoding a large partial can outlast the sender's timeout, so the transport keeps that call alive meanwhile."""
+
+    async def await_receipt() -> Message:
+        try:
+            return await receipt
+        except UnavailableError:
+            return Done()
+
+    return Reply(await receipt if byte_count <= MAX_QUICK_DELIVERY_BYTES else tasks.spawn(await_receipt()))
 
 
 def accept_profile(directive: Directive, profile: dict[str, str], tasks: TaskSet) -> bool:
@@ -68,11 +91,20 @@ class ArtifactCache:
             artifacts |= await asyncio.shield(self._fetches[missing])
         return artifacts
 
+    async def answer_request(self, digests: list[str]) -> Reply:
+        """Answer before the caller's timeout, however slow the link to the parent is. The fetch continues."""
+        try:
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS / 2):
+                return Reply(payload=[encode(await self.get_artifacts(digests))])
+        except TimeoutError:
+            return Reply(ArtifactsPending())
+
     async def _fetch_artifacts(self, digests: tuple[str, ...]) -> dict[str, bytes]:
         """One call fetches them all: a call for each would make every worker open many connections at once."""
         try:
-            request = GetArtifacts(list(digests))
-            response = await self._network.call(self._uplink.parent_address, request, timeout=CALL_TIMEOUT_SECONDS)
+            request, response = GetArtifacts(list(digests)), None
+            while response is None or isinstance(response.message, ArtifactsPending):
+                response = await self._network.call(self._uplink.parent_address, request, timeout=CALL_TIMEOUT_SECONDS)
             artifacts = await run_in_thread_if_large(len(response.payload), decode, response.payload, dict[str, bytes])
             self.add_artifacts(artifacts)
             return artifacts

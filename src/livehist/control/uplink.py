@@ -7,8 +7,11 @@ from collections.abc import Set
 from msgspec.structs import replace
 
 from livehist.model.control_messages import Capacity, Directive, JobEvents, JobReport, Report
+from livehist.model.queries import ChunkFailure
 
 MAX_UNACKNOWLEDGED_EVENTS = 1000
+MAX_UNACKNOWLEDGED_CHARACTERS = 1 << 20  # Beyond it, logs are dropped and the messages of failures are shortened.
+SHORT_MESSAGE_LENGTH = 400
 
 
 class Uplink:
@@ -32,6 +35,7 @@ class Uplink:
         self._directive_sequence = 0
         self._new_events: dict[str, JobEvents] = {}
         self._sent_events: deque[JobEvents] = deque(maxlen=MAX_UNACKNOWLEDGED_EVENTS)
+        self._character_count = 0  # At least that of all events.
 
     @property
     def is_acknowledged(self) -> bool:
@@ -42,6 +46,9 @@ class Uplink:
         self.needs_snapshot = True
 
     def add_events(self, events: JobEvents) -> None:
+        if self._character_count > MAX_UNACKNOWLEDGED_CHARACTERS:
+            events = replace(events, logs=[], failures=list(map(_shorten_failure, events.failures)))
+        self._character_count += _count_characters(events)
         if events.job_id not in self._new_events:
             self._new_events[events.job_id] = JobEvents(events.job_id)
         self._new_events[events.job_id].add(events)
@@ -107,4 +114,18 @@ class Uplink:
         self._acknowledged_sequence = max(self._acknowledged_sequence, directive.acknowledged_sequence)
         while self._sent_events and self._sent_events[0].sequence <= directive.acknowledged_sequence:
             self._sent_events.popleft()
+        if self._character_count:
+            self._character_count = sum(map(_count_characters, [*self._sent_events, *self._new_events.values()]))
         return True
+
+
+def _count_characters(events: JobEvents) -> int:
+    return sum(len(record.text) for record in events.logs) + sum(len(failure.message) for failure in events.failures)
+
+
+def _shorten_failure(failure: ChunkFailure) -> ChunkFailure:
+    """A message begins with the file and ends with the cause."""
+    message, length = failure.message, SHORT_MESSAGE_LENGTH // 2
+    if len(message) <= SHORT_MESSAGE_LENGTH:
+        return failure
+    return replace(failure, message=f"{message[:length]} [truncated] {message[-length:]}")

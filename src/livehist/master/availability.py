@@ -1,45 +1,61 @@
 """Which chunks of a job can be read, and where. This decides retries and missing ranges (P4)."""
 
+import functools
 import itertools
 import math
+import operator
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.parent import Child
 from livehist.model.chunks import Chunk, ChunkPlan
-from livehist.model.files import is_url
+from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.model.urls import strip_credentials
 
 MAX_CRASH_COUNT = 3
+FINAL_READER_COUNT = 3  # The workers of each site at which a read fails in the final retry.
 FIRST_RETRY_SECONDS = 0.5
 MAX_RETRY_SECONDS = 8.0
 MAX_REASON_COUNT = 1000
 MAX_REASON_LENGTH = 1000
+MAX_EXPLAINED_CHUNKS = 20_000  # The others get a general reason.
+
+_ChunksByReplicaAndSite = defaultdict[str, defaultdict[str, BitMap]]
 
 
 class Availability:
-    """After `refresh`:
+    """A failed read counts against one pair of replica and site. A site gives each retry to another worker.
+
+    The readers of a replica are the sites that store it, or all sites if none of those can run the job. A replica has
+    failed for a chunk once it has failed at all of its readers. After `refresh`:
 
     - `local_by_site`: the chunks that a site's workers can read without leaving the site;
+    - `excluded_by_site`: the `readable` chunks that a site must not get, because they have failed there;
     - `blocked`: those with no reachable replica that has never failed.
     """
 
     def __init__(self, plan: ChunkPlan) -> None:
         self.local_by_site: dict[str, BitMap] = {}
+        self.excluded_by_site: dict[str, BitMap] = {}
         self.readable = BitMap()
         self.blocked = BitMap()
         self.abandoned = BitMap()  # Crashed MAX_CRASH_COUNT times.
         self.blocked_since = math.inf
         self._plan = plan
         self._urls = set(filter(is_url, plan.chunks_by_replica))
-        self._failed_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)
-        self._excluded_by_replica: defaultdict[str, BitMap] = defaultdict(BitMap)  # Failed, and not being retried.
+        self._failed: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))
+        self._excluded: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))  # Not being retried.
+        self._failed_chunks = BitMap()
+        self._unfinished_count = 0
+        self._usable_by_replica = plan.chunks_by_replica  # Without failed ones, and slow ones that have a faster one.
         self._slow_roots_by_site: dict[str, list[str]] = {}
-        self._avoided_by_replica: dict[str, BitMap] = {}  # The chunks of a slow root that a faster one can serve.
-        self._crash_counts: Counter[int] = Counter()
+        self._unstartable_sites: set[str] = set()
+        self._crash_sites: defaultdict[int, list[str]] = defaultdict(list)  # By chunk: the site of each crash.
+        self._crashed_by_site: defaultdict[str, BitMap] = defaultdict(BitMap)  # Those that another site should try.
         self._messages: dict[int, str] = {}
         self._topology_version: int | None = None
         self._retry_at = math.inf
@@ -47,29 +63,46 @@ class Availability:
         self._backoff_started_at = -math.inf  # The last retry, or the last time that a chunk first failed on a replica.
         self._reachable_replicas: set[str] = set()
         self._final_retry: tuple[float, int] | None = None  # `blocked_since` and the unsaved chunk count at its start.
+        self._final_failure_counts: Counter[tuple[int, str, str]] = Counter()  # By chunk, replica and site.
 
     @property
     def _retry_seconds(self) -> float:
         return min(self._backoff_seconds, MAX_RETRY_SECONDS)
 
-    def record_failure(self, failure: ChunkFailure, now: float) -> None:
+    def record_failure(self, failure: ChunkFailure, site: Child, remaining: BitMap, now: float) -> None:
         index = failure.chunk_index
-        self._messages[index] = failure.message[:MAX_REASON_LENGTH]
+        if index in self._messages or len(self._messages) < MAX_EXPLAINED_CHUNKS:
+            self._messages[index] = failure.message[:MAX_REASON_LENGTH]
+        self._failed_chunks.add(index)
         self._topology_version = None
-        if failure.kind is FailureKind.READ:
-            if index not in self._failed_by_replica[failure.replica]:
-                self._backoff_started_at = now
-            self._failed_by_replica[failure.replica].add(index)
-            self._excluded_by_replica[failure.replica].add(index)
-            self._retry_at = min(self._retry_at, now + self._retry_seconds)
-        else:
-            self._crash_counts[index] += 1
-            if self._crash_counts[index] >= MAX_CRASH_COUNT:
-                self.abandoned.add(index)
+        if failure.kind is not FailureKind.READ:
+            self._record_crash(index, site)
+            return
+        if index not in (failed := self._failed[failure.replica][site.name]):
+            self._backoff_started_at = now
+            failed.add(index)
+        if self._is_in_final_retry(remaining):
+            self._final_failure_counts[key := (index, failure.replica, site.name)] += 1
+            if self._final_failure_counts[key] < min(FINAL_READER_COUNT, site.active_worker_count):
+                return
+        self._excluded[failure.replica][site.name].add(index)
+        self._retry_at = min(self._retry_at, now + self._retry_seconds)
+
+    def record_progress(self, unfinished_count: int, remaining: BitMap, now: float) -> None:
+        """Restart the timeout of failed reads if a chunk has finished, since their storage may have recovered."""
+        if unfinished_count < self._unfinished_count and self._failed and remaining.intersect(self._failed_chunks):
+            self.blocked_since = now
+        self._unfinished_count = unfinished_count
 
     def set_slow_roots(self, site: str, roots: list[str]) -> None:
         if roots != self._slow_roots_by_site.get(site, []):
             self._slow_roots_by_site[site] = roots
+            self._topology_version = None
+
+    def set_startable(self, site: str, is_startable: bool) -> None:
+        """A site that cannot start the job's code is no reader."""
+        if is_startable == (site in self._unstartable_sites):
+            self._unstartable_sites ^= {site}
             self._topology_version = None
 
     def refresh(self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float) -> None:
@@ -86,7 +119,7 @@ class Availability:
         if affected.intersect(remaining):
             self.blocked_since = now
         self.blocked = blocked
-        if any(blocked.intersect(excluded) for excluded in self._excluded_by_replica.values()):
+        if any(map(blocked.intersect, self._iter_exclusions())):
             self._retry_at = min(self._retry_at, now + self._retry_seconds)
 
     def confirm_missing(self, remaining: BitMap, timeout: float, now: float) -> bool:
@@ -99,33 +132,50 @@ class Availability:
         if self._is_in_final_retry(remaining):
             return not remaining.intersect(self.readable)
         self._final_retry = (self.blocked_since, len(remaining))
+        self._final_failure_counts.clear()
         self._start_retry(now)
         return False
 
-    def list_usable_chunks(self, indexes: BitMap) -> list[Chunk]:
-        """Return the chunks without their failed and slow replicas."""
-        chunks = self._plan.build_chunks(indexes)
-        return list(map(self._drop_unusable_replicas, chunks)) if self._messages or self._avoided_by_replica else chunks
+    def list_usable_chunks(self, indexes: Sequence[int], site: str) -> list[Chunk]:
+        """Return the chunks for a grant to `site`: without cluster boundaries, and without failed and slow replicas."""
+        chunks = self._plan.build_chunks(BitMap(indexes))
+        return [replace(chunk, file=_trim_file(chunk.file, self._select_replicas(chunk, site))) for chunk in chunks]
 
     def explain_missing(self, chunks: BitMap) -> dict[str, BitMap]:
         chunks_by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
-        for chunk in self._plan.build_chunks(chunks):
-            index, replicas = chunk.index, ", ".join(map(strip_credentials, chunk.file.replicas))
-            default = f"no replica is reachable ({replicas})" if self.local_by_site else "no worker is reachable"
-            reason = self._messages.get(index, default)
-            if reason not in chunks_by_reason and len(chunks_by_reason) >= MAX_REASON_COUNT:
-                reason = "every attempt failed" if index in self._messages else "no replica is reachable"
-            chunks_by_reason[reason].add(index)
-        return dict(chunks_by_reason)
+        unreachable = chunks - self._failed_chunks
+        reasons = [(index, message) for index, message in self._messages.items() if index in chunks]
+        if unreachable and self.local_by_site:
+            explained = self._plan.build_chunks(unreachable[:MAX_EXPLAINED_CHUNKS])
+            reasons += [(chunk.index, _explain_unreachable(chunk.file.replicas)) for chunk in explained]
+        for index, reason in sorted(reasons):
+            if reason in chunks_by_reason or len(chunks_by_reason) < MAX_REASON_COUNT:
+                chunks_by_reason[reason].add(index)
+        others = chunks.difference(BitMap(), *chunks_by_reason.values())
+        chunks_by_reason["every attempt failed"] |= others - unreachable
+        chunks_by_reason[f"no {'replica' if self.local_by_site else 'worker'} is reachable"] |= others & unreachable
+        return {reason: group for reason, group in chunks_by_reason.items() if group}
 
-    def _drop_unusable_replicas(self, chunk: Chunk) -> Chunk:
-        replicas = tuple(
-            item
-            for item in chunk.file.replicas
-            if chunk.index not in self._excluded_by_replica.get(item, ())
-            if chunk.index not in self._avoided_by_replica.get(item, ())
+    def _record_crash(self, index: int, site: Child) -> None:
+        """The last attempt, and any that has no further worker at `site`, goes to another site."""
+        (sites := self._crash_sites[index]).append(site.name)
+        if len(sites) >= MAX_CRASH_COUNT:
+            self.abandoned.add(index)
+        elif sites.count(site.name) >= min(MAX_CRASH_COUNT - 1, site.active_worker_count):
+            self._crashed_by_site[site.name].add(index)
+
+    def _select_replicas(self, chunk: Chunk, site: str) -> tuple[str, ...]:
+        if len(chunk.file.replicas) == 1:
+            return chunk.file.replicas
+        return tuple(
+            replica
+            for replica in chunk.file.replicas
+            if chunk.index in self._usable_by_replica[replica]
+            if replica not in self._excluded or chunk.index not in self._excluded[replica][site]
         )
-        return chunk.restrict_replicas(replicas)
+
+    def _iter_exclusions(self) -> Iterable[BitMap]:
+        return (chunks for chunks_by_site in self._excluded.values() for chunks in chunks_by_site.values())
 
     def _is_in_final_retry(self, remaining: BitMap) -> bool:
         return self._final_retry == (self.blocked_since, len(remaining))
@@ -139,7 +189,7 @@ class Availability:
     def _start_retry(self, now: float) -> None:
         self._retry_at, self._backoff_started_at, self._backoff_seconds = math.inf, now, 2 * self._backoff_seconds
         self._topology_version = None
-        for excluded in self._excluded_by_replica.values():
+        for excluded in self._iter_exclusions():
             excluded.difference_update(self.blocked)
 
     def _locate_chunks(self, sites: Mapping[str, Child]) -> BitMap:
@@ -152,21 +202,57 @@ class Availability:
             name: (replicas & site.capacity.servers_by_root.keys()) | self._urls for name, site in sites.items()
         }
         working_sites = [name for name, site in sites.items() if site.slot_count]
+        readers = [name for name in working_sites if name not in self._unstartable_sites] or working_sites
+        replicas_by_reader = {name: replicas_by_site[name] for name in readers}
         reachable = self._reachable_replicas = set[str]().union(*replicas_by_site.values() if working_sites else ())
-        usable = _subtract_chunks(self._plan.chunks_by_replica, self._excluded_by_replica)
-        self.readable = self._unite_chunks(usable, reachable)
-        healthy = self.readable
-        if self._failed_by_replica:
-            healthy = self._unite_chunks(_subtract_chunks(usable, self._failed_by_replica), reachable)
+        usable = _subtract_chunks(self._plan.chunks_by_replica, _intersect_readers(self._excluded, replicas_by_reader))
+        healthy = self.readable = self._unite_chunks(usable, reachable)
+        if failed := _intersect_readers(self._failed, replicas_by_reader):
+            healthy = self._unite_chunks(_subtract_chunks(usable, failed), reachable)
         slow_roots = reachable.intersection(itertools.chain(*self._slow_roots_by_site.values()))
         fast = self._unite_chunks(usable, reachable - slow_roots if slow_roots else ())
-        self._avoided_by_replica = {root: usable[root] & fast for root in slow_roots}
-        usable = _subtract_chunks(usable, self._avoided_by_replica)
-        self.local_by_site = {name: self._unite_chunks(usable, replicas_by_site[name]) for name in working_sites}
+        usable = self._usable_by_replica = _subtract_chunks(usable, dict.fromkeys(slow_roots, fast))
+        self.local_by_site, self.excluded_by_site = {}, {}
+        for name in working_sites:
+            exclusions = {replica: by_site[name] for replica, by_site in self._excluded.items() if by_site[name]}
+            usable_here = _subtract_chunks(usable, exclusions)
+            self.local_by_site[name] = self._unite_chunks(usable_here, replicas_by_site[name])
+            readable_here = self._unite_chunks(usable_here, reachable) if exclusions else self.readable
+            self.excluded_by_site[name] = self.readable - readable_here
+        self._exclude_crashed_chunks(readers)
         return healthy
+
+    def _exclude_crashed_chunks(self, readers: list[str]) -> None:
+        """Exclude each chunk from the sites at which it has crashed, unless no other reader can take it."""
+        if self._crashed_by_site:
+            avoided = (self.excluded_by_site[name] | self._crashed_by_site[name] for name in readers)
+            avoided_everywhere = self.readable.intersection(self.readable, *avoided)
+            for name in readers:
+                self.excluded_by_site[name] |= self._crashed_by_site[name] - avoided_everywhere
+                self.local_by_site[name] -= self.excluded_by_site[name]
 
     def _unite_chunks(self, chunks_by_replica: Mapping[str, BitMap], replicas: Iterable[str]) -> BitMap:
         return BitMap().union(*map(chunks_by_replica.__getitem__, replicas)) - self.abandoned
+
+
+def _intersect_readers(chunks: _ChunksByReplicaAndSite, replicas_by_reader: dict[str, set[str]]) -> dict[str, BitMap]:
+    """Return, by replica, the chunks that `chunks` has for all readers of that replica."""
+    shared = {}
+    for replica, chunks_by_site in chunks.items() if replicas_by_reader else ():
+        readers = [name for name, replicas in replicas_by_reader.items() if replica in replicas] or replicas_by_reader
+        shared[replica] = functools.reduce(operator.and_, map(chunks_by_site.__getitem__, readers))
+    return shared
+
+
+@functools.lru_cache(MAX_REASON_COUNT)
+def _explain_unreachable(replicas: tuple[str, ...]) -> str:
+    return f"no replica is reachable ({', '.join(map(strip_credentials, replicas))})"[:MAX_REASON_LENGTH]
+
+
+def _trim_file(file: FileRecord, replicas: tuple[str, ...]) -> FileRecord:
+    """Workers take the cluster boundaries from the file's index."""
+    friends = tuple(replace(part, file=_trim_file(part.file, part.file.replicas)) for part in file.friends)
+    return replace(file, cluster_boundaries=(), replicas=replicas, friends=friends)
 
 
 def _subtract_chunks(chunks_by_replica: dict[str, BitMap], removed: Mapping[str, BitMap]) -> dict[str, BitMap]:

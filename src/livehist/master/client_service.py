@@ -25,6 +25,7 @@ from livehist.model.codec import Buffer, decode
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import DownloadBlock, ListQueryFiles, ShareDataset
 from livehist.model.message import Message
+from livehist.model.nesting import check_nesting
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.tasks import run_all
@@ -71,10 +72,14 @@ class ClientService:
             self._check_user_exists(request.message.user)
         if isinstance(request.message, messages.RegisterDataset | messages.RefreshDataset | messages.ResolveFiles):
             self._table.check_disk_share(user, len(request.payload))
+        if isinstance(request.message, messages.RegisterDataset):
+            check_nesting(request.message.name, request.message.metadata)
         if isinstance(request.message, catalog.REQUEST_TYPES):
             return await self._catalog.handle_request(request)
         match message := request.message:
             case messages.Submit():
+                for name, metadata in message.metadata_by_dataset.items():
+                    check_nesting(name, metadata)
                 async with self._submission_permits[user]:
                     return await self._submit_query(message, request.payload, user)
             case messages.GetView(query_id):

@@ -28,7 +28,6 @@ class ClusterJob(PlannedJob):
         self.availability = Availability(self.plan)
         self.costs = AnalysisCosts()
         self.deliveries = DeliveryTimes()
-        self.startup_errors: dict[str, str] = {}  # By site.
         self.times = JobTimes()
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.
@@ -43,6 +42,15 @@ class ClusterJob(PlannedJob):
     def input_key(self) -> Hashable:
         """Equal for jobs that read the same chunks."""
         return *self.spec.metadata_by_dataset, len(self.plan.all_chunks), self.plan.total_event_count
+
+    @property
+    def has_succeeded(self) -> bool:
+        """Whether any chunk has produced outputs."""
+        return self.estimator.has_samples or self.unfinished_count < len(self.plan.all_chunks)
+
+    @property
+    def has_all_readable_batches(self) -> bool:
+        return (self.ledger.owned - self.ledger.received).issubset(self.availability.blocked)
 
     def may_time_out(self, now: float) -> bool:
         return now - self.saved_at >= self.spec.options.unavailable_timeout

@@ -11,6 +11,7 @@ from livehist.catalog import catalog
 from livehist.catalog.background_scans import run_background_scans
 from livehist.catalog.friends import list_with_friends
 from livehist.control.commands import Send
+from livehist.control.relay import answer_delivery
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
@@ -108,6 +109,10 @@ class Leader:
         self._topology_version = 0
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
 
+    @property
+    def machine(self) -> MasterMachine:
+        return self._machine
+
     async def load(self) -> None:
         """Load every committed record."""
         await asyncio.gather(
@@ -166,7 +171,8 @@ class Leader:
                 await confirmation
         match request.message:
             case DeliverPartial() as delivery:
-                return Reply(Receipt(self._machine.incarnation, await self._receive_batch(delivery, request.payload)))
+                receipt = self._receive_batch(delivery, request.payload)
+                return await answer_delivery(self.tasks, len(request.payload), receipt)
             case LocateRoots(_, writer_root) if writer_root:
                 return Reply(RootServers(self._derived.locate_remote_stores(writer_root)))
             case LocateRoots(roots):
@@ -195,17 +201,22 @@ class Leader:
     async def _get_artifact(self, digest: str) -> Buffer:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
 
-    async def _receive_batch(self, delivery: DeliverPartial, payload: Buffer) -> bool:
+    async def _receive_batch(self, delivery: DeliverPartial, payload: Buffer) -> Receipt:
         job_id, site = delivery.job_id, delivery.sender
-        batch = await run_in_thread_if_large(len(payload), Partial.decode, payload)
+        try:
+            batch = await run_in_thread_if_large(len(payload), Partial.decode, payload)
+        except Exception as error:
+            self._machine.fail_job(job_id, error)
+            return Receipt(self._machine.incarnation, is_accepted=False)
         if (job := self._machine.jobs.get(job_id)) and (not job.has_plan or self._get_committer(job_id).is_suspended):
             raise UnavailableError(f"the plan or the saved outputs of job {job_id} are not loaded")
         is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
         metrics.record_delivery(len(payload), is_accepted)
         if is_accepted:
-            self._machine.flush_schedules[job_id].statistics.record_batch(delivery, batch.byte_count)
-            self._get_committer(job_id).add_batch(site, batch)
-        return is_accepted
+            with self._machine.isolate_errors(job_id):
+                self._machine.flush_schedules[job_id].statistics.record_batch(delivery, batch.byte_count)
+                self._get_committer(job_id).add_batch(site, batch)
+        return Receipt(self._machine.incarnation, is_accepted)
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()

@@ -1,12 +1,15 @@
 """The leader's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
+import functools
 import math
+import secrets
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
+from livehist.control.job_errors import describe_job_error
 from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS, Child, Parent
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
@@ -21,6 +24,7 @@ from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
 
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
+MAX_ATTACH_SECONDS = 4.0
 MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
 MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
@@ -49,12 +53,16 @@ Command = Send | EndQuery | RecordEvent
 
 class MasterMachine(Parent[ClusterJob]):
     def __init__(self, address: str, term: int, profile: dict[str, str], site_names: list[str]) -> None:
-        super().__init__(address, f"{address}/{term}", profile)
+        # A master that is restored from a backup repeats its terms.
+        super().__init__(address, f"{address}/{term}/{secrets.token_hex(8)}", profile)
+        self.may_time_out = True  # False while another master may reach sites that this one does not.
         self.flush_schedules: dict[str, FlushSchedule] = {}  # By job ID.
         self.topology_version = 0
         self._term = term
-        self._sites_without_report = set(site_names)
-        self._adoption_deadline = math.inf
+        self._sites_without_report = set(site_names)  # Emptied after `ADOPTION_SECONDS`.
+        self._unattached_sites = set(site_names)  # Those that have not reported in this term.
+        self._started_at = math.inf
+        self._workers_lost_at = -math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._queues = JobQueues()
         self._sampled_times: defaultdict[str, float] = defaultdict(float)
@@ -62,6 +70,11 @@ class MasterMachine(Parent[ClusterJob]):
         self._priorities = Priorities()
         self._job_counts: Counter[str] = Counter()  # By user.
         self._commands: list[Command] = []
+
+    @property
+    def has_all_reports(self) -> bool:
+        """Whether every site that is up has had time to tell this leader what it holds."""
+        return not self._unattached_sites or self._started_at + MAX_ATTACH_SECONDS < self._ticked_at
 
     def start_job(self, job: ClusterJob, now: float) -> None:
         """Add `job` to `jobs`, at once or after other jobs of its user."""
@@ -94,11 +107,15 @@ class MasterMachine(Parent[ClusterJob]):
         if self.jobs.get(job.spec.id) is not job:
             return
         self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
-        if self._prepare_job(job, now):
-            if job.may_time_out(now):
-                self._fail_if_unstartable(job)
-            self._end_if_blocked(job, now)
-            self._plan_job(job, now)
+        with self.isolate_errors(job.spec.id):
+            if self._prepare_job(job, now):
+                self._fail_if_unstartable(job, now)
+                self._end_if_blocked(job, now)
+                self._plan_job(job, now)
+
+    def fail_job(self, job_id: str, error: Exception) -> None:
+        if job := self.jobs.get(job_id):
+            self._end_query(EndQuery(job, Status.FAILED, describe_job_error(job_id, error)))
 
     def end_job(self, job_id: str) -> None:
         self._queues.remove_job(job_id)
@@ -122,23 +139,26 @@ class MasterMachine(Parent[ClusterJob]):
             if not job.unfinished_count:
                 job.times.record_waiting(WaitReason.FLUSH, max(0.0, now - self._ticked_at))
         self._remove_silent_children(now)
-        self._adoption_deadline = min(self._adoption_deadline, now + ADOPTION_SECONDS)
-        if now >= self._adoption_deadline:
+        self._started_at = min(self._started_at, now)
+        if now >= self._started_at + ADOPTION_SECONDS:
             self._sites_without_report.clear()
         self._start_due_jobs(now)
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
         for job_id, schedule in self.flush_schedules.items():
-            schedule.tick(len(self.jobs), now)
-            self._send_flush_orders(job_id)
+            with self.isolate_errors(job_id):
+                schedule.tick(len(self.jobs), now)
+                self._send_flush_orders(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
+        directives = self.take_directives(math.inf, now)
         commands, self._commands = self._commands, []
-        return [*commands, *self.take_directives(math.inf, now)]
+        return [*commands, *directives]
 
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
         if child.capacity.slots_by_worker.keys() - capacity.slots_by_worker.keys():
+            self._workers_lost_at = max(self._workers_lost_at, child.last_received_at)
             text = f"failover: {child.name} lost workers" if capacity.site else f"failover: {child.name} was lost"
             for job_id in child.job_ids:
                 self._record_stage(self.jobs[job_id], text)
@@ -148,13 +168,16 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         self._sites_without_report.discard(child.name)
+        self._unattached_sites.discard(child.name)
         for events in job_events:
-            self._apply_events(self.jobs[events.job_id], child, events, now)
+            with self.isolate_errors(events.job_id):
+                self._apply_events(self.jobs[events.job_id], child, events, now)
         for job in [self.jobs[job_id] for job_id in child.dirty_job_ids if job_id in self.jobs]:
-            self._update_progress(job, child, now)
-            self._grant_chunks(job, now)
-            self.flush_schedules[job.spec.id].update_orders(now)
-            self._send_flush_orders(job.spec.id)
+            with self.isolate_errors(job.spec.id):
+                self._update_progress(job, child, now)
+                self._grant_chunks(job, now)
+                self.flush_schedules[job.spec.id].update_orders(now)
+                self._send_flush_orders(job.spec.id)
 
     def _send_flush_orders(self, job_id: str) -> None:
         for name in self.flush_schedules[job_id].take_sites_to_notify():
@@ -174,6 +197,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._priorities.charge_user(job, events.active_seconds)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
+            job.availability.set_startable(site.name, True)
             job.estimator.add_sample(site.name, site.slot_count, events)
             job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
         elif events.failures and not job.estimator.estimate.is_measured:
@@ -182,9 +206,9 @@ class MasterMachine(Parent[ClusterJob]):
             if failure.kind is FailureKind.USER:
                 self._end_query(EndQuery(job, Status.FAILED, failure.message))
             elif failure.chunk_index in job.ledger.owned:
-                job.availability.record_failure(failure, now)
+                job.availability.record_failure(failure, site, job.ledger.owned, now)
                 self._planner.request_plan(job, now)
-                if len(job.availability.abandoned) >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.usage.chunk_count:
+                if len(job.availability.abandoned) >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.has_succeeded:
                     self._end_query(EndQuery(job, Status.FAILED, f"no chunk has succeeded: {failure.message}"))
 
     def _update_progress(self, job: ClusterJob, site: Child, now: float) -> None:
@@ -192,11 +216,10 @@ class MasterMachine(Parent[ClusterJob]):
             return
         job.estimator.partial_bytes = job_report.ready_bytes or job.estimator.partial_bytes
         job.deliveries.record_report(site.name, job_report.is_sending, now)
-        job.startup_errors.pop(site.name, None)
         if (backlog := job_report.backlog) is not None:
             job.availability.set_slow_roots(site.name, backlog.slow_roots)
             if backlog.startup_error:
-                job.startup_errors[site.name] = backlog.startup_error
+                job.availability.set_startable(site.name, False)
         if not job.unfinished_count:
             self._record_stage(job, "all chunks processed")
 
@@ -209,6 +232,7 @@ class MasterMachine(Parent[ClusterJob]):
         """Bring the job's availability up to date, and return whether it may be scheduled."""
         if job.is_ending or not job.has_plan or self._sites_without_report:
             return False
+        job.availability.record_progress(job.unfinished_count, job.ledger.owned, now)
         job.availability.refresh(self.children, self.topology_version, job.ledger.owned, now)
         return True
 
@@ -223,15 +247,18 @@ class MasterMachine(Parent[ClusterJob]):
                 self.children[name], local, job.availability.readable, now, job.deliveries.estimate_delay(name)
             )
             for name, local in job.availability.local_by_site.items()
-            if name not in job.startup_errors
+            if not self._find_startup_error(job, name)
         ]
+        for site in sites:
+            site.excluded = job.availability.excluded_by_site[site.name]
         overdue_by_site = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
         _, duplicates = self._planner.plan_job(job, sites, job.availability.readable, overdue_by_site, now)
         if job.estimator.estimate.is_measured:
             job.finish_seconds = max((site.finish_seconds for site in sites), default=math.inf)
         job.deliveries.update_paused_sites(sites)
-        if job.spec.options.speculation and (names := job.deliveries.find_stalled_outputs(job, sites, now)):
-            duplicates.append((names[1], job.ledger.yield_claims(names[0])))
+        if stall := job.deliveries.find_stalled_outputs(job, sites, now):
+            job.ledger.yield_claims(stall.site)
+            duplicates.append((stall.idle_site, stall.chunks))
         for name, chunks in duplicates:
             self._send_grant(job, self.children[name], chunks, is_speculative=True)
         for name in job.recalled:
@@ -244,27 +271,29 @@ class MasterMachine(Parent[ClusterJob]):
             return
         for name, local in job.availability.local_by_site.items():
             site, holder = self.children[name], job.ledger.holders.get(name)
-            if site.is_responsive(now) and not (holder and holder.unconfirmed):
+            if site.is_responsive(now) and not (site.budget.is_exhausted or (holder and holder.unconfirmed)):
                 job_count = 1 + len(self._job_directives.get(name, ()))
                 max_count = max(MIN_GRANT_LIMIT, MAX_CHUNKS_PER_DIRECTIVE // job_count)
-                if chunks := select_grant(job, name, local, job.availability.readable, max_count, len(self.jobs)):
+                readable = job.availability.readable - job.availability.excluded_by_site[name]
+                if chunks := select_grant(job, name, local, readable, max_count, len(self.jobs)):
                     chunks = concentrate_grant(job, job.plan, site, chunks, local, len(self._job_counts))
                     self._send_grant(job, site, chunks)
 
     def _send_grant(self, job: ClusterJob, site: Child, chunks: BitMap, is_speculative: bool = False) -> None:
         self._record_stage(job, "first grant")
         remote = chunks - job.availability.local_by_site[site.name]
+        build_chunks = functools.partial(job.availability.list_usable_chunks, site=site.name)
         for part in filter(None, (chunks - remote, remote)):
-            usable = job.availability.list_usable_chunks(part)
+            if site.budget.is_exhausted:
+                return
+            usable = site.budget.select_chunks(self._sequence, part.to_array(), build_chunks)
             grant = Assignment(usable, is_cross_site=part is remote, is_speculative=is_speculative)
             if grant.is_cross_site:
                 grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
             grant.cost_factors = job.costs.select_cost_factors(usable)
             if grant.cost_factors:
                 job.table.add_chunks(usable, grant.cost_factors)
-            self._assign(site, job, part, grant)
-        # A restarted sub-master reports the batches of a job without knowing the job, so every grant carries it.
-        self._get_job_directive(site.name, job.spec.id).job = job.spec
+            self._assign(site, job, grant)
 
     def _select_source(self, grant: Assignment, job: ClusterJob, chunk: Chunk) -> Chunk:
         """Narrow `chunk` to one replica at another site, and add that replica's file service to `grant`."""
@@ -292,14 +321,21 @@ class MasterMachine(Parent[ClusterJob]):
             return
         if not availability.local_by_site and any(site.report.busy_slot_count for site in self.children.values()):
             availability.blocked_since = now  # Workers offer no slots while they finish their runs to change sites.
-        timeout = job.spec.options.unavailable_timeout if job.may_time_out(now) else math.inf
+        timeout = job.spec.options.unavailable_timeout if self.may_time_out and job.may_time_out(now) else math.inf
         if not availability.local_by_site and any(site.capacity.slots_by_worker for site in self.children.values()):
             timeout = max(timeout, DRAIN_TIMEOUT_SECONDS + SILENCE_TIMEOUT_SECONDS)  # They also deliver their outputs.
         if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
 
-    def _fail_if_unstartable(self, job: ClusterJob) -> None:
-        errors = [job.startup_errors.get(name) for name in job.availability.local_by_site]
+    def _find_startup_error(self, job: ClusterJob, site: str) -> str | None:
+        job_report = self.children[site].report.job_reports.get(job.spec.id)
+        return job_report.backlog.startup_error if job_report and job_report.backlog else None
+
+    def _fail_if_unstartable(self, job: ClusterJob, now: float) -> None:
+        """Workers that have left get `unavailable_timeout` to return, since they may be able to start the job."""
+        if not job.may_time_out(now) or now - self._workers_lost_at < job.spec.options.unavailable_timeout:
+            return
+        errors = [self._find_startup_error(job, name) for name in job.availability.local_by_site]
         if errors and all(errors):
             self._end_query(EndQuery(job, Status.FAILED, f"no worker can start the analysis; {errors[0]}"))
 

@@ -2,27 +2,26 @@
 
 import asyncio
 import logging
-import math
 from collections.abc import Awaitable, Callable
 
 from livehist import metrics
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.master.leader import Leader
+from livehist.master.peers import Peers
 from livehist.master.queries.plans import PlanCache, PlanPreloader
 from livehist.master.settings import LeaderSettings
 from livehist.model import client_messages
-from livehist.model.control_messages import Report, ReportOverheard
+from livehist.model.control_messages import Report
 from livehist.model.message import Message
-from livehist.model.node_messages import GetMasterState, MasterState, PreloadPlans
+from livehist.model.node_messages import GetMasterState, GetPeerState, MasterState, PreloadPlans
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
 from livehist.storage.metadata.election import LEASE_SECONDS, Election, RenewalRunner
 from livehist.storage.metadata.fenced import FencedStore
-from livehist.tasks import get_time, run_all
+from livehist.tasks import run_all
 from livehist.transport.interface import Network, Reply, Request
 
-ISOLATION_TIMEOUT_SECONDS = 5.0  # A leader resigns once only its followers have heard sub-masters for this long.
 RESIGNATION_PAUSE_SECONDS = 0.5
 _TERM_ENDED = "the leader's term has ended"
 # These need no lease: they affect no job, and the leader confirms its term before it answers.
@@ -58,7 +57,7 @@ class MasterServer:
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None
-        self._isolated_since = math.inf
+        self._peers = Peers(settings, network)
 
     @property
     def leader(self) -> Leader | None:
@@ -74,7 +73,8 @@ class MasterServer:
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
-        await run_all([self._preloader.run(), self._run_terms()])
+        profile_check = self._peers.check_leader_profiles(lambda: self._election.leader_address)
+        await run_all([self._preloader.run(), profile_check, self._run_terms()])
 
     async def _run_terms(self) -> None:
         while True:
@@ -87,16 +87,12 @@ class MasterServer:
             await asyncio.sleep(RESIGNATION_PAUSE_SECONDS)
 
     def handle_message(self, message: Message) -> None:
-        if isinstance(message, ReportOverheard):
-            self._check_isolation()
-        elif isinstance(message, PreloadPlans) and self._leader is None:
+        if isinstance(message, PreloadPlans) and self._leader is None:
             self._preloader.set_keys(message.keys)
         elif isinstance(message, Report):
-            self._isolated_since = math.inf
+            self._peers.record_report(message.name)
             if self._leader is not None and self._election.has_lease:
                 self._leader.receive_report(message)
-            elif (address := self._election.leader_address) and address != self._settings.address:
-                self._network.send(address, ReportOverheard())
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, client_messages.GetLeader):
@@ -105,6 +101,8 @@ class MasterServer:
             return await replication.handle_blob_request(self._blobs, request)
         if isinstance(request.message, GetMasterState) and request.user is None:
             return Reply(MasterState(self._settings.name, self._can_vote is None or await self._can_vote()))
+        if isinstance(request.message, GetPeerState) and request.user is None:
+            return Reply(self._peers.build_state())
         is_view_request = isinstance(request.message, _VIEW_REQUEST_TYPES)
         if is_view_request and isinstance(user := request.user, _UnverifiedUser) and self._leader is not None:
             # A refused client would return only after the sites, whose batches then delay its view.
@@ -128,7 +126,6 @@ class MasterServer:
         self._leader = Leader(self._settings, store, self._open_blobs(store.term), self._plans, self._network)
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(self._start_leader(self._leader))
-        self._isolated_since = math.inf
         metrics.IS_LEADER.set(1)
         try:
             await self._leader.tasks.supervise()
@@ -146,6 +143,7 @@ class MasterServer:
         await self._election.wait_for_lease_start()
         await leader.start()
         self._preloader.set_keys([])  # The jobs now reference their plans.
+        await self._peers.check_isolation(leader.machine)
 
     async def _probe_master(self, address: str) -> None:
         await self._network.call(address, client_messages.GetLeader(), timeout=LEASE_SECONDS)
@@ -153,10 +151,3 @@ class MasterServer:
     async def _hold_lease(self, store: FencedStore) -> None:
         await self._election.hold(store)
         raise NotLeaderError(store.end_reason)
-
-    def _check_isolation(self) -> None:
-        """If no master hears a sub-master, the term goes on, so that its queries can end as incomplete."""
-        self._isolated_since = min(self._isolated_since, get_time())
-        if self._leader is not None and get_time() - self._isolated_since > ISOLATION_TIMEOUT_SECONDS:
-            reason = f"for {ISOLATION_TIMEOUT_SECONDS:g} s, sub-masters have reached only other masters"
-            self._leader.tasks.fail(NotLeaderError(reason))

@@ -240,10 +240,6 @@ class Directive(Message):
     cluster_id: str = ""  # Only a leader sends it.
 
 
-class ReportOverheard(Message):
-    """From a follower to the leader: a sub-master that is searching for the leader has reached the follower."""
-
-
 class Probe(Message):
     """From a worker to the sub-master of its own site, while it is attached to another."""
 

@@ -43,6 +43,15 @@ class MasterState(Message):
     can_vote: bool  # Its etcd member, if it has one, has been admitted and has caught up.
 
 
+class GetPeerState(Message):
+    """From a master to another. Answered with `PeerState`."""
+
+
+class PeerState(Message):
+    reporting_sites: list[str]  # Those whose reports have just reached the master.
+    profile: dict[str, str]
+
+
 class PreloadPlans(Message):
     """From the leader to the other masters: the plans of all running queries."""
 
@@ -105,3 +114,7 @@ class GetArtifacts(Message):
     """From a child to its parent. The response's payload is an encoded `dict[str, bytes]` of artifacts by digest."""
 
     digests: list[str]
+
+
+class ArtifactsPending(Message):
+    """The answer of a sub-master that is still fetching the artifacts. The worker asks again."""

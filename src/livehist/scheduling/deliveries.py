@@ -4,6 +4,9 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
+
+from pyroaring import BitMap
 
 from livehist.scheduling import constants
 from livehist.scheduling.estimator import is_slow
@@ -22,6 +25,14 @@ class _Link:
     waiting_since: float = math.inf
     waited_seconds: float = 0.0
     delivery_seconds: float = 0.0
+
+
+class Stall(NamedTuple):
+    """`site` cannot deliver the outputs of `chunks`, and `idle_site` should compute them again."""
+
+    site: str
+    idle_site: str
+    chunks: BitMap
 
 
 class DeliveryTimes:
@@ -51,18 +62,28 @@ class DeliveryTimes:
         finish_seconds = max((site.finish_seconds for site in sites if not site.delay_seconds), default=0.0)
         self.paused_sites = {site.name for site in sites if 0 < finish_seconds < 2 * self.estimate_delay(site.name)}
 
-    def find_stalled_outputs(self, job: PlannedJob, sites: Sequence[Candidate], now: float) -> tuple[str, str] | None:
-        """Return (stalled site, idle site) if outputs have waited for as long as the idle site needs to redo them."""
-        for name, holder in job.ledger.holders.items():
-            timeout = constants.STALL_TIMEOUT_SECONDS + 2 * job.estimator.flush_seconds
-            if (excess_seconds := now - self._links[name].waiting_since - timeout) < 0:
-                continue
-            weight = job.table.sum_weights(holder.claimed)
-            for site in sites:
-                if site.name == name or site.planned or site.started or not site.is_responsive:
-                    continue
-                other = job.ledger.holders.get(site.name)
-                is_local = holder.claimed.issubset(site.local - other.held if other else site.local)
-                if is_local and 0 < weight * job.estimator.estimate_rate(site.name) / site.slot_share < excess_seconds:
-                    return name, site.name
+    def find_stalled_outputs(self, job: PlannedJob, sites: Sequence[Candidate], now: float) -> Stall | None:
+        """Return outputs that have waited for as long as an idle site needs to redo them.
+
+        Without the option `speculation`, they first wait for `unavailable_timeout`.
+        """
+        options, holders = job.spec.options, job.ledger.holders
+        timeout = constants.STALL_TIMEOUT_SECONDS + 2 * job.estimator.flush_seconds
+        timeout = timeout if options.speculation else max(timeout, options.unavailable_timeout)
+        excess_seconds = {name: now - self._links[name].waiting_since - timeout for name in holders}
+        if not (stalled := [name for name, seconds in excess_seconds.items() if seconds >= 0]):
+            return None
+        redone = job.ledger.received.union(BitMap(), *(holders[name].held for name in holders if name not in stalled))
+        idle_sites = [
+            site for site in sites if site.is_responsive and not (site.name in stalled or site.planned or site.started)
+        ]
+        for name in stalled:
+            waiting = ((holders[name].claimed | holders[name].yielded) & job.ledger.owned) - redone
+            for site in sorted(idle_sites, key=lambda site: -site.local.intersection_cardinality(waiting)):
+                chunks = (waiting & (site.local | site.nearby)) - site.excluded
+                seconds = job.table.sum_weights(chunks) * job.estimator.estimate_rate(site.name) / site.slot_share
+                remote_weight = job.table.sum_weights(chunks - site.local)
+                seconds += remote_weight * job.estimator.estimate.transfer_seconds_per_weight
+                if 0 < seconds < excess_seconds[name]:
+                    return Stall(name, site.name, chunks)
         return None

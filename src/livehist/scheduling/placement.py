@@ -31,7 +31,7 @@ _get_finish_seconds = attrgetter("finish_seconds")
 class Candidate:
     """A child that can run a job. It reads the chunks in `local` without another child's help.
 
-    It is a partner of the children that store the chunks in `nearby`.
+    It is a partner of the children that store the chunks in `nearby`. It must not get the chunks in `excluded`.
     `delay_seconds` is added to its finish time, for a slow link or for the time since it stopped responding.
     `Placement` sets the later fields. `load` counts the other jobs that keep it busy. `contention` is the slot time
     that they would get there per second of this job's.
@@ -43,6 +43,7 @@ class Candidate:
     nearby: BitMap
     delay_seconds: float = 0.0
     is_responsive: bool = True
+    excluded: BitMap = field(default_factory=BitMap)
     load: float = 0.0
     contention: float = 0.0
     slowdown: float = 1.0
@@ -103,13 +104,16 @@ class Placement:
         recalled = {name: (queued & self._unstarted) - job.planned[name] for name, queued in self._queued.items()}
         job.recalled = {name: chunks for name, chunks in recalled.items() if chunks}
 
-    def iter_duplicates(self, overdue: BitMap) -> Iterator[tuple[str, BitMap]]:
-        """Divide `overdue` among the candidates that would start them at once. The first claim wins."""
+    def iter_duplicates(self, overdue: BitMap, allows_busy: bool) -> Iterator[tuple[str, BitMap]]:
+        """Divide `overdue` among the candidates that would start them at once. The first claim wins.
+
+        With `allows_busy`, a candidate may first have to serve other jobs.
+        """
         job = self._job
-        targets = [item for item in self._targets if not item.is_slow and item.contention < 1]
+        targets = [item for item in self._targets if not item.is_slow and (allows_busy or item.contention < 1)]
         for target in sorted(targets, key=lambda item: (not item.local.intersect(overdue), item.finish_seconds)):
             holder = job.ledger.holders.get(target.name)
-            chunks = overdue if holder is None else overdue - holder.held
+            chunks = (overdue if holder is None else overdue - holder.held) - target.excluded
             busy_count = len(job.compute_unfinished(target.name)) + len(job.compute_assignable(target.name))
             if chunks and (idle_count := target.slot_count - busy_count) > 0:
                 weight = idle_count * constants.RUN_SECONDS / self._seconds_per_weight
@@ -134,7 +138,7 @@ class Placement:
         previous: Mapping[str, BitMap]
         for previous in (job.planned, self._queued):
             for candidate in self._candidates:
-                if (chunks := previous.get(candidate.name)) and (chunks := chunks & unplanned):
+                if (chunks := previous.get(candidate.name)) and (chunks := (chunks & unplanned) - candidate.excluded):
                     chunks -= chunks - candidate.local - job.non_local
                     unplanned -= chunks
                     self._add_chunks(candidate, chunks)
@@ -154,7 +158,7 @@ class Placement:
         options = {}
         for candidate in self._candidates:
             self._add_chunks(candidate, (chunks & candidate.local) - shared)
-            if choices := (shared & candidate.local) | orphaned:
+            if choices := (shared & candidate.local) | (orphaned - candidate.excluded):
                 options[candidate] = choices
         shared |= orphaned
 
@@ -208,6 +212,8 @@ class Placement:
 
     def _move_chunks(self, source: Candidate, target: Candidate, chunks: BitMap, level: float) -> bool:
         """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""
+        if not (chunks := chunks - target.excluded):
+            return False
         job, is_local = self._job, chunks.issubset(target.local)
         source_rate, target_rate = (self._seconds_per_weight * item.slowdown for item in (source, target))
         if is_local and not chunks.intersect(source.local):

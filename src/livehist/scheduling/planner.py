@@ -17,6 +17,7 @@ BUDGET_PER_TICK = 200
 COST_PER_PLAN = 6
 COST_PER_STEP = 3
 CHILDREN_PER_INTERVAL = 25
+MAX_URGENCY_FACTOR = 30.0  # Between the waits of any two due jobs.
 BUSY_SECONDS = 0.5  # A job with less work per slot counts as a fraction of a job in the load of a child.
 
 J = TypeVar("J", bound=PlannedJob)
@@ -44,6 +45,8 @@ class Planner(Generic[J]):
         self._budget = BUDGET_PER_TICK
         self._due_times: dict[J, float] = {}
         self._requested_jobs: set[J] = set()  # Those whose next plan is not optional.
+        self._waiting_jobs: set[J] = set()  # Those whose last plan had no chunks.
+        self._overdue_times: dict[J, float] = {}  # Since when each job has had overdue chunks.
         self._planned_at = -math.inf
         self._backlogs: defaultdict[str, dict[J, float]] = defaultdict(dict)  # By child: each job's seconds per slot.
 
@@ -56,6 +59,8 @@ class Planner(Generic[J]):
     def remove_job(self, job: J) -> None:
         self._due_times.pop(job, None)
         self._requested_jobs.discard(job)
+        self._waiting_jobs.discard(job)
+        self._overdue_times.pop(job, None)
         for backlogs in self._backlogs.values():
             backlogs.pop(job, None)
 
@@ -73,7 +78,7 @@ class Planner(Generic[J]):
         saturation = min(map(len, self._backlogs.values()), default=0) / constants.SATURATED_JOB_COUNT
         allows_optional = self._is_cross_site or saturation <= 1 or now >= self._planned_at + interval * saturation
         urgencies = {
-            job: (now - due_at + interval) * math.sqrt(job.priority)
+            job: (now - due_at + interval) * self._compute_urgency_factor(job)
             for job, due_at in self._due_times.items()
             if due_at <= now and (allows_optional or job in self._requested_jobs or job.is_short)
         }
@@ -107,13 +112,21 @@ class Planner(Generic[J]):
                 self._backlogs[candidate.name][job] = candidate.slot_seconds / candidate.slot_count
         finish_times = [item.finish_seconds for item in candidates if item.planned or item.started]
         self._requested_jobs.discard(job)
+        (self._waiting_jobs.discard if finish_times else self._waiting_jobs.add)(job)
         self._due_times[job] = now + min(
             constants.MAX_PLAN_INTERVAL_SECONDS * max(1.0, len(candidates) / CHILDREN_PER_INTERVAL),
             max(finish_times, default=math.inf) / constants.PLANS_PER_FINISH_TIME,
         )
         overdue, replicable = self._find_overdue_chunks(job, overdue_by_child)
+        if not overdue:
+            self._overdue_times.pop(job, None)
+            return Stragglers(overdue, [])
+        allows_busy = now - self._overdue_times.setdefault(job, now) > constants.STALL_TIMEOUT_SECONDS
         replicable &= readable
-        return Stragglers(overdue, list(placement.iter_duplicates(replicable)) if replicable else [])
+        return Stragglers(overdue, list(placement.iter_duplicates(replicable, allows_busy)) if replicable else [])
+
+    def _compute_urgency_factor(self, job: J) -> float:
+        return 1.0 if job in self._waiting_jobs else min(max(1.0, math.sqrt(job.priority)), MAX_URGENCY_FACTOR)
 
     def _find_overdue_chunks(self, job: J, overdue_by_child: Mapping[str, BitMap]) -> tuple[BitMap, BitMap]:
         """Return the chunks that are overdue at all their holders, and those of them that may get another holder."""

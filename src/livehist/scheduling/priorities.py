@@ -32,7 +32,8 @@ class Priorities:
 
     def charge_user(self, job: PlannedJob, slot_seconds: float) -> None:
         job.used_seconds += slot_seconds
-        self._leads[job.spec.user][_classify_length(self._estimate_length(job)) :] += slot_seconds / self._equal_share
+        leads = self._leads[job.spec.user][_classify_length(self._estimate_length(job)) :]
+        np.minimum(leads + slot_seconds / self._equal_share, constants.MAX_LEAD_SECONDS, out=leads)
 
     def update_priorities(self, jobs: Iterable[PlannedJob], now: float) -> None:
         if now - self._updated_at < len(self._lengths_by_user) / MAX_USER_UPDATES_PER_SECOND:
@@ -41,7 +42,6 @@ class Priorities:
         for user, leads in list(self._leads.items()):
             if not np.maximum(leads - seconds, 0.0, out=leads)[-1]:
                 del self._leads[user]
-            np.minimum(leads, constants.MAX_LEAD_SECONDS, out=leads)
         jobs_by_user: defaultdict[str, list[PlannedJob]] = defaultdict(list)
         for job in jobs:
             if job.unfinished_count:

@@ -89,8 +89,9 @@ class SubmasterMachine:
                 self._report_job(job.spec.id)
         for job_id, content in report.partials.items():
             if self.packetizer.take_attachment(report, job_id):
-                is_accepted = self.receive_partial(job_id, report.name, Partial.decode(content))
-                metrics.record_delivery(len(content), is_accepted)
+                with self.packetizer.isolate_errors(job_id):
+                    is_accepted = self.receive_partial(job_id, report.name, Partial.decode(content))
+                    metrics.record_delivery(len(content), is_accepted)
 
     def receive_directive(self, directive: Directive, now: float) -> None:
         if not self.uplink.accept_directive(directive, now):
@@ -109,12 +110,13 @@ class SubmasterMachine:
         self.packetizer.lease_deadline = self.uplink.lease_deadline
         self.packetizer.set_priorities(directive.priorities, now)
         for job_id, job_directive in directive.job_directives.items():
-            if job_directive.job is not None:
+            if job_directive.assignments:
                 self._get_outbox(job_id)
                 self._report_job(job_id)
-            self.packetizer.apply_job_directive(job_id, job_directive, now)
-            if job_directive.flush_order is not None:
-                self.packetizer.apply_flush_order(job_id, job_directive.flush_order, now)
+            with self.packetizer.isolate_errors(job_id):
+                self.packetizer.apply_job_directive(job_id, job_directive, now)
+                if job_directive.flush_order is not None:
+                    self.packetizer.apply_flush_order(job_id, job_directive.flush_order, now)
         self._is_report_due |= self.uplink.needs_snapshot
 
     def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
@@ -180,6 +182,9 @@ class SubmasterMachine:
         commands, self._commands, self._changed_job_ids = self._commands, [], {}
         for job_id in self.packetizer.take_job_ids_to_report():
             self._report_job(job_id)
+        for events in self.packetizer.take_failure_events():
+            self.uplink.add_events(events)
+            self._report_job(events.job_id)
         commands += self.packetizer.take_rounds()
         if self._is_report_due:
             report = self._build_report(now)
@@ -269,7 +274,7 @@ class SubmasterMachine:
             self.uplink.set_capacity(Capacity(site, slots, servers, cache_bytes, incarnations, guest_sites))
         job_reports = {}
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
-            job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id])
+            job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id], now)
             self._reported_queue_lengths.pop(job_id, None)
             self._reported_queue_lengths[job_id] = len(job_report.working)
         self._unreported_job_ids = {}
@@ -283,7 +288,7 @@ class SubmasterMachine:
             for root, workers in self.packetizer.locality.workers_by_root.items()
         }
 
-    def _build_job_report(self, job_id: str, outbox: Outbox) -> JobReport:
+    def _build_job_report(self, job_id: str, outbox: Outbox, now: float) -> JobReport:
         job_report = JobReport(
             finished=outbox.compute_coverage(),
             ready_bytes=outbox.buffer.ready_bytes,
@@ -299,7 +304,7 @@ class SubmasterMachine:
             job_report.finished |= job.ledger.claimed
             job_report.working = job.ledger.owned - job_report.finished
             job_report.backlog = job.build_backlog()
-            job_report.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children)
+            job_report.backlog.startup_error = job.startup_failures.find_site_error(self.packetizer.children, now)
             job.contested |= job_report.backlog.overdue
             job_report.backlog.unconfirmed_claims = job.contested & job.ledger.claimed or None
         return job_report

@@ -2,13 +2,15 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
+from livehist.control.job_errors import build_job_failure
 from livehist.control.parent import Child
 from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport, WaitReason
+from livehist.model.queries import FailureKind
 from livehist.scheduling import constants
 from livehist.scheduling.packets import PacketScheduler
 from livehist.scheduling.placement import Candidate
@@ -29,6 +31,14 @@ class Packetizer(OutputCollector):
         self._priority_by_job_id: dict[str, float] = {}
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
+        self._failure_events: list[JobEvents] = []
+
+    def fail_job(self, job_id: str, error: Exception) -> None:
+        self._failure_events.append(JobEvents(job_id, failures=[build_job_failure(job_id, error)]))
+
+    def take_failure_events(self) -> list[JobEvents]:
+        events, self._failure_events = self._failure_events, []
+        return events
 
     def set_priorities(self, priority_by_job_id: dict[str, float], now: float) -> None:
         self._priority_by_job_id = priority_by_job_id
@@ -83,7 +93,8 @@ class Packetizer(OutputCollector):
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
         for job in self._planner.iter_due_jobs(now):
-            self._plan_job(job, now)
+            with self.isolate_errors(job.spec.id):
+                self._plan_job(job, now)
         self._review_flushes()
 
     def take_commands(self, now: float) -> list[Send]:
@@ -92,24 +103,8 @@ class Packetizer(OutputCollector):
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         for events in job_events:
-            job = self.jobs[events.job_id]
-            events.add_waiting(WaitReason.WITHHELD, job.withheld_seconds)
-            job.withheld_seconds = 0.0
-            if events.weight and not job.estimator.has_samples:
-                expected_seconds = events.weight * job.estimator.prior.seconds_per_weight
-                job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
-                job.factor_deadline = now + constants.PACKET_SECONDS
-            job.estimator.add_sample(child.name, child.slot_count, events)
-            if events.startup_error:
-                job.startup_failures.record_failure(child.name, events.startup_error, now)
-                job.planned.pop(child.name, None)
-                self._planner.request_plan(job, now)
-            elif events.usage.chunk_count:
-                job.startup_failures.clear_worker(child.name)
-            for root, is_slow in events.is_slow_by_root.items():
-                self._classify_root(job, root, is_slow, now)
-            if events.failures:  # The master decides what happens to a failed chunk.
-                self._return_chunks(job, BitMap(failure.chunk_index for failure in events.failures))
+            with self.isolate_errors(events.job_id):
+                self._apply_events(self.jobs[events.job_id], child, events, now)
         while self._requeued_jobs:
             self._remove_returning_chunks(job := self._requeued_jobs.pop())
             self._offer_job(job, now)
@@ -117,6 +112,32 @@ class Packetizer(OutputCollector):
             job.recalled[child.name] = job.compute_queued(child.name)
             self._notify_child(child.name, job.spec.id)
         self._issue_packets(child, now)
+
+    def _apply_events(self, job: SiteJob, worker: Child, events: JobEvents, now: float) -> None:
+        events.add_waiting(WaitReason.WITHHELD, job.withheld_seconds)
+        job.withheld_seconds = 0.0
+        if events.weight and not job.estimator.has_samples:
+            expected_seconds = events.weight * job.estimator.prior.seconds_per_weight
+            job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
+            job.factor_deadline = now + constants.PACKET_SECONDS
+        job.estimator.add_sample(worker.name, worker.slot_count, events)
+        if events.startup_error:
+            job.startup_failures.record_failure(worker.name, events.startup_error, now)
+            job.planned.pop(worker.name, None)
+            self._planner.request_plan(job, now)
+        elif events.usage.chunk_count:
+            job.startup_failures.clear_worker(worker.name)
+        for root, is_slow in events.is_slow_by_root.items():
+            self._classify_root(job, root, is_slow, now)
+        if failed := BitMap(item.chunk_index for item in events.failures if item.kind is not FailureKind.USER):
+            worker_count = sum(bool(child.slot_count) for child in self.children.values())
+            for index in failed:
+                job.chunk_failures.record_failure(index, worker.name, worker_count, now)
+            job.planned[worker.name] -= failed
+        if events.weight:
+            job.chunk_failures.record_success(worker.name)
+        if events.failures:  # The master decides what happens to a failed chunk.
+            self._return_chunks(job, BitMap(failure.chunk_index for failure in events.failures))
 
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
         pending_count = len(job.ledger.pending)
@@ -149,7 +170,7 @@ class Packetizer(OutputCollector):
         """Let the chunks on a single worker's disk start before the job is next planned."""
         for root, indexes in indexes_by_root.items():
             if len(workers := self.locality.workers_by_root.get(root, {})) == 1:
-                job.planned[next(iter(workers))].update(indexes)
+                job.planned[next(iter(workers))] |= BitMap(indexes) - job.chunk_failures.chunks
 
     def _plan_job(self, job: SiteJob, now: float) -> None:
         # Only the master knows the other replicas of a chunk whose granted ones have left the site.
@@ -169,7 +190,7 @@ class Packetizer(OutputCollector):
         for name, chunks in duplicates:
             if chunks := chunks & self.locality.compute_healthy_chunks(job, now):
                 job.issued_at = now
-                self._send_packet(self.children[name], job, chunks, is_speculative=True)
+                self._send_packet(self.children[name], job, list(chunks), is_speculative=True)
                 overdue -= chunks
         if not overdue.issubset(job.overdue):
             self._job_ids_to_report[job.spec.id] = None
@@ -185,6 +206,10 @@ class Packetizer(OutputCollector):
             if worker.slot_count and not job.startup_failures.is_in_backoff(name, now):
                 local = common.union(self.locality.compute_stored_chunks(job, worker), nearby[name] & job.cross_site)
                 candidates.append(build_candidate(worker, local, nearby[name], now))
+        exclusions = job.chunk_failures.compute_exclusions([item.name for item in candidates], job.ledger.owned, now)
+        for candidate in candidates if exclusions else ():
+            candidate.excluded = exclusions[candidate.name]
+            candidate.local -= candidate.excluded
         return candidates
 
     def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:
@@ -225,14 +250,20 @@ class Packetizer(OutputCollector):
             indexes_by_origin = defaultdict(list)  # Local chunks must not wait for the bytes of the others.
             for index in indexes:
                 indexes_by_origin[index in job.cross_site, index in job.non_local].append(index)
-            for part in indexes_by_origin.values():
-                self._send_packet(worker, job, part)
+            with self.isolate_errors(job.spec.id):
+                for part in indexes_by_origin.values():
+                    self._send_packet(worker, job, part)
 
-    def _send_packet(self, worker: Child, job: SiteJob, indexes: Iterable[int], is_speculative: bool = False) -> None:
+    def _send_packet(self, worker: Child, job: SiteJob, indexes: Sequence[int], is_speculative: bool = False) -> None:
+        """Chunks beyond the worker's budget stay pending, and are offered again after the job's next plan."""
+        if worker.budget.is_exhausted:
+            return
+        selected = worker.budget.select_chunks(self._sequence, indexes, job.list_chunks)
+        indexes = indexes[: len(selected)]
         assignment = self.locality.build_assignment(job, worker, indexes)
         assignment.is_speculative = is_speculative
         if chunks := BitMap([chunk.index for chunk in assignment.chunks]):
-            self._assign(worker, job, chunks, assignment)
+            self._assign(worker, job, assignment)
             if worker.name in job.recalled:
                 job.recalled[worker.name] -= chunks
             self._packets.update_queue(job, worker.name, is_issued=True)

@@ -8,13 +8,20 @@ from collections.abc import Callable
 from livehist import metrics
 from livehist.catalog.site_scan import handle_site_request
 from livehist.control.commands import Merge, Send
-from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache, accept_profile, perform_merge
+from livehist.control.relay import (
+    CALL_TIMEOUT_SECONDS,
+    ArtifactCache,
+    accept_profile,
+    answer_delivery,
+    isolate_merge_errors,
+    perform_merge,
+)
 from livehist.control.ticker import call_periodically
-from livehist.errors import AuthenticationError, LivehistError, NotFoundError, ProtocolError
+from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, NotFoundError
 from livehist.file_service.derived_service import FileServer
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
-from livehist.model.codec import Buffer, encode
+from livehist.model.codec import Buffer
 from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
 from livehist.model.derived_messages import LocateRoots, RelayCall
 from livehist.model.message import Message
@@ -91,14 +98,10 @@ class SubmasterServer:
     async def handle_request(self, request: Request) -> Reply:
         match request.message:
             case DeliverPartial(job_id, sender):
-                partial = await run_in_thread_if_large(len(request.payload), Partial.decode, request.payload)
-                is_accepted = self._machine.receive_partial(job_id, sender, partial)
-                metrics.record_delivery(len(request.payload), is_accepted)
-                if is_accepted:
-                    self._schedule_commands()
-                return Reply(Receipt(self._machine.packetizer.incarnation, is_accepted))
+                receipt = self._receive_partial(job_id, sender, request.payload)
+                return await answer_delivery(self._tasks, len(request.payload), receipt)
             case GetArtifacts(digests):
-                return Reply(payload=[encode(await self._artifacts.get_artifacts(digests))])
+                return await self._artifacts.answer_request(digests)
             case LocateRoots() | RelayCall():
                 servers, leader_address = self._machine.list_servers_by_root(), self._machine.uplink.parent_address
                 return await handle_root_request(request.message, self._network, servers, leader_address)
@@ -123,11 +126,20 @@ class SubmasterServer:
             if self._save_cluster_id is not None:
                 self._tasks.spawn(asyncio.to_thread(self._save_cluster_id, cluster_id))
 
+    async def _receive_partial(self, job_id: str, sender: str, payload: Buffer) -> Receipt:
+        is_accepted = False
+        with self._machine.packetizer.isolate_errors(job_id):
+            partial = await run_in_thread_if_large(len(payload), Partial.decode, payload)
+            is_accepted = self._machine.receive_partial(job_id, sender, partial)
+        metrics.record_delivery(len(payload), is_accepted)
+        self._schedule_commands()
+        return Receipt(self._machine.packetizer.incarnation, is_accepted)
+
     async def _recover_batches(self) -> None:
         for name in sorted(await self._batch_log.list_names()):
             try:
                 partial = await asyncio.to_thread(Partial.decode, await self._read_batch(name))
-            except (NotFoundError, ProtocolError) as error:
+            except Exception as error:
                 logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", name, error)
                 await self._delete_batches([name])
             else:
@@ -177,7 +189,8 @@ class SubmasterServer:
 
     async def _log_batch(self, batch: Batch, merge: Merge) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
-            await self._log_and_deliver_batch(batch, partial)
+            with isolate_merge_errors(self._machine, merge):
+                await self._log_and_deliver_batch(batch, partial)
         self._execute_commands()
 
     async def _log_and_deliver_batch(self, batch: Batch, partial: Partial) -> None:
@@ -222,6 +235,9 @@ class SubmasterServer:
                 self._deliveries[deadline] = address
                 response = await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
             return response.get_message(Receipt)
+        except InvalidRequestError as error:  # The payload is oversized.
+            self._machine.packetizer.fail_job(batch.job_id, error)
+            return None
         except (LivehistError, TimeoutError) as error:
             logger.info("delivery of batch %s to %s failed: %r", batch.name, address, error)
             return None

@@ -45,7 +45,7 @@ async def perform_round(machine: SubmasterMachine, network: Network, round_: Rou
             logger.warning(
                 "round %s was aborted: workers %s failed or are unreachable", round_.id, sorted(failed_workers)
             )
-    except LivehistError as error:  # No worker is at fault. If the outputs do not match, their merge reports that.
+    except Exception as error:  # No worker is at fault. If the outputs cannot be summed, their merge reports that.
         logger.info("job %s continues with direct deliveries: %s", round_.job_id, error)
         machine.packetizer.disable_rounds(round_.job_id)
         machine.packetizer.abort_round(round_, (), get_time())

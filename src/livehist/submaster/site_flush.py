@@ -51,9 +51,9 @@ class SiteFlush:
     def apply_order(self, order: FlushOrder, max_sample_count: int, now: float) -> None:
         previous = self._order if self._order.term == order.term else FlushOrder(order.term)
         self._order = order
-        if order.epoch > previous.epoch:
+        if order.epoch != previous.epoch:  # A restored master repeats a term with lower numbers.
             self._await_chunks(self.job.ledger.claimed, FlushReason.EPOCH, now)
-        elif order.sample > previous.sample:
+        elif order.sample != previous.sample:
             self._await_chunks(self._select_sample(max_sample_count, now), self._reason or FlushReason.SAMPLE, now)
 
     def update_awaited_chunks(self, now: float) -> None:

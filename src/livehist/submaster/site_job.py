@@ -1,6 +1,7 @@
 """A sub-master's state for one job."""
 
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 
 from pyroaring import BitMap
 
@@ -9,6 +10,7 @@ from livehist.model.control_messages import Assignment, Backlog
 from livehist.model.files import is_url
 from livehist.model.queries import Job
 from livehist.scheduling.job import PlannedJob
+from livehist.submaster.chunk_failures import ChunkFailures
 from livehist.submaster.startup_failures import StartupFailures
 
 
@@ -18,6 +20,7 @@ class SiteJob(PlannedJob):
     def __init__(self, spec: Job) -> None:
         super().__init__(spec)
         self.startup_failures = StartupFailures(spec.options.unavailable_timeout)
+        self.chunk_failures = ChunkFailures()
         self.chunks: dict[int, Chunk] = {}
         self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.remote_chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
@@ -38,6 +41,9 @@ class SiteJob(PlannedJob):
     @partial_bytes.setter
     def partial_bytes(self, byte_count: int) -> None:
         self.estimator.partial_bytes = byte_count
+
+    def list_chunks(self, indexes: Sequence[int]) -> list[Chunk]:
+        return list(map(self.chunks.__getitem__, indexes))
 
     def compute_confirmed_claims(self, worker: str) -> BitMap:
         return self.ledger.holders[worker].claimed - self.contested

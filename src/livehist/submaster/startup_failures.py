@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 MIN_BACKOFF_SECONDS = 0.5
 MAX_BACKOFF_SECONDS = 8.0
+SITE_ERROR_SECONDS = 8.0  # A site's error expires this long after its last failure, so that it gets chunks again.
 MIN_TIMEOUT_SECONDS = 10.0  # Longer than a change of leader, during which no code can be fetched.
 
 
@@ -33,8 +34,10 @@ class StartupFailures:
         backoff_seconds = min(failure.last_at - failure.first_at, MAX_BACKOFF_SECONDS)
         return now < failure.last_at + max(MIN_BACKOFF_SECONDS, backoff_seconds)
 
-    def find_site_error(self, workers: Collection[str]) -> str | None:
-        """Return a message if each of `workers` has been failing for the timeout."""
+    def find_site_error(self, workers: Collection[str], now: float) -> str | None:
+        """Return a message if each of `workers` has been failing for the timeout, and one has failed recently."""
+        if all(now - failure.last_at >= SITE_ERROR_SECONDS for failure in self._by_worker.values()):
+            return None
         message = None
         for worker in workers:
             failure = self._by_worker.get(worker)

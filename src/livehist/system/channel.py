@@ -134,7 +134,10 @@ class AsyncChannel:
     async def receive_descriptor(self) -> int | None:
         """Receive one byte, and return the file descriptor that it carries, if any."""
         await self._wait_until_ready(is_writing=False)
-        return next(iter(socket.recv_fds(self.socket, 1, 1)[1]), None)
+        data, descriptors, *_ = socket.recv_fds(self.socket, 1, 1)
+        if not data:
+            raise ConnectionError("the peer has closed the channel")
+        return next(iter(descriptors), None)
 
     def is_connected(self) -> bool:
         return self.socket.fileno() >= 0 and not poll_socket(self.socket, select.POLLHUP)

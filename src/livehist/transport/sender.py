@@ -4,7 +4,7 @@ import asyncio
 import logging
 from dataclasses import dataclass, field
 
-from livehist.errors import LivehistError
+from livehist.errors import InvalidRequestError, LivehistError
 from livehist.model import codec
 from livehist.model.message import Message
 from livehist.transport.credentials import Credentials
@@ -35,7 +35,7 @@ class _Peer:
 
 
 class Sender:
-    """A message is dropped if its peer's buffer is full, or if the connection attempt that it waits for fails."""
+    """A message is dropped if it is oversized, its peer's buffer is full, or the connection attempt fails."""
 
     def __init__(self, credentials: Credentials) -> None:
         self._pool = ConnectionPool(credentials)
@@ -45,7 +45,11 @@ class Sender:
         peer = self._peers[address] = self._peers.pop(address) if address in self._peers else _Peer()
         if len(self._peers) > MAX_PEER_COUNT:
             self._peers.pop(next(iter(self._peers))).close()
-        frame = encode_frame(OneWay(codec.encode(message)))
+        try:
+            frame = encode_frame(OneWay(codec.encode(message)))
+        except InvalidRequestError as error:
+            logger.error("dropping a %s to %s: %s", type(message).__name__, address, error)
+            return
         if peer.stream is not None and peer.stream.is_open:
             if peer.stream.transport.get_write_buffer_size() < MAX_BUFFERED_BYTES_PER_PEER:
                 peer.stream.write(frame)

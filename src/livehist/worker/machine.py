@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from livehist.control.commands import Send
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
+from livehist.control.job_errors import build_job_failure, isolate_job_errors
 from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
 from livehist.model.control_messages import (
@@ -69,10 +70,15 @@ class WorkerMachine:
                 self._queues[job_id] = ChunkQueue(job_directive.job)
             if queue := self._queues.get(job_id):
                 queue.priority = directive.priorities.get(job_id, queue.priority)
-                self._apply_job_directive(queue, job_directive, now)
+                with isolate_job_errors(job_id, self.fail_job):
+                    self._apply_job_directive(queue, job_directive, now)
             else:
                 self._is_report_due |= bool(job_directive.assignments)
         self.slots.set_priorities(directive.priorities)
+
+    def fail_job(self, job_id: str, error: Exception) -> None:
+        self.uplink.add_events(JobEvents(job_id, failures=[build_job_failure(job_id, error)]))
+        self._is_report_due = True
 
     def receive_probe_reply(self, now: float) -> None:
         if self._submaster_index != 0 and self._drain_deadline == math.inf:

@@ -9,7 +9,6 @@ from livehist.control.commands import Merge
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
-from livehist.errors import OutputError
 from livehist.model.codec import Buffer
 from livehist.model.control_messages import Contribution, JobDirective, JobEvents, JobReport
 from livehist.model.queries import ChunkFailure
@@ -117,9 +116,9 @@ class _JobOutputs:
             return None
         try:  # The originals stay apart, since the claim on one of them may be refused.
             total = merge_partials(partial.copy() for partial in partials) if partials[1:] else partials[0]
-        except OutputError:  # The merge for the delivery reports it.
+            return b"".join(total.encode()) if total.byte_count <= MAX_ATTACHED_PARTIAL_BYTES else None
+        except Exception:  # The delivery reports it.
             return None
-        return b"".join(total.encode()) if total.byte_count <= MAX_ATTACHED_PARTIAL_BYTES else None
 
 
 class OutputMachine:
@@ -187,6 +186,7 @@ class OutputMachine:
         if job := self._jobs.get(merge.job_id):
             self._discard_chunks(job, merge.coverage)
             self._uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
+            self.is_report_due = True
 
     def finish_delivery(self, merge: Merge) -> None:
         job = self._jobs[merge.job_id]

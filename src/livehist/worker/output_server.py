@@ -7,8 +7,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from livehist.control.commands import Merge
-from livehist.control.relay import CALL_TIMEOUT_SECONDS, perform_merge
-from livehist.errors import LivehistError, NotFoundError, OutputError
+from livehist.control.relay import CALL_TIMEOUT_SECONDS, isolate_merge_errors, perform_merge
+from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
@@ -96,7 +96,8 @@ class OutputServer:
     async def _split_partial(self, merge: Merge, frozen: FrozenPartial) -> None:
         if (partial := await perform_merge(self._machine, merge)) is not None:
             contribution = frozen.contribution
-            frozen.shards = await run_in_thread_if_large(partial.byte_count, _encode_shards, partial, contribution)
+            with isolate_merge_errors(self._machine, merge):
+                frozen.shards = await run_in_thread_if_large(partial.byte_count, _encode_shards, partial, contribution)
             self._machine.finish_merge(merge, partial)
             async with self._split_finished:
                 self._split_finished.notify_all()
@@ -152,14 +153,20 @@ class OutputServer:
     async def _deliver_partial(self, merge: Merge, address: str) -> None:
         """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
         if (partial := await perform_merge(self._machine, merge)) is not None:
-            content = await run_in_thread_if_large(partial.byte_count, partial.encode)
-            del partial
-            message = DeliverPartial(merge.job_id, self._name)
-            for _ in range(DELIVERY_ATTEMPT_COUNT):
-                try:
-                    await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
-                    break
-                except LivehistError as error:
-                    logger.info("delivery for job %s to %s failed: %s", merge.job_id, address, error)
+            with isolate_merge_errors(self._machine, merge):
+                content = await run_in_thread_if_large(partial.byte_count, partial.encode)
+                del partial
+                await self._send_partial(merge.job_id, address, content)
         self._machine.finish_delivery(merge)
         self._execute_commands()
+
+    async def _send_partial(self, job_id: str, address: str, content: list[Buffer]) -> None:
+        message = DeliverPartial(job_id, self._name)
+        for _ in range(DELIVERY_ATTEMPT_COUNT):
+            try:
+                await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
+                return
+            except InvalidRequestError:  # The payload is oversized.
+                raise
+            except LivehistError as error:
+                logger.info("delivery for job %s to %s failed: %s", job_id, address, error)

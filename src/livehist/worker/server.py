@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from livehist import metrics
 from livehist.control.commands import Send
+from livehist.control.job_errors import build_job_failure, isolate_job_errors
 from livehist.control.parent import MAX_TICK_GAP_SECONDS
 from livehist.control.relay import ArtifactCache, accept_profile
 from livehist.control.ticker import call_periodically
@@ -161,12 +162,18 @@ class WorkerServer:
             logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
             await asyncio.sleep(TICK_SECONDS)
             return RunResult()
+        except OSError as error:  # The node is at fault.
+            await asyncio.sleep(TICK_SECONDS)
+            return RunResult(printed_text=f"cannot run an executor: {error}\n")
+        except Exception as error:
+            return RunResult(failures=[build_job_failure(job.id, error)])
 
     def _finish_run(self, run: Run, task: asyncio.Task[RunResult]) -> None:
         del self._run_tasks[run]
-        result = RunResult() if task.cancelled() or task.exception() else task.result()
+        result = RunResult() if task.cancelled() else task.result()
         events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
-        self._machine.finish_run(run, result.partial, events, get_time())
+        with isolate_job_errors(events.job_id, self._machine.fail_job):
+            self._machine.finish_run(run, result.partial, events, get_time())
         self._execute_commands()
 
     def _truncate_run(self, run: Run) -> None:
@@ -174,13 +181,14 @@ class WorkerServer:
         self._execute_commands()
 
     async def _prepare_environment(self, queue: ChunkQueue) -> None:
-        await self._executors.prepare_environment(queue.spec)
+        with isolate_job_errors(queue.spec.id, self._machine.fail_job):
+            await self._executors.prepare_environment(queue.spec)
         self._machine.slots.finish_preparation(queue)
         self._execute_commands()
 
     async def _prefetch_chunks(self, command: PrefetchChunks) -> None:
         job, servers = command.queue.spec, command.packet.assignment.servers
-        with suppress(TimeoutError):
+        with isolate_job_errors(job.id, self._machine.fail_job), suppress(OSError):  # Includes `TimeoutError`.
             async with asyncio.timeout(PREFETCH_TIMEOUT_SECONDS):
                 await run_all(self._executors.prefetch_chunk(job, chunk, servers) for chunk in command.chunks)
         command.packet.is_ready = True

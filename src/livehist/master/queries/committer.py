@@ -7,10 +7,11 @@ from collections import Counter
 from collections.abc import Callable
 
 from livehist import metrics
+from livehist.control.job_errors import describe_job_error
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
-from livehist.master.machine import EndQuery, MasterMachine
+from livehist.master.machine import MAX_ATTACH_SECONDS, EndQuery, MasterMachine
 from livehist.master.queries.commit_draft import CommitDraft
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.stored_query import StoredQuery
@@ -24,8 +25,10 @@ from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 
 LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
+MAX_COMMIT_SPACING_SECONDS = 3.3  # However many jobs there are.
 MAX_VIEW_GAP_SECONDS = 5.0
-MAX_STOP_SECONDS = 4.0  # Below the timeout of a client's call.
+BLOCKED_CHECK_SECONDS = 2.0
+MAX_STOP_SECONDS = 4.0  # With `MAX_ATTACH_SECONDS`, below the timeout of a client's call.
 INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
 
 
@@ -53,6 +56,7 @@ class Committer:
         self._check_disk_share = check_disk_share
         self._batches: list[Partial] = []
         self._merge_lock = asyncio.Lock()  # Held to change or remove items of `_batches`, but not to append one.
+        self._merge_error: Exception | None = None  # After it, the first of `_batches` may be half merged.
         self._event_count_by_site: Counter[str] = Counter()
         self._end_command: EndQuery | None = None
         self._end_commit: Commit | None = None
@@ -82,13 +86,26 @@ class Committer:
         self._wakeup.set()
 
     def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
-        """The first command wins. `commit` is that of the client's request, if there is one."""
-        if self._end_command is None:
+        """The first command wins, but a cancellation replaces a stop. `commit` is that of the client's request."""
+        statuses = self._end_command and self._end_command.status, command.status
+        if self._end_command is None or statuses == (Status.STOPPED, Status.CANCELLED):
             self._end_command, self._end_commit = command, commit
         self._wakeup.set()
 
     async def run(self) -> None:
-        """Return once a final status is committed."""
+        """Return once a final status is committed. `UnavailableError` ends the term; any other fails the query."""
+        try:
+            await self._commit_until_final()
+        except UnavailableError:
+            raise
+        except Exception as error:
+            message = describe_job_error(self.job.spec.id, error)
+            self._queue.release(self._wakeup)
+            async with self.query.lock:
+                if not self.query.status.is_final:
+                    await self.query.commit_status(Status.FAILED, message)
+
+    async def _commit_until_final(self) -> None:
         await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
@@ -150,8 +167,10 @@ class Committer:
 
     async def _wait_until_due(self) -> None:
         while self._end_command is None and not self._has_all_batches():
-            delay = self._next_commit_at - get_time() if self._batches else None
-            if delay is not None and delay <= 0.001:
+            delay = min(self._next_commit_at - get_time(), BLOCKED_CHECK_SECONDS) if self._batches else None
+            # A query can only become incomplete once its batches are saved, however long its `view_interval` is.
+            is_blocked = get_time() >= self._committed_at + BLOCKED_CHECK_SECONDS and self.job.has_all_readable_batches
+            if delay is not None and (delay <= 0.001 or is_blocked):
                 is_exempt = self.backlog_bytes <= SMALL_BLOB_BYTES or not self.query.state.coverage
                 if is_exempt or self._queue.try_acquire(self._wakeup, self._next_commit_at):
                     return
@@ -162,12 +181,20 @@ class Committer:
     async def _flush_finished_chunks(self) -> None:
         """Stop granting chunks, and wait for one epoch, so that a stopped query keeps what its workers have done."""
         schedule, ledger = self._machine.flush_schedules.get(self.job.spec.id), self.job.ledger
-        if schedule is None or self.is_suspended or not self.job.has_plan:
+        if schedule is None or self.is_suspended:
             return
-        self.job.is_ending, finished = True, ledger.claimed.copy()
-        schedule.start_epoch(get_time())
-        deadline = get_time() + MAX_STOP_SECONDS
-        while finished.intersect(ledger.claimed) and get_time() < deadline:
+        self.job.is_ending = True
+        await self._wait_while_stopping(lambda: self.job.has_plan and self._machine.has_all_reports, MAX_ATTACH_SECONDS)
+        if self.job.has_plan:
+            finished = ledger.claimed.copy()
+            schedule.start_epoch(get_time())
+            await self._wait_while_stopping(lambda: not finished.intersect(ledger.claimed), MAX_STOP_SECONDS)
+
+    async def _wait_while_stopping(self, is_ready: Callable[[], bool], timeout: float) -> None:
+        deadline = get_time() + timeout
+        while self._end_command and self._end_command.status is Status.STOPPED:
+            if is_ready() or get_time() >= deadline:
+                return
             await self._wait_for_wakeup(LOAD_RETRY_SECONDS)
 
     async def _wait_for_wakeup(self, timeout: float | None) -> None:
@@ -177,12 +204,14 @@ class Committer:
                 await self._wakeup.wait()
 
     async def _merge_waiting_batch(self) -> None:
-        """Add the second waiting batch to the first. If their outputs do not match, the commit reports that."""
+        """Add the second waiting batch to the first. The commit reports any error."""
         async with self._merge_lock:
-            if len(self._batches) > 1:
-                with contextlib.suppress(OutputError):
+            if len(self._batches) > 1 and self._merge_error is None:
+                try:
                     await run_in_thread_if_large(self.backlog_bytes, self._batches[0].merge, self._batches[1])
                     del self._batches[1]
+                except Exception as error:
+                    self._merge_error = error
 
     async def _wait_for_last_batches(self) -> None:
         """Saving a large live total would delay the final one, so wait for the last batches if the next view can."""
@@ -199,6 +228,8 @@ class Committer:
     async def _fill_draft(self, draft: CommitDraft) -> int:
         """Add the waiting batches, and return the part of `backlog_bytes` that is in `draft`."""
         async with self._merge_lock:
+            if self._merge_error is not None:
+                raise self._merge_error
             batches, self._batches, byte_count = self._batches, [], self.backlog_bytes
             draft.event_count_by_site, self._event_count_by_site = self._event_count_by_site, Counter()
         await run_in_thread_if_large(byte_count + draft.previous.byte_count, draft.set_batches, batches)
@@ -206,8 +237,8 @@ class Committer:
 
     async def _commit_batches(self) -> None:
         is_first = not self.query.state.coverage
-        interval = max(self.job.spec.options.view_interval, len(self._machine.jobs) / MAX_COMMITS_PER_SECOND)
-        self._next_commit_at = get_time() + interval
+        spacing_seconds = min(len(self._machine.jobs) / MAX_COMMITS_PER_SECOND, MAX_COMMIT_SPACING_SECONDS)
+        self._next_commit_at = get_time() + max(self.job.spec.options.view_interval, spacing_seconds)
         await self._wait_for_last_batches()
         try:
             with metrics.COMMIT_SECONDS.time():
@@ -215,9 +246,6 @@ class Committer:
                 byte_count = await self._fill_draft(draft)
                 await self._save_draft(draft)
             await self._publisher.check_targets(self.query)
-        except OutputError as error:
-            await self.query.commit_status(Status.FAILED, str(error))
-            return
         except DiskFullError as error:
             missing = {str(error): self.job.plan.all_chunks}
             await self._commit_end(self._end_command or EndQuery(self.job, Status.INCOMPLETE, None, missing))

@@ -9,8 +9,9 @@ from cachetools import TTLCache
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from livehist.control.job_errors import describe_job_error
 from livehist.environment.profile import check_profile
-from livehist.errors import InvalidRequestError, ProtocolError, UnavailableError, VersionMismatchError
+from livehist.errors import InvalidRequestError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.history import History
@@ -21,6 +22,7 @@ from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
 from livehist.model.client_messages import Submit
+from livehist.model.nesting import check_nesting
 from livehist.model.plans import PlanKey
 from livehist.model.queries import Job, Status
 from livehist.storage.metadata.request_log import Commit
@@ -112,15 +114,25 @@ class QueryRunner:
     async def end_query(
         self, query: StoredQuery, status: Status, error: str | None = None, commit: Commit | None = None
     ) -> None:
-        if query.id not in self.committers:  # A committer holds the lock while it waits for disk space.
-            async with query.lock:
-                if not query.status.is_final and query.id not in self.committers:
-                    self.admission.remove_query(query)
-                    await query.commit_status(status, error, commit=commit)
-        if committer := self.committers.get(query.id):
-            committer.request_end(EndQuery(committer.job, status, error), commit)
-            while self.committers.get(query.id) is committer and not query.status.is_final:
-                await query.wait_for_commit(timeout=1.0)
+        """A query that has ended keeps its status, except that a stopped one can be cancelled."""
+
+        def needs_commit() -> bool:
+            return not query.status.is_final or (query.status, status) == (Status.STOPPED, Status.CANCELLED)
+
+        while needs_commit():
+            # A committer holds the lock while it waits for disk space.
+            if (committer := self.committers.get(query.id)) and not query.status.is_final:
+                committer.request_end(EndQuery(committer.job, status, error), commit)
+                while self.committers.get(query.id) is committer and not query.status.is_final:
+                    await query.wait_for_commit(timeout=1.0)
+                if query.status is not Status.STOPPED:
+                    return
+            else:
+                async with query.lock:
+                    if needs_commit() and (query.status.is_final or query.id not in self.committers):
+                        self.admission.remove_query(query)
+                        await query.commit_status(status, error, commit=commit)
+                        return
 
     def enforce_quotas(self) -> None:
         """End the running queries of users who have reached their quota as incomplete, so that they can be resumed."""
@@ -176,7 +188,9 @@ class QueryRunner:
     async def _start_job(self, query: StoredQuery) -> None:
         try:
             check_profile(self._profile, query.definition.profile, f"query {query.id}")
-        except VersionMismatchError as error:  # The cluster was upgraded while the query ran.
+            for name, metadata in query.definition.metadata_by_dataset.items():
+                check_nesting(name, metadata)
+        except (VersionMismatchError, InvalidRequestError) as error:  # The cluster was upgraded while the query ran.
             await query.commit_status(Status.FAILED, str(error))
             return
         self._tasks.spawn(self._run_job(self._add_job(query)))
@@ -223,11 +237,11 @@ class QueryRunner:
                 self._machine.review_job(job, get_time())
                 self._on_change()
                 return
-            except ProtocolError as error:
-                committer.request_end(EndQuery(job, Status.FAILED, str(error)))
-                return
             except UnavailableError as error:
                 query.record_event(f"waiting for a manifest: {error}")
+            except Exception as error:
+                committer.request_end(EndQuery(job, Status.FAILED, describe_job_error(job.spec.id, error)))
+                return
             await asyncio.sleep(LOAD_RETRY_SECONDS)
 
     async def _run_job(self, committer: Committer) -> None:

@@ -92,17 +92,22 @@ async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Partial,
     """Return a total and its header, or None after `request.wait_seconds`."""
     deadline = get_time() + min(MAX_WAIT_SECONDS, request.wait_seconds)
     commit_deadline = get_time() + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
-    while query.state.info.sequence <= request.after_sequence or (request.final_only and not query.status.is_final):
+
+    def has_view() -> bool:
+        return query.state.info.sequence > request.after_sequence and (query.status.is_final or not request.final_only)
+
+    while not has_view() or query.total is None:
+        if has_view():
+            async with query.lock:  # The query may be resumed meanwhile.
+                await query.load_total()
+            continue
         can_send_ahead = commit_deadline - get_time() >= MIN_COMMIT_WAIT_SECONDS and not request.describe_outputs
         if can_send_ahead and (pending := query.pending_view) and (pending.status.is_final or not request.final_only):
             return pending.total, asyncio.create_task(_wait_for_header(pending, commit_deadline))
         if (remaining_seconds := deadline - get_time()) <= 0.001:
             return None
         await query.wait_for_commit(remaining_seconds)
-    if (total := query.total) is None:
-        async with query.lock:
-            total = await query.load_total()
-    return total, query.build_view_header()  # No await separates them, so both belong to one commit.
+    return query.total, query.build_view_header()  # No await separates them, so both belong to one commit.
 
 
 async def _wait_for_header(view: PendingView, deadline: float) -> Message:

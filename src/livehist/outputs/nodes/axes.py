@@ -61,7 +61,8 @@ class Axis(Struct, frozen=True, array_like=True):
         return self.kind in ("category_int", "category_str")
 
     def check_merge(self, other: "Axis", index: int) -> None:
-        check_equal(f"metadata of axis {index}", decode_plain(self.attributes), decode_plain(other.attributes))
+        if self.attributes != other.attributes:  # Decoded arrays have no truth value, and NaN differs from itself.
+            check_equal(f"metadata of axis {index}", *(str(decode_plain(axis.attributes)) for axis in (self, other)))
         check_equal(f"binning of axis {index}", np.frombuffer(self.edges).tolist(), np.frombuffer(other.edges).tolist())
         for field in self.__struct_fields__:
             check_equal(f"property {field!r} of axis {index}", getattr(self, field), getattr(other, field))

@@ -22,6 +22,8 @@ from livehist.transport.addresses import join_address
 
 # The releases whose options `build_arguments` knows, and whose write-ahead log the module `log` can read and amend.
 SUPPORTED_VERSIONS = [(3, 4), (3, 5), (3, 6), (3, 7)]
+# Earlier patch releases can lose writes in a crash, or cannot return more than 4 MiB. These are etcd's own minimums.
+MIN_PATCH_VERSIONS = {(3, 4): 22, (3, 5): 6}
 MAX_TRANSACTION_OPERATIONS = 2 * MAX_COMMIT_KEYS
 MAX_REQUEST_BYTES = MAX_COMMIT_BYTES + (1 << 20)
 
@@ -129,11 +131,20 @@ def find_etcd() -> EtcdProgram:
     if (path := shutil.which("etcd")) is None:
         raise LivehistError(f"{requirement} (Debian package: etcd-server)")
     result = subprocess.run([path, "--version"], env={}, capture_output=True, text=True)
-    match = re.search(r"etcd Version: (\d+)\.(\d+)\S*", result.stdout)
+    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)\S*", result.stdout)
     if not match or (version := (int(match[1]), int(match[2]))) not in SUPPORTED_VERSIONS:
         output = match[0] if match else result.stdout + result.stderr
         raise LivehistError(f"{requirement}, but `{path} --version` printed {output[:200]!r}")
+    check_patch_version(path, *map(int, match.groups()))
     return EtcdProgram(path, version)
+
+
+def check_patch_version(subject: str, major: int, minor: int, patch: int) -> None:
+    if patch < (min_patch := MIN_PATCH_VERSIONS.get((major, minor), 0)):
+        raise InvalidRequestError(
+            f"{subject} is etcd {major}.{minor}.{patch}, which can lose or fail to return data; "
+            f"upgrade it to {major}.{minor}.{min_patch} or later"
+        )
 
 
 @contextlib.asynccontextmanager

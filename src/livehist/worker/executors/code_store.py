@@ -4,7 +4,6 @@ import asyncio
 import errno
 import hashlib
 import os
-import shutil
 import tempfile
 from collections import OrderedDict
 from collections.abc import Container, Mapping
@@ -19,6 +18,7 @@ from livehist.executor import protocol
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.queries import Code
 from livehist.shipping.artifact import READABLE_FORMAT_VERSIONS, AnalysisHeader
+from livehist.system.directory_removal import remove_directory
 from livehist.worker.executors.interface import FetchArtifacts
 
 CodeKey = tuple[str, Code]
@@ -67,12 +67,18 @@ class CodeStore:
                 byte_count -= directory.byte_count
                 evicted_paths.append(directory.path)
         for path in evicted_paths:
-            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
+            await asyncio.to_thread(remove_directory, path)
+
+    def forget_directory(self, key: CodeKey) -> None:
+        """Have the directory written again if it has vanished or is unreadable."""
+        task = self._tasks.get(key)
+        if task and _has_result(task) and not os.access(task.result().path / protocol.ANALYSIS_FILE, os.R_OK):
+            del self._tasks[key]
 
     def clear(self) -> None:
         while self._tasks:
             self._tasks.popitem()[1].cancel()
-        shutil.rmtree(self._directory, ignore_errors=True)
+        remove_directory(self._directory)
 
     def _forget_failure(self, key: CodeKey, task: asyncio.Task[CodeDirectory]) -> None:
         if task.cancelled() or task.exception():
@@ -126,7 +132,7 @@ class CodeStore:
             parent_directory.mkdir(exist_ok=True)
             directory = directory.rename(parent_directory / directory.name)
         except OSError as error:
-            shutil.rmtree(directory, ignore_errors=True)
+            remove_directory(directory)
             if error.errno in (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR):
                 raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
             raise

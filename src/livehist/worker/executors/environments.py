@@ -1,7 +1,6 @@
 """The templates of queries with requirements. See journal/environments.md."""
 
 import asyncio
-import shutil
 from collections import defaultdict
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -10,6 +9,7 @@ from typing import NamedTuple
 from livehist.environment.store import EnvironmentStore
 from livehist.executor.protocol import TemplateSettings
 from livehist.model.queries import Lock
+from livehist.system.directory_removal import remove_directory
 from livehist.worker.executors.templates import Templates, UserEnvironment
 
 MAX_STARTED_COUNT = 8  # Unless more are in use. Each holds about 200 MB.
@@ -80,7 +80,7 @@ class EnvironmentTemplates:
             while not await self._is_within_limits() and self.evict_templates():
                 await asyncio.wait(self._evictions)
             templates = Templates(self._settings, environment := UserEnvironment(user, prefix, writable_directory))
-            resources.callback(shutil.rmtree, environment.cache_directory, ignore_errors=True)
+            resources.callback(remove_directory, environment.cache_directory)
             resources.push_async_callback(templates.close)
             await templates.get_template()
             return _Started(templates, resources.pop_all())

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import shutil
 from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -13,6 +12,7 @@ from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import LivehistError, UnavailableError
 from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, TemplateSettings
+from livehist.system.directory_removal import remove_directory
 from livehist.tasks import run_all
 from livehist.worker.executors.code_store import CodeDirectory, CodeKey, CodeStore
 from livehist.worker.executors.environments import EnvironmentTemplates
@@ -89,7 +89,13 @@ class ExecutorLauncher:
         executor = spare or await self._fork_executor(template, is_spare=False)
         executor.libraries = libraries
         self._assigned = [*self._assigned, executor]
-        await executor.assign_code(directory.path, user)
+        try:
+            await executor.assign_code(directory.path, user)
+        except ConnectionError as error:  # No user code has run, so the node is at fault.
+            self.discard_executor(executor)
+            self._code_store.forget_directory(key)
+            reason = executor.output.take_text().strip().rpartition("\n")[2]
+            raise UnavailableError(f"an executor exited while it was being confined: {reason or error}") from error
         return executor
 
     def discard_executor(self, executor: ExecutorProcess) -> None:
@@ -162,4 +168,4 @@ async def _remove_executor(executor: ExecutorProcess) -> None:
     await executor.reap(wait_seconds=0)
     if executor.scratch_directory is not None:
         with suppress(RuntimeError):  # No thread starts while the interpreter exits; `close` then deletes everything.
-            await asyncio.to_thread(shutil.rmtree, executor.scratch_directory, ignore_errors=True)
+            await asyncio.to_thread(remove_directory, executor.scratch_directory)

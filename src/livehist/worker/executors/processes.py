@@ -79,9 +79,8 @@ class ExecutorProcess:
 
     async def assign_code(self, code_directory: Path, user: str) -> None:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
-        with suppress(ConnectionError):  # The first run reports the exit.
-            await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
-            self._shared_memory_descriptor = await self.channel.receive_descriptor()
+        await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
+        self._shared_memory_descriptor = await self.channel.receive_descriptor()
 
     def prepare_run(self, chunk_count: int) -> None:
         self.status.chunk_limit = chunk_count

@@ -1,0 +1,164 @@
+"""A failure counts against its reader, and data is missing only after one continuous timeout."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.master import availability
+from livehist.master.cluster_job import ClusterJob
+from livehist.master.machine import EndQuery, MasterMachine
+from livehist.model.chunks import ChunkPlan
+from livehist.model.control_messages import Backlog, Capacity, JobEvents, JobReport
+from livehist.model.queries import ChunkFailure, FailureKind, QueryOptions, Status, Usage
+from livehist.submaster.startup_failures import SITE_ERROR_SECONDS, StartupFailures
+from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
+from tests.unit.test_submaster_machine import grant_chunks, start_site
+
+TIMEOUT_SECONDS = 10.0
+STEP_SECONDS = 0.25
+
+
+class ScriptedCluster:
+    """A leader whose sites finish or fail each granted chunk in the next step. `capacities` are by site."""
+
+    def __init__(self, replicas_by_file, capacities):
+        self.machine = MasterMachine("master", 1, {}, list(capacities))
+        self.sites = {name: FakeChild(self.machine, name) for name in capacities}
+        for name, (worker_count, roots) in capacities.items():
+            slots = {f"{name}{index}": 1 for index in range(worker_count)}
+            self.sites[name].uplink.set_capacity(Capacity(name, slots, {root: [name] for root in roots}))
+            self.sites[name].send_report(None, now=0.0)
+        spec, plan = build_job(replicas_by_file)
+        self.job = ClusterJob(
+            replace(spec, options=QueryOptions(unavailable_timeout=TIMEOUT_SECONDS)), BitMap(), Usage()
+        )
+        self.job.set_plan(plan)
+        self.machine.start_job(self.job, now=0.0)
+        self.now, self.attempts, self.ends = 0.0, [], []
+        take_commands = self.machine.take_commands
+        self.machine.take_commands = lambda now: self._route_commands(take_commands(now))
+
+    def _route_commands(self, commands):
+        self.ends += [command for command in commands if isinstance(command, EndQuery)]
+        for site in self.sites.values():
+            site.receive_job_directive(commands, self.now)
+        return []
+
+    def run_until(self, deadline, get_outcome):
+        """`get_outcome(site, index)` returns a `FailureKind`, "saved", or "queued"."""
+        while self.now < deadline and self.job.ledger.owned and not self.ends:
+            self.now += STEP_SECONDS
+            self.machine.tick(self.now)
+            self.machine.take_commands(self.now)
+            for name, site in self.sites.items():
+                for index in list(site.assigned):
+                    self._run_chunk(name, site, index, get_outcome(name, index))
+                site.send_report(JobReport(site.assigned.copy(), backlog=Backlog(site.assigned.copy())), self.now)
+
+    def _run_chunk(self, name, site, index, outcome):
+        if outcome == "queued":
+            return
+        site.assigned.remove(index)
+        self.attempts.append((self.now, name, index))
+        events = JobEvents("job", usage=Usage(1))
+        if outcome == "saved":
+            events.weight, events.service_seconds = CHUNK_WEIGHT, STEP_SECONDS
+            self.machine.remove_chunks("job", BitMap([index]))
+        else:
+            events.failures = [ChunkFailure(index, outcome, "error", self.job.plan.chunks[index].file.replicas[0])]
+        site.uplink.add_events(events)
+
+
+@pytest.mark.parametrize("kind", [FailureKind.READ, FailureKind.CRASH])
+@pytest.mark.parametrize("roots", [[], ["root"]], ids=["remote reads", "shared root"])
+def test_chunks_that_fail_at_one_site_go_to_another(kind, roots):
+    cluster = ScriptedCluster([["root"]] * 8, {"a": (0, ["root"]), "b": (4, roots), "c": (1, roots)})
+    cluster.run_until(60, lambda site, _: kind if site == "b" else "saved")
+    assert (cluster.ends, len(cluster.job.ledger.owned)) == ([], 0)
+    assert any(site == "b" for _, site, _ in cluster.attempts)
+
+
+def test_chunk_is_missing_once_several_workers_of_every_site_have_failed_after_the_timeout():
+    cluster = ScriptedCluster([["root"]], {"a": (5, ["root"]), "b": (2, ["root"]), "c": (5, [])})
+    cluster.run_until(60, lambda *_: FailureKind.READ)
+    assert [command.status for command in cluster.ends] == [Status.INCOMPLETE]
+    final_sites = [site for time, site, _ in cluster.attempts if time > cluster.job.availability.blocked_since + 10]
+    assert (final_sites.count("a"), final_sites.count("b")) == (3, 2)
+
+
+def test_timeout_restarts_with_the_second_outage():
+    cluster = ScriptedCluster([["root"]] * 60, {"a": (1, ["root"])})
+    cluster.run_until(4, lambda *_: FailureKind.READ)
+    for _ in range(50):  # One chunk finishes per step.
+        outcomes = iter(["saved"])
+        cluster.run_until(cluster.now + STEP_SECONDS, lambda *_, outcomes=outcomes: next(outcomes, "queued"))
+    outage_started_at = cluster.now
+    cluster.run_until(60, lambda *_: FailureKind.READ)
+    assert [command.status for command in cluster.ends] == [Status.INCOMPLETE]
+    assert cluster.now >= outage_started_at + TIMEOUT_SECONDS
+
+
+def test_query_fails_if_every_chunk_crashes():
+    cluster = ScriptedCluster([["root"]] * 30, {"a": (1, ["root"])})
+    cluster.run_until(60, lambda *_: FailureKind.CRASH)
+    assert [command.status for command in cluster.ends] == [Status.FAILED]
+
+
+def test_reasons_of_many_missing_chunks_take_bounded_work(monkeypatch):
+    monkeypatch.setattr(availability, "MAX_EXPLAINED_CHUNKS", 10)
+    build_chunks, counts = ChunkPlan.build_chunks, []
+    cluster = ScriptedCluster([["lost"]] * 100, {"a": (1, [])})
+    monkeypatch.setattr(ChunkPlan, "build_chunks", lambda *items: counts.append(len(items[1])) or build_chunks(*items))
+    cluster.run_until(60, lambda *_: "saved")
+    sizes = {reason: len(chunks) for reason, chunks in cluster.ends[0].missing_chunks_by_reason.items()}
+    assert sizes == {"no replica is reachable (lost)": 10, "no replica is reachable": 90}
+    assert sum(counts) <= 10
+
+
+def test_no_chunk_is_missing_while_another_master_may_reach_its_site():
+    cluster = ScriptedCluster([["lost"]], {"a": (1, [])})
+    cluster.machine.may_time_out = False
+    cluster.run_until(3 * TIMEOUT_SECONDS, lambda *_: "saved")
+    assert cluster.ends == []
+
+
+@pytest.mark.parametrize("kind", [FailureKind.READ, FailureKind.CRASH])
+@pytest.mark.parametrize("replicas", ["abcd", "a"], ids=["shared root", "one worker's root"])
+def test_retries_of_a_chunk_go_to_every_worker_in_turn(kind, replicas):
+    machine, workers = start_site("abcd")
+    spec, plan = build_job([replicas])
+    names = []
+    for step in range(8):
+        now = 0.1 * step
+        grant_chunks(machine, workers, spec, plan.chunks, now)
+        machine.tick(now)
+        deliver_directives(machine, workers, now)
+        [worker] = [worker for worker in workers if worker.assigned]
+        names.append(worker.uplink.name)
+        worker.assigned.clear()
+        worker.uplink.add_events(JobEvents("job", usage=Usage(1), failures=[ChunkFailure(0, kind, "error")]))
+        worker.send_report(JobReport(), now)
+    assert sorted(names[:4]) == list("abcd")
+    assert names[4:] == names[:4]
+
+
+def test_startup_error_of_a_site_expires():
+    failures = StartupFailures(TIMEOUT_SECONDS)
+    for now in (0.0, TIMEOUT_SECONDS):
+        failures.record_failure("a", "no space", now)
+    errors = [failures.find_site_error(["a"], TIMEOUT_SECONDS + age) for age in (0.0, SITE_ERROR_SECONDS)]
+    assert errors == ["a: no space", None]
+
+
+def test_startup_error_fails_a_query_only_once_the_other_sites_have_been_absent_for_the_timeout():
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, ["root"])})
+    cluster.run_until(2 * TIMEOUT_SECONDS, lambda *_: "queued")
+    lost_at, site = cluster.now, cluster.sites["b"]
+    del cluster.sites["a"]
+    send_report = site.send_report
+    site.send_report = lambda _, now: send_report(JobReport(backlog=Backlog(startup_error="no space")), now)
+    cluster.run_until(math.inf, lambda *_: "queued")
+    assert [command.status for command in cluster.ends] == [Status.FAILED]
+    assert cluster.now >= lost_at + TIMEOUT_SECONDS
