@@ -41,6 +41,7 @@ _MODULE_BY_NAME = {
     "RegistrationError": "livehist.errors",
     "RequirementsError": "livehist.errors",
     "UnavailableError": "livehist.errors",
+    "UnknownOutcomeError": "livehist.errors",
     "VersionMismatchError": "livehist.errors",
 }
 

@@ -40,6 +40,10 @@ class DiskFullError(UnavailableError):
     """A disk refuses a write, or the write would exceed the user's share of it."""
 
 
+class UnknownOutcomeError(LivehistError):
+    """A request was repeated after the leader had discarded later outcomes. It may or may not have taken effect."""
+
+
 class ProtocolError(LivehistError):
     """Received or stored bytes are malformed, oversized or of an unsupported version."""
 

@@ -9,17 +9,20 @@ import pytest
 from livehist.client import connection
 from livehist.client.client import Client
 from livehist.client.settings import ClientSettings
-from livehist.errors import AuthenticationError, LivehistError, NotLeaderError, UnavailableError
+from livehist.errors import AuthenticationError, LivehistError, NotLeaderError, UnavailableError, UnknownOutcomeError
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
 from livehist.model.client_messages import (
     Datasets,
     GetLeader,
+    GetRequestSequence,
     Leader,
     Queries,
+    RequestSequence,
     Verification,
     VerifyDataset,
     ViewHeader,
 )
+from livehist.model.files import DatasetInfo
 from livehist.model.message import Done
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.transport.interface import Response
@@ -34,6 +37,7 @@ class ScriptedMasters:
         self.leader = "a:1"
         self.silent_addresses = set()
         self.requests = []
+        self.sequence = 0
         self.answer = lambda message: Datasets([])
         self.closed = threading.Event()
 
@@ -45,6 +49,8 @@ class ScriptedMasters:
             return Response(Leader(self.leader, ADDRESSES), b"")
         if address != self.leader:
             raise NotLeaderError(address)
+        if isinstance(message, GetRequestSequence):
+            return Response(RequestSequence(self.sequence), b"")
         self.requests.append((address, type(message)))
         return Response(self.answer(message), b"")
 
@@ -125,12 +131,33 @@ def test_older_view_from_a_stale_master_is_discarded(masters, client):
     assert [query.describe_outputs(), query.describe_outputs()] == [[7], [7]]
 
 
+def test_only_a_request_that_was_sent_once_gets_a_new_sequence(masters, client):
+    sequences = []
+
+    def answer_deletion(message):
+        sequences.append(message.min_sequence)
+        if message.min_sequence < masters.sequence:
+            raise UnknownOutcomeError("evicted")
+        if len(sequences) == 4:
+            masters.sequence = 9
+            raise UnavailableError("the response is lost")
+        return Done()
+
+    masters.answer = answer_deletion
+    client.delete_dataset("dy")
+    masters.sequence = 5
+    client.delete_dataset("dy")
+    with pytest.raises(UnknownOutcomeError):
+        client.delete_dataset("dy")
+    assert sequences == [0, 0, 5, 5, 5]
+
+
 def test_repeated_registration_keeps_its_request_id(masters, client):
     request_ids = []
 
     def answer_second_attempts(message):
         request_ids.append(message.request_id)
-        return Done() if len(request_ids) % 2 else Datasets([None])
+        return Done() if len(request_ids) % 2 else Datasets([DatasetInfo("dy", "user", "blob", 0, 0, 0, 0.0)])
 
     masters.answer = answer_second_attempts
     client.register_dataset("dy", "dy/*.root")

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from livehist.errors import NotLeaderError, UnavailableError
+from livehist.errors import NotLeaderError, UnavailableError, UnknownOutcomeError
 from livehist.model.client_messages import DeletedQueries, Mutation
 from livehist.model.codec import encode
 from livehist.storage.metadata import request_log
@@ -30,8 +30,8 @@ class CountingService:
         await commit({"count": bytes([response.deleted_count])}, response)
         return response
 
-    async def send_request(self, request_id, user="alice", handler=None):
-        request = Mutation(request_id=request_id)
+    async def send_request(self, request_id, user="alice", handler=None, min_sequence=None):
+        request = Mutation(request_id=request_id, min_sequence=min_sequence)
         return (await self.log.execute_once(user, request, handler or self.count_execution)).deleted_count
 
 
@@ -74,3 +74,21 @@ async def test_busy_user_displaces_only_their_own_oldest_outcomes(monkeypatch, n
     assert len(await service.metadata.get_prefix(request_log.REQUEST_PREFIX)) == 4
     assert await service.send_request("a", "bob") == 1
     assert [await service.send_request(request_id) for request_id in "def"] == [5, 6, 7]
+
+
+@run_with_virtual_clock
+async def test_copy_of_a_request_whose_outcome_was_evicted_is_not_executed(monkeypatch):
+    monkeypatch.setattr(request_log, "MAX_OUTCOME_COUNT", 3)
+    service = await CountingService().start_leader()
+    sequences = {}
+    for request_id in "abcde":
+        sequences[request_id] = service.log.min_sequence
+        await service.send_request(request_id, min_sequence=sequences[request_id])
+    for _ in range(2):
+        for request_id in "ab":
+            with pytest.raises(UnknownOutcomeError):
+                await service.send_request(request_id, min_sequence=sequences[request_id])
+        assert await service.send_request("c", min_sequence=0) == 3
+        await service.start_leader()
+    assert await service.send_request("f", "bob", min_sequence=0) == 6
+    assert await service.send_request("g", min_sequence=service.log.min_sequence) == 7

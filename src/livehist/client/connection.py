@@ -8,8 +8,8 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import ParamSpec, TypeVar
 
 from livehist.client.settings import ClientSettings, parse_url
-from livehist.errors import DiskFullError, LivehistError, UnavailableError
-from livehist.model.client_messages import GetLeader, Leader
+from livehist.errors import DiskFullError, LivehistError, UnavailableError, UnknownOutcomeError
+from livehist.model.client_messages import GetLeader, GetRequestSequence, Leader, Mutation, RequestSequence
 from livehist.model.codec import Buffer
 from livehist.model.message import Message
 from livehist.transport.blocking import BlockingCaller
@@ -23,6 +23,7 @@ PROBE_TIMEOUT = 3.0
 # A call on which no byte moves for this long is repeated, with twice the timeout, even if the leader is the same.
 INITIAL_CALL_TIMEOUT = 10.0
 DISK_FULL_TIMEOUT = 5.0  # The space of a result that was just deleted is free by then.
+MAX_SEQUENCE_AGE = 60.0  # An older `RequestSequence` makes an `UnknownOutcomeError` after a failover more likely.
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -56,6 +57,7 @@ class LeaderConnection:
         self._lock = threading.Lock()
         self._has_answer = False
         self._is_closed = False
+        self._sequence, self._sequence_expiry = 0, -math.inf
 
     def open(self) -> None:
         """Learn every master's address. Raises if no master answers within `CONNECT_TIMEOUT`."""
@@ -89,14 +91,21 @@ class LeaderConnection:
         """
         timeout = wait_seconds + INITIAL_CALL_TIMEOUT
         first_error_at = math.inf
+        unsent_mutation = message if isinstance(message, Mutation) and message.min_sequence is None else None
         while True:
+            if unsent_mutation is not None:
+                unsent_mutation.min_sequence = self._fetch_sequence(deadline)
             self._check_active(deadline)
             address, started_at = self._leader, time.monotonic()
             call = self._caller.start_call(address, message, payload, timeout=timeout)
             try:
                 return self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
+            except UnknownOutcomeError:
+                if unsent_mutation is None:
+                    raise
+                self._sequence_expiry = -math.inf  # The only copy was refused, so it may get a current number.
             except UnavailableError as error:
-                now = time.monotonic()
+                now, unsent_mutation = time.monotonic(), None
                 first_error_at = min(first_error_at, now)
                 if isinstance(error, DiskFullError) and now - first_error_at >= DISK_FULL_TIMEOUT:
                     raise
@@ -114,6 +123,12 @@ class LeaderConnection:
             wait(self._probe_masters(), PROBE_INTERVAL)
             if self._leader == address:
                 time.sleep(PROBE_INTERVAL)
+
+    def _fetch_sequence(self, deadline: float) -> int:
+        if time.monotonic() >= self._sequence_expiry:
+            self._sequence = self.call(GetRequestSequence(), deadline=deadline).get_message(RequestSequence).sequence
+            self._sequence_expiry = time.monotonic() + MAX_SEQUENCE_AGE
+        return self._sequence
 
     def _check_active(self, deadline: float) -> None:
         if self._is_closed:

@@ -110,6 +110,8 @@ class ClientService:
             case messages.GetClusterUsage():
                 users = self._table.list_users() | self._tokens.list_users() if user == catalog.ADMIN_USER else {user}
                 return Reply(messages.ClusterUsage(list(map(self._table.measure_usage, sorted(users)))))
+            case messages.GetRequestSequence():
+                return Reply(messages.RequestSequence(self._requests.min_sequence))
             case messages.DrainNode(name):
                 if user != catalog.ADMIN_USER:
                     raise AuthenticationError("only the administrator may drain a node")

@@ -15,6 +15,18 @@ class Mutation(Message, kw_only=True):
     """A request that changes state. All copies with one `request_id` take effect once, and have the same outcome."""
 
     request_id: str = field(default_factory=lambda: secrets.token_hex(16))
+    # A `RequestSequence` from before the first copy was sent. Only a sender that repeats nothing may omit it.
+    min_sequence: int | None = None
+
+
+class GetRequestSequence(Message):
+    """Answered with `RequestSequence`."""
+
+
+class RequestSequence(Message):
+    """Every outcome that is stored from now on has at least this sequence number."""
+
+    sequence: int
 
 
 class GetLeader(Message):

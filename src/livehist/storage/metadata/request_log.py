@@ -17,7 +17,9 @@ from livehist.model.message import Done, Message
 from livehist.storage.metadata.fenced import Entries, FencedStore
 
 REQUEST_PREFIX = "requests/"
+EVICTION_PREFIX = "evicted_requests/"
 OUTCOME_FORMAT_VERSION = 1
+EVICTION_FORMAT_VERSION = 1
 # A new leader reads all outcomes before it answers.
 MAX_OUTCOME_COUNT = 10_000
 MAX_OUTCOME_BYTES = 8 << 20
@@ -46,8 +48,18 @@ class _Outcome(Struct, frozen=True, array_like=True):
         return len(self.response) + sum(map(len, self.error or ()))
 
 
+class _Eviction(Struct, frozen=True):
+    """`sequence` is that of the latest outcome of `user` that is no longer stored."""
+
+    format_version: int
+    user: str
+    sequence: int
+
+
 class RequestLog:
     def __init__(self, store: FencedStore) -> None:
+        self.min_sequence = 0  # Of the outcomes of requests that have not been sent yet, in any term.
+        self._evicted_sequences: dict[str, int] = {}  # By user.
         self._store = store
         self._outcomes: dict[str, _Outcome] = {}  # By key.
         self._keys_by_user: defaultdict[str, deque[str]] = defaultdict(deque)  # Oldest first.
@@ -56,7 +68,11 @@ class RequestLog:
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
-        entries = await self._store.get_prefix(REQUEST_PREFIX)
+        entries, evictions = await asyncio.gather(*map(self._store.get_prefix, (REQUEST_PREFIX, EVICTION_PREFIX)))
+        for key, value in evictions.items():
+            eviction = decode(value, _Eviction)
+            check_format_version(key, eviction.format_version, EVICTION_FORMAT_VERSION)
+            self._evicted_sequences[eviction.user] = eviction.sequence
         outcomes = ((key, decode(value, _Outcome)) for key, value in entries.items())
         for key, outcome in sorted(outcomes, key=lambda item: item[1].sequence):
             check_format_version(key, outcome.format_version, OUTCOME_FORMAT_VERSION)
@@ -80,6 +96,11 @@ class RequestLog:
                     class_name, text = outcome.error
                     raise getattr(errors, class_name, errors.LivehistError)(text)
                 return decode(outcome.response, Message)
+            if request.min_sequence is not None and request.min_sequence <= self._evicted_sequences.get(user, -1):
+                raise errors.UnknownOutcomeError(
+                    f"{type(request).__name__} may or may not have taken effect: its response was lost, and later "
+                    f"requests of {user} have displaced its outcome. Check the current state before repeating it."
+                )
             try:
                 response = await handler(commit)
             except errors.LivehistError as error:
@@ -95,18 +116,23 @@ class RequestLog:
         self, key: str, user: str, writes: Entries, response: Message | None, error: tuple[str, str] | None = None
     ) -> None:
         outcome = _Outcome(OUTCOME_FORMAT_VERSION, next(self._sequences), user, encode(response or Done()), error)
-        await self._store.commit({**writes, **dict.fromkeys(self._evict_outcomes()), key: encode(outcome)})
+        await self._store.commit({**writes, **self._evict_outcomes(), key: encode(outcome)})
         self._add_outcome(key, outcome)
 
     def _add_outcome(self, key: str, outcome: _Outcome) -> None:
         self._outcomes[key] = outcome
+        self.min_sequence = max(self.min_sequence, outcome.sequence + 1)
         self._keys_by_user[outcome.user].append(key)
         self._byte_count += outcome.byte_count
 
-    def _evict_outcomes(self) -> list[str]:
+    def _evict_outcomes(self) -> Entries:
         """Remove the oldest outcomes of the user who has the most, so that a busy user displaces only their own."""
-        keys = []
+        writes: dict[str, bytes | None] = {}
         while len(self._outcomes) >= MAX_OUTCOME_COUNT or self._byte_count > MAX_OUTCOME_BYTES:
-            keys.append(max(self._keys_by_user.values(), key=len).popleft())
-            self._byte_count -= self._outcomes.pop(keys[-1]).byte_count
-        return keys
+            writes[key := max(self._keys_by_user.values(), key=len).popleft()] = None
+            outcome = self._outcomes.pop(key)
+            self._byte_count -= outcome.byte_count
+            user = outcome.user
+            sequence = self._evicted_sequences[user] = max(outcome.sequence, self._evicted_sequences.get(user, -1))
+            writes[EVICTION_PREFIX + user] = encode(_Eviction(EVICTION_FORMAT_VERSION, user, sequence))
+        return writes
