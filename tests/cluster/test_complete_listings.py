@@ -9,6 +9,8 @@ import pytest
 from livehist import LocalCluster, RegistrationError, Snapshot
 from livehist.errors import ReadError
 from livehist.events.listing import list_files
+from livehist.file_service.matching import match_patterns
+from livehist.model.files import StorageRoot
 from tests.cluster.test_catalog import copy_file, write_events
 from tests.storage_servers import start_https_server, start_xrootd_cluster, start_xrootd_server
 
@@ -145,3 +147,12 @@ def test_literal_last_component_matches_a_broken_link(require_program):
         (server.directory / "job1").mkdir()
         (server.directory / "job1/out.root").symlink_to("unmounted")
         assert list_files(server.url, "job*/out.root") == ["job1/out.root"]
+
+
+def test_absent_xrootd_root_is_an_error(require_program):
+    with start_xrootd_server(require_program) as server:
+        root = StorageRoot("remote", f"{server.url}disk/data")
+        with pytest.raises(ReadError, match="disk/data does not exist"):
+            match_patterns(root, ["dy/*.root"])
+        (server.directory / "disk/data").mkdir(parents=True)
+        assert match_patterns(root, ["dy/*.root"]).empty_directories == [""]

@@ -171,3 +171,13 @@ def test_work_items_keep_url_parameters(tmp_path, monkeypatch, require_program):
         url = f"{server.url}/a.root?versionId=1"
         runner, _ = create_runners(cluster.connect())
         assert runner(runner.preprocess(build_fileset(url)), describe_chunk) == {"chunks": {(url, "Events", 0, 1, 1)}}
+
+
+def test_later_client_sees_the_skipped_files(client):
+    runner = livehist.coffea.Runner(client, BaseSchema, skipbadfiles=True)
+    with pytest.warns(UserWarning, match=r"absent\.root"):
+        query_id = runner.submit({"dy": ["nano.root"], "tt": ["absent.root"]}, len).query.id
+    with pytest.warns(UserWarning, match=r"absent\.root"):
+        attached = runner.get_query(query_id)
+    assert len(attached.skipped_files) == 1
+    assert "files were skipped" in attached.result().info.format_status()

@@ -132,6 +132,15 @@ def test_adding_workers_keeps_existing_nodes_and_credentials(tmp_path):
             Topology(sites={"a": SiteSpec(submaster="head", workers=["w"], shared_roots=[StorageRoot("nfs", "/nfs")])}),
             "index_directory",
         ),
+        (
+            Topology(
+                sites={
+                    name: SiteSpec(submaster=name, workers=[name], shared_roots=[StorageRoot("store", "/store")])
+                    for name in "ab"
+                }
+            ),
+            "both have a shared root 'store'",
+        ),
     ],
 )
 def test_invalid_topology_is_refused(tmp_path, topology, expected_text):

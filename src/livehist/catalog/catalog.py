@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import math
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any
@@ -320,10 +321,22 @@ class Catalog:
 
         async def commit_entry(entry: CatalogEntry) -> None:
             previous = self.find_replaced_dataset(entry.info.name, entry.info.owner)
-            info = replace(entry.info, shared_with=previous.shared_with if previous else ())
+            shared_with = previous.shared_with if previous else ()
+            info = replace(entry.info, shared_with=shared_with, registered_at=self._choose_commit_time(entry.info))
             await self._commit_entry(replace(entry, info=info))
 
         await run_all(map(commit_entry, entries))  # The store groups them into a few transactions.
+
+    def _choose_commit_time(self, info: DatasetInfo) -> float:
+        """This time orders the versions of a friend, so it ascends even if an earlier leader's clock was ahead."""
+        if info.origin is None or info.origin.kind != "friend":
+            return info.registered_at
+        earlier_times = (
+            other.registered_at
+            for other, origin in self.list_derived_datasets()
+            if (other.owner, origin.kind, origin.name) == (info.owner, "friend", info.origin.name)
+        )
+        return max(time.time(), math.nextafter(max(earlier_times, default=0.0), math.inf))
 
     async def remember_roots(self, names: Iterable[str]) -> None:
         """Persist the new items of `names`. A registration fails while a remembered storage root is unreachable."""

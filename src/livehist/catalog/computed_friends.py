@@ -14,9 +14,13 @@ _UNNAMED_DATASETS = ("files", "local")
 
 
 class FriendVersion:
-    """The data set `name`, with the `files` that one query has computed on the data set `source`."""
+    """The data set `name`, with the `files` that one query has computed on the data set `source`.
 
-    def __init__(self, name: str, source: str, files: Sequence[FileRecord]) -> None:
+    `query_id` is empty if that query is unknown.
+    """
+
+    def __init__(self, name: str, source: str, files: Sequence[FileRecord], query_id: str = "") -> None:
+        self.query_id = query_id
         self.name = name
         self.source = source
         self.first_file = next(iter(files), None)
@@ -54,7 +58,13 @@ class ComputedFriend(NamedTuple):
     def _select_versions(
         self, dataset: str, files: list[FileRecord], stop_by_name: Mapping[str, int]
     ) -> list[FriendVersion]:
-        """Select the version of `dataset`, or else the newest that covers all `files`, or else every version."""
+        """Select the version of `dataset`, or else those of the newest query that covers all `files`."""
+
+        def count_versions(file: FileRecord, versions: list[FriendVersion]) -> int:
+            """A file of which no entry is read fits every version."""
+            if not (stop := stop_by_name.get(file.name, 0)):
+                return 1
+            return sum(version.find_parts(self.name, file, stop) is not None for version in versions)
 
         def covers_files(version: FriendVersion) -> bool:
             return all(
@@ -71,7 +81,20 @@ class ComputedFriend(NamedTuple):
                             f"delete the data set {own.name!r} to read the newer values"
                         )
                 return [own]
-        return next(([version] for version in self.versions if covers_files(version)), self.versions)
+        for query_id in dict.fromkeys(version.query_id for version in self.versions):
+            versions = [version for version in self.versions if version.query_id == query_id]
+            if whole_version := next(filter(covers_files, versions), None):
+                return [whole_version]
+            if (counts := {count_versions(file, versions) for file in files}) == {1}:
+                return versions
+            if 0 not in counts:
+                break
+        if all(count_versions(file, self.versions) for file in files):
+            raise InvalidRequestError(
+                f"no single version of friend {self.name!r} covers data set {dataset!r}, and its versions may have "
+                f"different values; compute it on {dataset!r}"
+            )
+        return self.versions  # The caller reports the file that none of them covers.
 
     def _attach_to_file(self, file: FileRecord, entry_count: int, versions: list[FriendVersion]) -> FileRecord:
         if any(part.name == self.name for part in file.friends):

@@ -1,5 +1,6 @@
 """Pairs the existing files of a friend with those of a data set: by evidence or by explicit order, never by a sort."""
 
+import itertools
 import posixpath
 import re
 from collections import Counter
@@ -36,6 +37,15 @@ class ListedFiles(NamedTuple):
         constant = dict(set.intersection(*(set(Counter(tokens).items()) for tokens in token_lists)))
         return [tuple(token for token in tokens if token not in constant) for tokens in token_lists]
 
+    def list_labeled_numbers(self) -> list[Hashable]:
+        """Return the numbers of each name with the word before them, without the pairs that all names share."""
+        pair_sets = [
+            {(word, number) for (_, word), (number, _) in itertools.pairwise(_TOKEN.findall(file.name)) if number}
+            for file in self.files
+        ]
+        shared_pairs = set.intersection(*pair_sets)
+        return [frozenset(pair for pair in pairs - shared_pairs if pair[0]) for pairs in pair_sets]
+
     def list_pattern_indexes(self) -> list[int | None]:
         """Return the index of the first pattern that names each file. A glob's matches have none."""
         indexes: list[int | None] = [None] * len(self.files)
@@ -71,8 +81,11 @@ def pair_files(main: ListedFiles, name: str, friend: ListedFiles) -> list[FileRe
         )
     by_base_name = _pair_by_keys(main, friend, ListedFiles.list_base_names)
     raise_problems(_list_misalignments(main, name, by_base_name))
-    rules = ListedFiles.list_distinctive_tokens, ListedFiles.list_pattern_indexes, ListedFiles.list_entry_counts
-    pairings = list(filter(None, [by_base_name, *(_pair_by_keys(main, friend, list_keys) for list_keys in rules)]))
+    # Words tell the numbers of run1/job2 and job2_run1 apart. Without them, only their positions do.
+    by_labels = _pair_by_keys(main, friend, ListedFiles.list_labeled_numbers)
+    by_tokens = by_labels or _pair_by_keys(main, friend, ListedFiles.list_distinctive_tokens)
+    rules = ListedFiles.list_pattern_indexes, ListedFiles.list_entry_counts
+    pairings = list(filter(None, [by_base_name, by_tokens, *(_pair_by_keys(main, friend, rule) for rule in rules)]))
     aligned = [pairing for pairing in pairings if not _list_misalignments(main, name, pairing)]
     if pairings and not aligned:
         raise_problems(_list_misalignments(main, name, pairings[0]))

@@ -39,11 +39,15 @@ def parse_entries(entries: Iterable[Any]) -> list[FileSelection]:
     return [FileSelection(*key, b"", encode_entries(bitmap)) for key, bitmap in entries_by_file.items()]
 
 
-def _restrict_file(file: FileRecord, selections: Sequence[FileSelection]) -> FileRecord | None:
+def _join_entries(name: str, selections: Sequence[FileSelection]) -> BitMap:
     try:
-        entries = BitMap().union(*(BitMap.deserialize(item.entries) for item in selections))
+        return BitMap().union(*(BitMap.deserialize(item.entries) for item in selections))
     except (ValueError, IndexError) as error:
-        raise InvalidRequestError(f"the entries of {file.name} are malformed: {error}") from None
+        raise InvalidRequestError(f"the entries of {name} are malformed: {error}") from None
+
+
+def _restrict_file(file: FileRecord, selections: Sequence[FileSelection]) -> FileRecord | None:
+    entries = _join_entries(file.name, selections)
     if not entries:
         return file if selections and not file.entry_count else None
     if any(item.content_key not in (b"", *file.list_content_keys()) for item in selections):
@@ -68,7 +72,7 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
         by_name[item.dataset, item.file].append(item)
         by_fingerprint[get_fingerprint(item.content_key)].append(item)
     named_datasets = {item.dataset for item in selections}
-    result, has_match = {}, False
+    result, matched_keys, has_unmatched_file = {}, set[tuple[str, str]](), False
     for dataset, files in files_by_dataset.items():
         is_named = dataset in named_datasets
         matches = [
@@ -79,10 +83,16 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
         ]
         result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
         result[dataset] += [replace(file, entries=NO_ENTRIES) for file in list_type_examples(files, result[dataset])]
-        has_match |= any(matches)
-    for dataset, name in by_name:
-        if dataset in files_by_dataset or not has_match:
-            raise InvalidRequestError(f"entries names {name} of data set {dataset!r}, which the query does not have")
+        matched_keys.update((item.dataset, item.file) for items in matches for item in items)
+        has_unmatched_file |= not is_named and not all(matches)
+    matched_datasets = {dataset for dataset, _ in matched_keys}
+    for (dataset, name), items in by_name.items():
+        # The query may omit a whole data set, unless one of its files may be a changed or renamed file of that one.
+        is_omitted = (dataset, name) not in matched_keys and (dataset in matched_datasets or has_unmatched_file)
+        if dataset in files_by_dataset or not matched_keys or (is_omitted and _join_entries(name, items)):
+            raise InvalidRequestError(
+                f"entries names {name} of data set {dataset!r}, which the query does not have, or which has changed"
+            )
     return result
 
 

@@ -30,7 +30,7 @@ from livehist.deploy.config import (
 from livehist.deploy.config_directory import ETCD_TLS_FILES, NODE_TLS_FILES
 from livehist.deploy.files import get_index_directory, get_node_state_directory, list_private_directories
 from livehist.errors import InvalidRequestError
-from livehist.model.files import StorageRoot
+from livehist.model.files import StorageRoot, is_url
 from livehist.transport.addresses import is_loopback, join_address, split_address
 
 FAILOVER_GROUP_SIZE = 10  # Workers that fail over to the same sub-master, where they can read each other's disks.
@@ -207,6 +207,17 @@ class TopologyPlanner:
         site = self._topology.sites[site_name]
         has_several_hosts = any(worker.host != site.submaster for worker in site.list_workers())
         for root in site.shared_roots:
+            for other_name, other in self._topology.sites.items():
+                locations = {item.location for item in other.shared_roots if item.name == root.name}
+                if (
+                    other_name != site_name
+                    and locations
+                    and not (locations == {root.location} and is_url(root.location))
+                ):
+                    raise InvalidRequestError(
+                        f"sites {site_name} and {other_name} both have a shared root {root.name!r}, so a scan would "
+                        "list only one of them; give each its own name"
+                    )
             if has_several_hosts and root.index_directory is None:
                 raise InvalidRequestError(
                     f"shared root {root.name!r} needs an index_directory that every node of site {site_name} can write"

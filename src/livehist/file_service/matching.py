@@ -8,18 +8,33 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from livehist.errors import ReadError
+from livehist.events.backends.interface import get_backend
 from livehist.events.listing import expand_url, list_files
 from livehist.events.wildcards import resolve_parent_directories, translate_brackets
 from livehist.file_service.patterns import has_wildcard_above, is_absolute, make_relative
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Listing
 from livehist.model.derived import STORE_VERSION_FILE, is_derived_root
 from livehist.model.files import StorageRoot, is_url
+from livehist.model.urls import split_parameters, strip_credentials
 
 
 def _has_visible_entries(directory: str) -> bool:
     with contextlib.suppress(PermissionError), os.scandir(directory) as entries:
         return any(not entry.name.startswith(".") for entry in entries)
     return False
+
+
+def _has_directory(url: str, data_server_count: int | None) -> bool:
+    """A server lists an absent directory like an empty one, so its parent decides."""
+    path, parameters = split_parameters(url)
+    parent, _, name = path.rstrip("/").rpartition("/")
+    if parent.count("/") < 2:  # It is the server's root directory.
+        return True
+    with contextlib.suppress(ReadError):  # The parent may be above the exported path.
+        return any(
+            item.name == name for item in get_backend(url).list_directory(f"{parent}/{parameters}", data_server_count)
+        )
+    return True
 
 
 def match_patterns(root: StorageRoot | None, patterns: list[str]) -> Listing:
@@ -72,6 +87,8 @@ def match_patterns(root: StorageRoot | None, patterns: list[str]) -> Listing:
         for index, (names, outside_locations) in enumerate(results):
             listing.matches += [(index, name) for name in names]
             listing.outside_matches += [(index, item) for item in outside_locations]
+    if "" in empty_directories and not is_local and not _has_directory(location, root.data_server_count):
+        raise ReadError(f"{strip_credentials(location)} does not exist")
     listing.empty_directories = sorted(empty_directories)
     if not is_derived_root(root.name):
         listing.is_populated = bool(listing.matches) or (is_local and _has_visible_entries(location))

@@ -32,12 +32,13 @@ from livehist.model.queries import Job, QueryOptions
 from livehist.system.directories import remove_empty_directories
 
 DEFAULT_DERIVED_DIRECTORY = "livehist-derived"
-MANIFEST_FORMAT_VERSION = 2  # Version 1 has no `skims`, and lists their files among its `sources`.
+MANIFEST_FORMAT_VERSION = 2  # Version 1 has no `query_id` or `skims`, and lists their files among its `sources`.
 
 
 class _Manifest(Manifest, frozen=True):
     sources: list[SourceFile] = []
     skims: list[SkimSource] = []
+    query_id: str = ""
 
 
 def _locate_dataset(derived_directory: Path, name: str) -> Path:
@@ -117,7 +118,7 @@ def export_datasets(
         for name, product in products.items()
     }
     for name, files in files_by_name.items():
-        _export_dataset(files, sources_by_name[name], root, _locate_dataset(derived_directory, name))
+        _export_dataset(job.query_id, files, sources_by_name[name], root, _locate_dataset(derived_directory, name))
 
 
 def _check_directory(directory: Path, targets: list[Target], sources: Sources) -> None:
@@ -135,14 +136,18 @@ def _check_directory(directory: Path, targets: list[Target], sources: Sources) -
             raise QueryFailedError(str(error)) from None
 
 
-def _export_dataset(files: Sequence[FileRecord], sources: Sources, root: StorageRoot, directory: Path) -> None:
+def _export_dataset(
+    query_id: str, files: Sequence[FileRecord], sources: Sources, root: StorageRoot, directory: Path
+) -> None:
     """Move `files` from `root` to `directory`. Those of an earlier run are deleted once all are on its file system."""
     exported = [replace(file, name=path) for file, path in zip(files, assign_paths(files), strict=True)]
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".", dir=directory.parent) as staging_directory:
         names = [LOCAL_MANIFEST_NAME, *(file.name for file in exported)]
         staged_paths = [Path(staging_directory, str(index)) for index in range(len(names))]
-        staged_paths[0].write_bytes(msgspec.json.encode(_Manifest(exported, MANIFEST_FORMAT_VERSION, *sources)))
+        staged_paths[0].write_bytes(
+            msgspec.json.encode(_Manifest(exported, MANIFEST_FORMAT_VERSION, *sources, query_id))
+        )
         for file, staged_path in zip(files, staged_paths[1:], strict=True):
             shutil.move(Path(root.location, file.name), staged_path)
         for file in _read_manifest(directory).files if (directory / LOCAL_MANIFEST_NAME).exists() else ():
@@ -171,8 +176,11 @@ def load_friend(name: str, owner: str, derived_directory: Path) -> ComputedFrien
     for path in sorted(
         derived_directory.glob(f"*{suffix}/{LOCAL_MANIFEST_NAME}"), key=lambda path: -path.stat().st_mtime_ns
     ):
-        files = [replace(file, replicas=(str(path.parent / file.name),)) for file in _read_manifest(path.parent).files]
-        versions.append(FriendVersion(str(path.parent), unquote(path.parent.name.removesuffix(suffix)), files))
+        manifest = _read_manifest(path.parent)
+        files = [replace(file, replicas=(str(path.parent / file.name),)) for file in manifest.files]
+        versions.append(
+            FriendVersion(str(path.parent), unquote(path.parent.name.removesuffix(suffix)), files, manifest.query_id)
+        )
     if not versions:
         raise NotFoundError(f"derived_directory={str(derived_directory)!r} has no friend called {name!r}")
     return ComputedFriend(name, versions)

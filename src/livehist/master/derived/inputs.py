@@ -88,7 +88,9 @@ class InputResolver:
         for info in infos:
             assert info.origin is not None
             files = (await self._catalog.get_manifest(info.manifest_blob)).files
-            versions.append(await run_gil_bound(FriendVersion, info.name, min(info.origin.sources), files))
+            versions.append(
+                await run_gil_bound(FriendVersion, info.name, min(info.origin.sources), files, info.origin.query_id)
+            )
         return ComputedFriend(name, versions)
 
     async def _index_versions(self, versions: list[DatasetInfo]) -> dict[str, Origin]:

@@ -11,7 +11,7 @@ from livehist.model.codec import check_format_version
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo
 
-RECORD_FORMAT_VERSION = 2
+RECORD_FORMAT_VERSION = 3
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
 # A release without the archive fails to decode these values as states, instead of deleting the volumes' blobs.
@@ -20,7 +20,7 @@ QUERY_ID_LENGTH = 16
 
 
 def check_record_version(subject: str, version: int) -> None:
-    if version != 1:  # Version 2 only adds fields that have defaults.
+    if version not in (1, 2):  # Later versions only add fields that have defaults.
         check_format_version(subject, version, RECORD_FORMAT_VERSION)
 
 

@@ -16,6 +16,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from livehist.catalog.catalog import ADMIN_USER, Catalog
+from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS
 from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, NotFoundError, UnavailableError
 from livehist.master.derived.inputs import InputResolver
 from livehist.master.queries.archive import QueryArchive
@@ -44,6 +45,7 @@ from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import map_bounded, run_in_thread_if_large
 
 MAX_SUBMISSION_BYTES = 1024**2
+MAX_SKIPPED_FILE_LENGTH = 300  # Every commit stores these messages again.
 VOLUME_BYTES = 2 * 1024**2  # Of records, before compression.
 MAX_RETAINED_QUERIES = 1_000_000  # The leader holds the names of their blobs in memory.
 MAX_RETAINED_QUERIES_PER_USER = 250_000
@@ -350,6 +352,9 @@ class QueryTable:
             plan.total_event_count,
             Status.QUEUED,
             source=request.source,
+            skipped_files=[
+                text[:MAX_SKIPPED_FILE_LENGTH] for text in request.skipped_files[: MAX_REPORTED_PROBLEMS + 1]
+            ],
         )
         # Sites may hold outputs of an earlier submission of this query that was never saved, with another plan.
         attempt = int(secrets.token_hex(6), 16)

@@ -1,0 +1,70 @@
+"""Friends and entry lists match the files of a query exactly, or are refused."""
+
+import time
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
+from livehist.catalog.selections import select_entries
+from livehist.errors import InvalidRequestError
+from livehist.model.entries import FileSelection, encode_entries
+from livehist.model.files import Origin
+from tests.unit.storage_fakes import run_with_virtual_clock
+from tests.unit.test_catalog_scan import SimulatedCluster, build_record
+
+A, B, C = map(build_record, "abc")
+CHANGED_B = replace(B, fingerprint=b"changed")
+
+
+def select_file(dataset, file, entries=(1,)):
+    return FileSelection(dataset, file.name, file.content_key, encode_entries(BitMap(entries)))
+
+
+@pytest.mark.parametrize("files", [[A, CHANGED_B], [A, replace(CHANGED_B, name="renamed")], [A]])
+def test_selected_file_is_not_left_out_under_another_dataset_name(files):
+    with pytest.raises(InvalidRequestError, match="entries names b of data set 'dy'"):
+        select_entries({"glob": files}, [select_file("dy", A), select_file("dy", B)])
+
+
+def test_only_a_whole_dataset_or_an_empty_selection_may_be_absent():
+    selections = [select_file("dy", A), select_file("tt", B), select_file("dy", C, [])]
+    assert [file.name for file in select_entries({"glob": [A]}, selections)["glob"]] == ["a"]
+    with pytest.raises(InvalidRequestError, match="entries names b of data set 'tt'"):
+        select_entries({"glob": [A, CHANGED_B]}, selections)
+
+
+def build_version(query_id, *sources):
+    files = [replace(file, name=query_id, alignment=(file.content_key, 0)) for file in sources]
+    return FriendVersion("f", "".join(file.name for file in sources), files, query_id)
+
+
+def list_producers(*versions):
+    files = ComputedFriend("f", list(versions)).attach_parts("all", [A, B, C], dict.fromkeys("abc", 10))
+    return {file.friends[0].file.name for file in files}
+
+
+def test_friend_comes_from_the_newest_query_that_covers_the_dataset():
+    full_versions = build_version("full", A, B), build_version("full", C)
+    assert list_producers(build_version("trial", A), *full_versions, build_version("old", A, B, C)) == {"full"}
+
+
+def test_friends_of_several_queries_are_not_mixed():
+    with pytest.raises(InvalidRequestError, match="no single version of friend 'f'"):
+        list_producers(build_version("trial", C), build_version("full", A, B))
+    with pytest.raises(InvalidRequestError, match=r"does not cover the entries .* of c"):
+        list_producers(build_version("trial", A), build_version("full", A, B))
+
+
+@run_with_virtual_clock
+async def test_versions_of_a_friend_are_ordered_by_their_commits(monkeypatch):
+    cluster, now = SimulatedCluster(), time.time()
+    for source, clock_offset in [("first", 3600), ("second", 0)]:
+        await cluster.start_leader()
+        monkeypatch.setattr(time, "time", lambda offset=clock_offset: now + offset)
+        async with cluster.catalog.prepare_entry(source, "user", [A], {}) as entry:
+            origin = Origin("friend", "f", source, "", "", {source: entry.info.manifest_blob}, {})
+            await cluster.catalog.commit_derived_entries([replace(entry, info=replace(entry.info, origin=origin))])
+    first, second = (cluster.catalog.get_dataset(name, "user") for name in ("first", "second"))
+    assert first.registered_at < second.registered_at
