@@ -18,7 +18,7 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.files import FileRecord
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import View
-from tests.unit.output_samples import create_mixed_output
+from tests.unit.output_samples import create_mixed_output, create_partial
 
 
 def create_view(build_outputs, status=Status.INCOMPLETE, **limits):
@@ -56,7 +56,8 @@ def test_root_file_holds_every_output(tmp_path):
     with uproot.open(tmp_path / "result.root") as file:
         assert np.array_equal(file["growing"].variances(), outputs["growing"].variances())
         assert file["growing"].axis(0).labels() == list(outputs["growing"].axes[0])
-        assert np.array_equal(file["flow"].values(flow=True)[1:], outputs["flow"].values(flow=True))
+        assert file["flow"].axis(0).labels() == ["2", "1", "(other)"]
+        assert np.array_equal(file["flow"].values(flow=True)[1:-1], outputs["flow"].values(flow=True))
         assert np.array_equal(file["4d/1"].values(flow=True), outputs["4d"][:, 1, :, :].values(flow=True))
         assert sum(part.values(flow=True).sum() for part in file["4d"].values()) == 500
         np.testing.assert_allclose(file["profile"].values(), outputs["profile"].values())
@@ -216,3 +217,22 @@ def test_extrema_accumulators_and_containers_are_exported(tmp_path):
     export_view(create_view(lambda: outputs), path := tmp_path / "result.json")
     assert read_uhi_histogram(path, "list/1").values().tolist() == [6]
     assert json.loads(read_uhi_histogram(path, "livehist/coverage").other_outputs)["top"] == [{"pt": 3}, {"pt": 2}]
+
+
+def test_named_histogram_is_drawn(tmp_path):
+    axes = hist.axis.StrCategory(["a", "b"], name="dataset"), hist.axis.Regular(2, 0, 2, name="x")
+    for histogram_class in (hist.Hist, hist.NamedHist):
+        histogram = histogram_class(*axes).fill(dataset="a", x=[0.5])
+        export_view(create_view({"x": histogram}.copy), tmp_path / f"{histogram_class.__name__}.png")
+    assert (tmp_path / "NamedHist.png").read_bytes() == (tmp_path / "Hist.png").read_bytes()
+
+
+def test_circular_variable_axis_keeps_its_edges(tmp_path):
+    edges = [0, 0.3, 1.1, 6.3]
+    histogram = hist.Hist(hist.axis.Variable(edges, circular=True))
+    view = create_view(create_partial({"phi": histogram}).outputs.to_user)
+    assert view.outputs["phi"].axes[0].index([0.2, 0.8, 1.2]).tolist() == [0, 1, 2]
+    for suffix in ("root", "json"):
+        export_view(view, tmp_path / f"a.{suffix}")
+    assert uproot.open(tmp_path / "a.root")["phi"].axis().edges().tolist() == edges
+    assert json.loads((tmp_path / "a.json").read_text())["phi"]["axes"][0]["edges"] == edges

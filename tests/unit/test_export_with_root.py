@@ -1,15 +1,19 @@
 """Exported files against ROOT itself. These tests need its `hadd` on PATH, and its `python` in the same directory."""
 
 import json
+import random
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 import awkward as ak
 import hist
 import numpy as np
+import pytest
 import uproot
 
 from livehist import Column, Max, Min, export_view
+from livehist.outputs.fills.patches import install_fast_fills
 from tests.unit.test_export import create_view
 
 
@@ -70,3 +74,84 @@ def test_hadd_merges_the_copies_of_summed_arrays_and_extrema(tmp_path, hadd_path
     with uproot.open({tmp_path / "sum.root": "livehist/mergeable"}) as copies:
         assert copies["sums"].values().tolist() == [11.5] * 4
         assert [copies[f"range/{name}"].arrays()["values"].tolist() for name in ("low", "high")] == [[1, 2.5], [5, 3]]
+
+
+def merge_exports(directory, hadd_path, outputs_of_files):
+    names = [f"{index}.root" for index in range(len(outputs_of_files))]
+    for name, outputs in zip(names, outputs_of_files, strict=True):
+        export_view(create_view(outputs.copy), directory / name)
+    subprocess.run([hadd_path, "sum.root", *names], cwd=directory, check=True, timeout=100)
+    return uproot.open(directory / "sum.root")
+
+
+def list_filled_bins(histogram):
+    """Return the value of each filled bin, by its label or its index on each axis."""
+    labels_by_axis = [
+        {label.member("@fUniqueID"): str(label) for label in axis.member("fLabels") or ()} for axis in histogram.axes
+    ]
+    values = histogram.values(flow=True)
+    return {
+        tuple(map(dict.get, labels_by_axis, indexes, indexes)): values[indexes]
+        for indexes in map(tuple, np.argwhere(values).tolist())
+    }
+
+
+def create_labelled_outputs(rows):
+    labels, regions, numbers = (np.array([row[index] for row in rows], dtype) for index, dtype in enumerate("UUi"))
+    new, x = hist.Hist.new, numbers - 1.0
+    return {
+        "1d": new.StrCat([], growth=True).Double().fill(labels),
+        "2d": new.Reg(2, 0, 2).StrCat([], growth=True).Weight().fill(x, labels, weight=0.5),
+        "3d": new.StrCat([], growth=True).IntCat([], growth=True).Reg(2, 0, 2).Double().fill(labels, numbers, x),
+        "fixed": new.StrCat(["b", "a"]).Reg(2, 0, 2).Double().fill(labels, x),
+        "profile": new.StrCat([], growth=True).Mean().fill(labels, sample=x + 2),
+        "4d": new.StrCat([], growth=True)
+        .StrCat([], growth=True)
+        .Bool()
+        .Reg(2, 0, 2)
+        .Double()
+        .fill(labels, regions, x > 0, x),
+        "cutflow": dict(Counter(labels.tolist())),
+    }
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_hadd_adds_categories_by_label(tmp_path, hadd_path, seed):
+    generator = random.Random(seed)
+    rows_of_files = [
+        [
+            (generator.choice(["a", "b", "c", "d", ""]), generator.choice("uvw"), generator.randrange(4))
+            for _ in range(count)
+        ]
+        for count in generator.sample([0, 1, 3, 12], 4)
+    ]
+    rows = [row for rows in rows_of_files for row in rows]
+    export_view(create_view(lambda: create_labelled_outputs(rows)), tmp_path / "expected.root")
+    expected = uproot.open(tmp_path / "expected.root")
+    merged = merge_exports(tmp_path, hadd_path, list(map(create_labelled_outputs, rows_of_files)))
+    for name, histogram in expected.items(filter_classname=["TH?D", "TProfile"], cycle=False):
+        assert list_filled_bins(merged[name]) == pytest.approx(list_filled_bins(histogram)), name
+
+
+def test_hadd_merges_the_copies_of_nested_rntuples_and_summed_awkward_arrays(tmp_path, hadd_path):
+    columns = {"leading_pt": ak.Array([1.5, None]), "muons": ak.Array([[{"pt": 1.5}], []])}
+    outputs = {
+        "signal region": {name: Column(values) for name, values in columns.items()},
+        "sums": ak.Array([1.0, 2.0]),
+    }
+    with pytest.warns(UserWarning, match="after hadd, read the copies"):
+        merged = merge_exports(tmp_path, hadd_path, [outputs, outputs])
+    for name, values in columns.items():
+        copy = merged["livehist%2Fmergeable%2Fsignal%20region%2F" + name]
+        assert copy.arrays()["values"].tolist() == 2 * values.tolist()
+    assert merged["livehist/mergeable/sums"].values().tolist() == [2, 4]
+
+
+def test_mean_storage_with_weights_has_unknown_errors(tmp_path, hadd_path):
+    with install_fast_fills():
+        profile = hist.Hist.new.Reg(1, 0, 1).Mean().fill([0.5, 0.5], sample=[1, 3], weight=100)
+    with pytest.warns(UserWarning, match="variances of profile are unknown"):
+        export_view(create_view(lambda: {"profile": profile}), tmp_path / "a.root")
+    program = "import ROOT; f = ROOT.TFile('a.root'); p = f.Get('profile'); print(p.GetBinContent(1), p.GetBinError(1))"
+    output = subprocess.check_output([hadd_path.with_name("python"), "-c", program], cwd=tmp_path, timeout=100)
+    np.testing.assert_equal(list(map(float, output.split())), [2, np.nan])

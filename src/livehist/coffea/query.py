@@ -1,6 +1,5 @@
 """The handle of a submitted processor."""
 
-import copy
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -48,14 +47,14 @@ class ProcessorQuery:
     def _postprocess_view(self, view: View) -> View:
         if not view.event_count and not view.coverage:
             return view
-        view = copy.copy(view)
+        return view.transform_outputs(self._postprocess_outputs, ("output",) if self._lists_columns else ())
+
+    def _postprocess_outputs(self, outputs: Any) -> Any:
         if self._lists_columns:
-            if not isinstance(view.outputs, dict) or view.outputs.keys() != {"output", "columns"}:
+            if not isinstance(outputs, dict) or outputs.keys() != {"output", "columns"}:
                 raise InvalidRequestError(f"query {self.query.id} was not submitted with savemetrics=True")
-            self._columns |= view.outputs["columns"]
-            view.outputs = view.outputs["output"]
-        # Each view has its own outputs, which `postprocess` may edit in place.
+            self._columns |= outputs["columns"]
+            outputs = outputs["output"]
         postprocess = getattr(self._processor, "postprocess", None)
-        if postprocess is not None and (outputs := postprocess(view.outputs)) is not None:
-            view.outputs = outputs
-        return view
+        result = None if postprocess is None else postprocess(outputs)  # It may edit `outputs` in place instead.
+        return outputs if result is None else result

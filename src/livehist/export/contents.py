@@ -15,6 +15,7 @@ from hist.chunked import ChunkedHist
 from livehist.errors import OutputError
 from livehist.model.derived_values import SelectedEntries
 from livehist.model.queries import Status
+from livehist.model.scaling import convert_regular_array
 from livehist.model.user_classes import has_own_addition
 from livehist.model.view import View
 from livehist.outputs.column import Column
@@ -92,7 +93,7 @@ def _convert_for_json(value: Any) -> Any:
     if isinstance(value, ACCUMULATOR_CLASSES):
         return {name: getattr(value, name) for name in _ACCUMULATOR_FIELDS if hasattr(value, name)}
     if isinstance(value, Mapping):
-        return dict(zip(_deduplicate_names(map(str, value)), map(_convert_for_json, value.values()), strict=True))
+        return dict(zip(deduplicate_names(map(str, value)), map(_convert_for_json, value.values()), strict=True))
     if isinstance(value, list | tuple):
         return [_convert_for_json(item) for item in value]
     if isinstance(value, set | frozenset):
@@ -112,7 +113,7 @@ def format_json(value: Any) -> str:
     return encode_json(_convert_for_json(value), repr)
 
 
-def _deduplicate_names(names: Iterable[str], reserved_names: Iterable[str] = ()) -> Iterator[str]:
+def deduplicate_names(names: Iterable[str], reserved_names: Iterable[str] = ()) -> Iterator[str]:
     used_names = set(reserved_names)
     for name in names:
         while name in used_names:
@@ -124,11 +125,11 @@ def _deduplicate_names(names: Iterable[str], reserved_names: Iterable[str] = ())
 def create_names(keys: Iterable[Any]) -> Iterator[str]:
     """Return a distinct path component per key, with percent-encoding of what ROOT or ZIP paths would interpret."""
     names = (_RESERVED_CHARACTER.sub(lambda match: f"%{ord(match[0]):02X}", str(key)) for key in keys)
-    return _deduplicate_names(names, ["", METADATA_DIRECTORY])
+    return deduplicate_names(names, ["", METADATA_DIRECTORY])
 
 
 def build_category_histogram(values: Mapping[Any, Any]) -> Any:
-    histogram: Any = hist.Hist(hist.axis.StrCategory(_deduplicate_names(map(str, values)), label=" "))
+    histogram: Any = hist.Hist(hist.axis.StrCategory(deduplicate_names(map(str, values)), label=" "))
     histogram.view()[:] = list(values.values())
     if not _are_instances(values.values(), numbers.Integral) or (histogram.view() < 0).any():
         histogram.fill(np.empty(0, str), weight=np.empty(0))  # These are not counts, so their variances are unknown.
@@ -161,6 +162,7 @@ def _build_mergeable_copy(value: Any) -> Any:
     """hadd would concatenate the table of a summed array, and keep one input's JSON of an extremum."""
     if isinstance(value, Extremum):
         return np.array([] if value.value is None else [value.value], float)
+    value = convert_regular_array(value)
     if type(value) is not np.ndarray or value.dtype.kind not in "iuf" or not 0 < value.size <= _MAX_SUM_BIN_COUNT:
         return None
     histogram: Any = hist.Hist.new.Reg(value.size, 0, value.size, label=" ").Weight()
@@ -195,8 +197,13 @@ def is_histogram(value: Any) -> bool:
     return isinstance(value, bh.Histogram)
 
 
+def _has_mean_storage(histogram: Any) -> bool:
+    return issubclass(histogram.storage_type, bh.storage.Mean)
+
+
 def lacks_variances(histogram: Any) -> bool:
-    return not histogram._variance_known and histogram.variances() is None  # The flag saves a slow view of the bins.
+    """The `Mean` storage has variances after a weighted fill, but they count each unit of weight as an entry."""
+    return not histogram._variance_known and (_has_mean_storage(histogram) or histogram.variances() is None)
 
 
 def get_axis_label(axis: Any) -> str:

@@ -4,6 +4,7 @@ import math
 from pathlib import Path
 from typing import Any
 
+import boost_histogram as bh
 import numpy as np
 from matplotlib.figure import Figure
 from matplotlib.mathtext import MathTextParser
@@ -14,10 +15,12 @@ from livehist.export.contents import (
     is_complete,
     is_histogram,
     iter_named_outputs,
+    lacks_variances,
     list_bin_labels,
 )
 from livehist.model.variations import choose_default_bin
 from livehist.model.view import View
+from livehist.outputs.conversion.histograms import get_edges
 
 MAX_PANEL_COUNT = 36
 _MAX_LEGEND_LENGTH = 10
@@ -35,7 +38,7 @@ def escape_text(text: str) -> str:
 
 def _format_axis(plot_axis: Any, axis: Any) -> Any:
     return format_axis(
-        plot_axis, get_axis_label(axis), axis.edges if axis.size else np.arange(1.0), list_bin_labels(axis)
+        plot_axis, get_axis_label(axis), get_edges(axis) if axis.size else np.arange(1.0), list_bin_labels(axis)
     )
 
 
@@ -53,8 +56,8 @@ def format_axis(plot_axis: Any, label: str, edges: Any, bin_labels: list[str]) -
 def _draw_steps(panel: Any, histogram: Any) -> Any:
     edges, values = _format_axis(panel.xaxis, histogram.axes[0]), np.ma.masked_invalid(histogram.values())
     steps = panel.stairs(np.ma.filled(values.astype(float), np.nan), edges)
-    if (variances := histogram.variances()) is not None:
-        errors = np.ma.sqrt(np.ma.masked_invalid(variances))
+    if not lacks_variances(histogram):
+        errors = np.ma.sqrt(np.ma.masked_invalid(histogram.variances()))
         panel.errorbar((edges[:-1] + edges[1:]) / 2, values, errors, fmt="none", color=steps.get_edgecolor(), lw=0.7)
     return steps
 
@@ -96,5 +99,5 @@ def write_png_file(view: View, path: Path) -> None:
     for number, (name, histogram) in enumerate(histograms, 1):
         panel = figure.add_subplot(row_count, column_count, number, title=escape_text(name))
         if histogram.ndim and all(histogram.shape):
-            _draw_histogram(panel, histogram)
+            _draw_histogram(panel, bh.Histogram(histogram))  # A `NamedHist` refuses axis indexes.
     figure.savefig(path, format="png", dpi=110, metadata={"Description": title})

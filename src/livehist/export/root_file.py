@@ -15,6 +15,7 @@ from livehist.export.contents import (
     METADATA_DIRECTORY,
     build_category_histogram,
     create_names,
+    deduplicate_names,
     format_json,
     format_status,
     get_axis_label,
@@ -28,6 +29,31 @@ from livehist.export.contents import (
 from livehist.export.root_statistics import compute_statistics, list_coordinates
 from livehist.export.root_tables import write_table
 from livehist.model.view import EventRange, MissingRange, View
+from livehist.outputs.conversion.histograms import get_edges
+
+_OVERFLOW_LABEL = "(other)"
+_EMPTY_LABEL = "(empty)"
+_NO_ERRORS = uproot.writing.identify.to_TString("HIST")  # ROOT cannot draw NaN errors.
+_LABELLED_AXIS_BITS = 3  # kAlphanumeric and kCanExtend. Without them, hadd adds bins by position.
+
+
+def _rank_split_axis(axis: Any) -> tuple[bool, int]:
+    """The size of a growing axis depends on the data, and exports that hadd adds must be split alike."""
+    return axis.traits.ordered and not isinstance(axis, bh.axis.Boolean), 0 if axis.traits.growth else axis.size
+
+
+def _label_overflow_bins(axes: Sequence[Any], bins: Any) -> list[Any]:
+    """Turn each filled overflow bin of a category axis into a category. hadd would drop it, or add it to another."""
+    labelled_axes = list(axes)
+    for index, axis in enumerate(axes):
+        if (
+            not axis.traits.ordered
+            and axis.traits.overflow
+            and np.frombuffer(bins.take(-1, index).tobytes(), "B").any()
+        ):
+            labels = deduplicate_names([*list_bin_labels(axis), _OVERFLOW_LABEL])
+            labelled_axes[index] = hist.axis.StrCategory(labels, label=get_axis_label(axis), overflow=False)
+    return labelled_axes
 
 
 def _split_histogram(name: str, axes: Sequence[Any], bins: Any, max_axis_count: int) -> Iterator[tuple[str, Any, Any]]:
@@ -35,16 +61,16 @@ def _split_histogram(name: str, axes: Sequence[Any], bins: Any, max_axis_count: 
     if len(axes) <= max_axis_count:
         yield name, axes, bins
         return
-    index = min(range(len(axes)), key=lambda index: (not list_bin_labels(axes[index]), axes[index].size))
+    index = min(range(len(axes)), key=lambda index: _rank_split_axis(axes[index]))
     axis, other_axes = axes[index], [*axes[:index], *axes[index + 1 :]]
-    labels = list_bin_labels(axis) or [f"bin_{number}" for number in range(axis.size)]
+    labels = list_bin_labels(axis) or [f"bin_{number}" for number in (axis if axis.traits.growth else range(axis.size))]
     labels = ["underflow"] * axis.traits.underflow + labels + ["overflow"] * axis.traits.overflow
     for label, slice_bins in zip(create_names(labels), np.moveaxis(bins, index, 0), strict=True):
         yield from _split_histogram(f"{name}/{label}", other_axes, slice_bins, max_axis_count)
 
 
 def _build_numeric_axis(axis: Any) -> Any:
-    edges = axis.edges if axis.size else [0, 1]
+    edges = get_edges(axis) if axis.size else [0, 1]
     if isinstance(axis, bh.axis.Variable) or getattr(axis, "transform", None) is not None:
         return hist.axis.Variable(edges, label=get_axis_label(axis))
     return hist.axis.Regular(len(edges) - 1, edges[0], edges[-1], label=get_axis_label(axis))
@@ -60,6 +86,7 @@ def _set_members(model: Any, members: dict[str, Any]) -> None:
 @np.errstate(invalid="ignore")  # uproot computes moments from bin centers, which may be infinite.
 def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: str) -> Any:
     """uproot drops all flow bins unless every axis has both, so it is given numeric axes and the labels are added."""
+    axes = _label_overflow_bins(axes, bins)
     histogram: Any = hist.Hist(*map(_build_numeric_axis, axes), storage=storage, name=title)
     starts = [int(not axis.traits.underflow) for axis in axes]
     region = tuple(slice(start, start + extent) for start, extent in zip(starts, bins.shape, strict=True))
@@ -68,12 +95,20 @@ def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: s
     model = uproot.to_writable(histogram)
     _set_members(model, compute_statistics(root_bins, list(map(list_coordinates, axes))))
     if len(axes) == 1 and isinstance(storage, bh.storage.Weight) and np.isnan(root_bins["variance"]).any():
-        _set_members(model, {"fOption": uproot.writing.identify.to_TString("HIST")})  # ROOT cannot draw NaN errors.
+        _set_members(model, {"fOption": _NO_ERRORS})
     for axis, member in zip(axes, ("fXaxis", "fYaxis", "fZaxis"), strict=False):
-        if labels := list_bin_labels(axis):
+        if labels := list(deduplicate_names(label or _EMPTY_LABEL for label in list_bin_labels(axis))):
             labelled_axis = uproot.to_writable(build_category_histogram(dict.fromkeys(labels, 0))).member("fXaxis")
-            model.member(member).members["fLabels"] = labelled_axis.member("fLabels")
+            model.member(member).members.update(fLabels=labelled_axis.member("fLabels"), fBits2=_LABELLED_AXIS_BITS)
     return model
+
+
+def _discard_profile_errors(model: Any) -> None:
+    """ROOT computes the error of a bin from its sum of squares in fSumw2."""
+    squares = np.where(np.asarray(model.member("fBinEntries")), np.nan, 0.0)
+    _set_members(
+        model, {"fSumw2": uproot.writing.identify.to_TArray(squares), "fTsumw2": np.nan, "fOption": _NO_ERRORS}
+    )
 
 
 def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) -> None:
@@ -81,13 +116,19 @@ def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) ->
     if not axes:
         axes, bins = [bh.axis.Integer(0, 1, underflow=False, overflow=False)], bins.reshape(1)
     storage = histogram.storage_type() if bins.dtype.names else bh.storage.Double()
-    if lacks_variances(histogram):  # Without fSumw2, ROOT would report the square root of each bin as its error.
+    is_profile = histogram.kind == "MEAN"
+    if (
+        lacks_variances(histogram) and not is_profile
+    ):  # Without fSumw2, ROOT would report the square root of each bin as its error.
         storage, values = bh.storage.Weight(), bins
         bins = np.zeros(values.shape, [("value", float), ("variance", float)])
         bins["value"], bins["variance"] = values, np.where(values, np.nan, 0.0)
     title = f"{getattr(histogram, 'label', '') or getattr(histogram, 'name', '') or name}{title_suffix}"
-    for slice_name, slice_axes, slice_bins in _split_histogram(name, axes, bins, 1 if histogram.kind == "MEAN" else 3):
-        file[slice_name] = _build_root_histogram(slice_axes, slice_bins, storage, title)
+    for slice_name, slice_axes, slice_bins in _split_histogram(name, axes, bins, 1 if is_profile else 3):
+        model = _build_root_histogram(slice_axes, slice_bins, storage, title)
+        if is_profile and lacks_variances(histogram):
+            _discard_profile_errors(model)
+        file[slice_name] = model
 
 
 def _write_ranges(file: Any, name: str, fields: Sequence[str], ranges: Sequence[Any]) -> None:
@@ -103,18 +144,24 @@ def write_root_file(view: View, path: Path) -> None:
     if names := [name for name, value in outputs.items() if is_histogram(value) and lacks_variances(value)]:
         warnings.warn(
             f"the variances of {', '.join(names):.300} are unknown, so their bin errors in {path.name} are NaN; "
-            "to keep sums of squared weights, fill a histogram with the Weight storage",
+            "to keep sums of squared weights, fill a histogram with the Weight or WeightedMean storage",
             stacklevel=4,
         )
+    copy_names: list[str] = []
     with path.open("w+b") as stream, uproot.recreate(stream) as file:
         for name, value in outputs.items():
             if is_histogram(value):
                 _write_histogram(file, name, value, title_suffix)
             elif isinstance(value, ak.Array) or (isinstance(value, np.ndarray) and value.dtype.kind in "biufV"):
-                write_table(file, name, value)
+                copy_names += write_table(file, name, value)
             else:
                 file[name] = format_json(value)
         counts = {"event_counts_by_dataset": view.event_counts_by_dataset, "dataset_sizes": view.dataset_sizes}
         file[f"{METADATA_DIRECTORY}/summary"] = format_json(summarize_view(view) | counts)
         _write_ranges(file, "coverage", EventRange._fields, view.coverage)
         _write_ranges(file, "missing", MissingRange._fields, view.missing)
+    if copy_names:
+        warnings.warn(
+            f"hadd cannot merge an RNTuple in a subdirectory; after hadd, read the copies {', '.join(copy_names):.300}",
+            stacklevel=4,
+        )

@@ -6,12 +6,13 @@ from typing import Any
 import boost_histogram as bh
 import numpy as np
 
+from livehist.outputs.conversion.histograms import get_edges
 from livehist.outputs.kernels.calls import Floats
 
 
 def list_coordinates(axis: Any) -> Floats:
     """Return the coordinate that represents each bin: its integer, its center, or the finite edge of an open bin."""
-    edges = axis.edges if axis.size else np.arange(2.0)
+    edges = get_edges(axis) if axis.size else np.arange(2.0)
     if isinstance(axis, bh.axis.Integer | bh.axis.Boolean):
         return np.asarray(edges[:-1], np.float64)
     limits = np.array([edges[:-1], edges[1:]])

@@ -8,6 +8,9 @@ from typing import Any
 import awkward as ak
 import xxhash
 
+from livehist.export.contents import METADATA_DIRECTORY
+
+_RESERVED_CHARACTER = re.compile(r"[/. ]")
 _CHECKSUM = struct.Struct("<Q")
 _ELEMENT_COUNT = struct.Struct("<i")
 _LOCATOR = struct.Struct("<iQ")  # Size, offset.
@@ -73,19 +76,28 @@ def _replace_unwritable_type(layout: Any, **_: Any) -> Any:
     return layout.to_NumpyArray("float64") if layout.is_unknown else None
 
 
-def write_table(file: Any, name: str, values: Any) -> None:
-    """Write one entry per item of `values` to `file`, a writable uproot directory."""
+def _encode_name(name: str) -> str:
+    return _RESERVED_CHARACTER.sub(lambda match: f"%{ord(match[0]):02X}", name)
+
+
+def write_table(file: Any, name: str, values: Any) -> list[str]:
+    """Write one entry per item of `values` to `file`, a writable uproot directory. Return the name of any copy."""
     records = ak.transform(_replace_unwritable_type, ak.Array(values))
     if not isinstance(records.type.content, ak.types.RecordType):
         records = ak.Array({"values": records})
     columns = dict(zip(records.fields, ak.unzip(records), strict=True))
     # hadd looks for an RNTuple only in the top directory of each input, and refuses dots and spaces in its names.
-    if re.search(r"[/. ]", name + "".join(columns)) and all(
+    if _RESERVED_CHARACTER.search(name + "".join(columns)) and all(
         _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter's name.
         for field, column in columns.items()
     ):
         tree = file.mktree(name, {field: column.type.content for field, column in columns.items()})
         if len(records):
             tree.extend(columns)
-    else:
-        write_rntuple(file, name, [records])
+        return []
+    write_rntuple(file, name, [records])
+    if "/" not in name:
+        return []
+    copy_name = _encode_name(f"{METADATA_DIRECTORY}/mergeable/{name}")
+    write_rntuple(file, copy_name, [ak.Array({_encode_name(field): column for field, column in columns.items()})])
+    return [copy_name]

@@ -20,16 +20,20 @@ from livehist.export.contents import (
     summarize_view,
 )
 from livehist.model.view import View
+from livehist.outputs.conversion.histograms import get_edges
 
 
 def _serialize_histogram(histogram: Any, summary: dict[str, Any]) -> Any:
     serialized = histogram._to_uhi_()
     serialized.setdefault("metadata", {}).update(summary)
+    for axis, serialized_axis in zip(histogram.axes, serialized["axes"], strict=True):
+        if "edges" in serialized_axis:
+            serialized_axis["edges"] = get_edges(axis)
     if histogram.kind == "MEAN":  # A bin with one entry has the variance 0/0, which would be read back as a NaN sum.
         storage = serialized["storage"]
         is_undefined = np.isfinite(storage["values"]) & ~np.isfinite(storage["variances"])
         storage["variances"] = np.where(is_undefined, 0.0, storage["variances"])
-    elif lacks_variances(histogram):  # UHI has no such field, but boost-histogram reads this key.
+    if lacks_variances(histogram):  # UHI has no such field, but boost-histogram reads this key.
         serialized["metadata"]["_variance_known"] = False
     for metadata in (owner.get("metadata", {}) for owner in (serialized, *serialized["axes"])):
         for key, value in metadata.items():

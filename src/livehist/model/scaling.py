@@ -1,7 +1,9 @@
 """Estimates of the outputs of whole data sets, from a view that covers a part of them."""
 
+import contextlib
 import copy
 import numbers
+import sys
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple, Self
 
@@ -99,7 +101,7 @@ class OutputScaler:
             if sample := sample or self._combine_samples(value):
                 return _scale_histogram(value, sample, _align_moments(moments, value))
         elif sample and is_additive(value):
-            return value * sample.factor
+            return _scale_sum(value, sample.factor)
         self.unscaled_paths.append(path)
         return value
 
@@ -132,10 +134,25 @@ def _is_count_histogram(value: Any) -> bool:
     return isinstance(value, bh.Histogram) and type(value).view is bh.Histogram.view and value.kind == bh.Kind.COUNT
 
 
+def convert_regular_array(value: Any) -> Any:
+    """Return a regular awkward array as a numpy array, and any other value as it is."""
+    if "awkward" in sys.modules and isinstance(value, sys.modules["awkward"].Array):
+        with contextlib.suppress(ValueError, TypeError):
+            return value.to_numpy(allow_missing=False)
+    return value
+
+
 def is_additive(value: Any) -> bool:
-    if isinstance(value, np.ndarray):
+    if isinstance(value := convert_regular_array(value), np.ndarray):
         return value.dtype.kind in "iufc"
-    return isinstance(value, numbers.Number | bh.accumulators.WeightedSum) and not isinstance(value, bool)
+    is_sum = isinstance(value, numbers.Number | bh.accumulators.WeightedSum | bh.accumulators.Sum)
+    return is_sum and not isinstance(value, bool)
+
+
+def _scale_sum(value: Any, factor: float) -> Any:
+    if isinstance(value, bh.accumulators.WeightedSum):
+        return type(value)(value.value * factor, value.variance * factor**2)
+    return type(value)(value.value * factor) if isinstance(value, bh.accumulators.Sum) else value * factor
 
 
 def _scale_histogram(histogram: Any, sample: DatasetSample, moments: Any) -> Any:

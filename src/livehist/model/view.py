@@ -1,5 +1,6 @@
 """The snapshot of a query that users see."""
 
+import copy
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cached_property
@@ -77,6 +78,7 @@ class View:
         self._build_outputs = build_outputs
         self._build_moments = build_moments
         self._splits_by_chunk = splits_by_chunk or {}
+        self._source: tuple[View, Callable[[Any], Any], tuple[Any, ...]] | None = None
 
     @cached_property
     def outputs(self) -> Any:
@@ -93,12 +95,28 @@ class View:
         """The nested keys of the outputs that have no estimate, because they are not sums over one known data set."""
         return self._scaling[1]
 
+    def transform_outputs(self, function: Callable[[Any], Any], path: tuple[Any, ...] = ()) -> "View":
+        """Return a view whose outputs are `function` of these, which it may modify. It also applies to the estimates.
+
+        `function` returns the output at `path`, or something that it computes from that output.
+        """
+        view, source = copy.copy(self), copy.copy(self)
+        for name in ("outputs", "_scaling"):
+            for item in (view, source):
+                vars(item).pop(name, None)
+        view.outputs, view._source = function(self._build_outputs()), (source, function, path)
+        return view
+
     @cached_property
     def _scaling(self) -> tuple[Any, list[tuple[Any, ...]]]:
         from livehist.model.scaling import DatasetSample, OutputScaler  # It loads boost-histogram.
 
         if self.event_count == sum((sizes := self.dataset_sizes).values()):
             return self.outputs, []
+        if self._source is not None:  # `function` need not be linear: it may divide by a sum of weights.
+            source, function, path = self._source
+            paths = [item[len(path) :] for item in source.unscaled_paths if item[: len(path)] == path]
+            return function(source.scaled_outputs), paths
         split_counts = Counter(chunk.dataset for chunk, _ in self._iter_splits() if chunk.has_moments)
         samples = {
             name: DatasetSample.from_counts(

@@ -107,7 +107,9 @@ def test_continuous_axis_grows_in_fast_fills(low_thresholds, axis, coordinate):
 
 def read_state(histogram):
     bins = np.asarray(histogram.view(flow=True))
-    return repr(histogram.axes), [vars(axis) for axis in histogram.axes], vars(histogram), bins.shape, bins.tobytes()
+    # Only the patched fill records that a `Mean` storage has weights.
+    attributes = vars(histogram) | ({"_variance_known": None} if histogram.storage_type is bh.storage.Mean else {})
+    return repr(histogram.axes), [vars(axis) for axis in histogram.axes], attributes, bins.shape, bins.tobytes()
 
 
 def expand_scalars(coordinates):

@@ -81,7 +81,7 @@ def concatenate_arrays(parts: list[Any]) -> Any:
 def build_column(item_type: str, parts: list[Any]) -> Any:
     """Concatenate `parts`, which are the `contents` of columns, without changing a value."""
     if item_type != _AWKWARD_ITEM_TYPE:
-        return concatenate_arrays(parts)
+        return concatenate_arrays([part for part in parts if len(part)] or parts)
     import awkward
 
     parts = [(form, length, buffers) for form, length, buffers in parts if length] or parts[:1]

@@ -59,6 +59,11 @@ def _find_name(class_by_name: dict[Any, Any], value: Any) -> Any:
     return next(name for name, value_class in class_by_name.items() if isinstance(value, value_class))
 
 
+def get_edges(axis: Any) -> Any:
+    """The property `edges` of a circular `Variable` axis has other values than the axis bins with."""
+    return axis._ax.__getstate__()[1] if isinstance(axis, bh.axis.Variable) else axis.edges
+
+
 def _get_binning(axis: Any) -> dict[str, Any]:
     """Return the fields of `Axis` that depend on its kind."""
     kind = _find_name(_AXIS_CLASS_BY_KIND, axis)
@@ -83,7 +88,7 @@ def _get_binning(axis: Any) -> dict[str, Any]:
         for name, known_transform in _TRANSFORM_BY_NAME.items():
             if transform == known_transform:
                 return binning | {"transform": name}
-    return {"kind": "variable", "size": axis.size, "edges": axis.edges.tobytes()}
+    return {"kind": "variable", "size": axis.size, "edges": get_edges(axis).tobytes()}
 
 
 def _convert_axis(axis: Any) -> Axis:

@@ -9,6 +9,7 @@ import msgspec
 
 from livehist.errors import OutputError
 from livehist.outputs.conversion.columns import build_column
+from livehist.outputs.conversion.default_factories import load_factory
 from livehist.outputs.conversion.instance_groups import RANKS_KEY, join_state
 from livehist.outputs.conversion.instance_sums import InstanceGroup, sum_groups
 from livehist.outputs.conversion.known_classes import load_class
@@ -66,9 +67,9 @@ def _build_dict(node: DictNode) -> Any:
     if node.container in ("list", "tuple"):  # None keeps the indexes of a selection.
         return container_class(map(items.get, range(max(items, default=-1) + 1)))
     if node.container == "value_accumulator":
-        return container_class(load_class(node.factory) or type(items["value"]), items["value"])
+        return container_class(load_factory(node.factory) or type(items["value"]), items["value"])
     if node.container in ("defaultdict", "defaultdict_accumulator"):
-        return container_class(load_class(node.factory), items)
+        return container_class(load_factory(node.factory), items)
     return container_class(items)
 
 

@@ -16,12 +16,13 @@ from livehist.model.user_classes import has_own_addition
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.column import Column
 from livehist.outputs.conversion.columns import convert_column
+from livehist.outputs.conversion.default_factories import ValueFactory, encode_default
 from livehist.outputs.conversion.instance_groups import RANKS_KEY, SCALAR_CLASSES, SkeletonCodec, split_state
 from livehist.outputs.conversion.known_classes import get_class_name
-from livehist.outputs.conversion.library_items import split_library_item
+from livehist.outputs.conversion.library_items import restore_library_item, split_library_item
 from livehist.outputs.conversion.rankings import convert_top_k
 from livehist.outputs.conversion.results import decode_skeleton
-from livehist.outputs.encoding.plain import encode_plain
+from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.encoding.plain_classes import has_named_class
 from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
@@ -33,6 +34,7 @@ from livehist.outputs.nodes.sets import SetNode
 from livehist.outputs.user_instances import get_state
 
 _LIST_CLASS_NAMES = ("list", "tuple", "list_accumulator")
+_FACTORY_DEPTH = 5  # The nesting levels that a default value counts for, so that a recursive factory ends early.
 
 _Converter = Callable[[Any, int, int], AnyNode]  # Takes the value, the chunk's rank and the nesting depth.
 
@@ -209,6 +211,12 @@ def _convert_list(items: Any, rank: int, depth: int) -> AnyNode:
     return _convert_items(container, enumerate(items), convert_value, rank, depth)
 
 
+def convert_by_index(container: Any, fragment: Fragment) -> DictNode:
+    """Convert one chunk's plain list like a list of histograms."""
+    items = decode_plain(fragment.data, restore_library_item)
+    return _convert_items(container, enumerate(items), convert_value, fragment.rank, 0)
+
+
 def _encode_skeleton(value: Any) -> bytes:
     def encode_field(field: Any) -> Any:
         if not isinstance(field, Fragment):
@@ -234,12 +242,27 @@ def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
         raise OutputError(f"{module_name}.{name} has its own addition, but cannot be sent as data: {reason}") from None
 
 
+def _convert_factory(factory: Any, depth: int) -> str:
+    """Return "" unless `factory` always gives the same supported value."""
+    if factory is None or isinstance(factory, ValueFactory):
+        return "" if factory is None else factory.text
+    try:
+        first, second = (encode_default(_convert_constant(factory(), 0, depth + _FACTORY_DEPTH)) for _ in range(2))
+    except MemoryError:  # The outcome must not depend on the machine.
+        raise
+    except Exception:  # The addition need not call it.
+        return ""
+    return first if first == second else ""
+
+
 def _convert_constant(value: Any, rank: int, depth: int) -> AnyNode:
     """Convert a value that is never merged, so that strings are valid and arrays keep their dtype."""
     value_class: type = type(value)
     converter = _find_converter(value_class)
     if converter is _convert_mapping:
-        return _convert_mapping(value, rank, depth, _convert_constant)
+        node = _convert_mapping(value, rank, depth, _convert_constant)
+        node.factory = node.factory or _convert_factory(getattr(value, "default_factory", None), depth)
+        return node
     if value_class in (list, tuple) and not SCALAR_CLASSES.issuperset(map(type, value)):
         return _convert_items(value_class.__name__, enumerate(value), _convert_constant, rank, depth)
     if isinstance(value, type) and (name := get_class_name(value)):

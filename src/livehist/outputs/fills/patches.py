@@ -11,6 +11,7 @@ from contextlib import ExitStack, suppress
 from typing import Any
 
 import boost_histogram as bh
+import numpy as np
 from boost_histogram._utils import cast
 from boost_histogram.histogram import _fill_cast
 
@@ -70,7 +71,10 @@ def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = N
             filler.add_entries(coordinates, weight)
             filler.update_histogram(self, is_weighted=weight is not None)
             return self
-    return _fill_stock(self, *broadcast_scalars(storage, coordinates), weight=weight, sample=sample, threads=threads)
+    _fill_stock(self, *broadcast_scalars(storage, coordinates), weight=weight, sample=sample, threads=threads)
+    if type(storage) is bh._core.hist.any_mean and weight is not None and np.any(np.asarray(weight) != 1):
+        self._variance_known = False  # This storage lacks the sum of squared weights, but the library does not say so.
+    return self
 
 
 def _get_storage_type(self: Any) -> Any:

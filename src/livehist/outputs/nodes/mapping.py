@@ -258,21 +258,47 @@ AnyNode = (
 
 
 def _is_identity(node: Node, other: Node) -> bool:
-    """Return whether `node` is None, or an empty list that `other` shows to be one of concatenated histograms."""
-    if isinstance(node, SequenceNode) and isinstance(other, DictNode):
-        return other.container == "list_accumulator" and not node.length and not node.is_column
+    """Return whether `node` is None, or is empty and lacks the type of `other`, as for a chunk without selected events.
+
+    An array of one item is more likely the values of one selected event than a sum, so an empty one does not fit it.
+    """
+    if isinstance(node, ArrayNode) and isinstance(other, ArrayNode):
+        return node.shape[:1] == (0,) and other.total.length > 1
+    if isinstance(node, SequenceNode) and not node.length:
+        if not node.is_column:
+            return isinstance(other, DictNode) and other.container == "list_accumulator"
+        if isinstance(other, SequenceNode) and other.is_column:
+            return node.item_type != other.item_type if other.length else node.item_type < other.item_type
     return isinstance(node, NoneNode)
+
+
+def _match_container(node: Any, other: Node) -> Any:
+    """Return plain lists that `other` shows to be lists of histograms, such as `({}, 0)`, as their sum by index."""
+    is_plain_list = isinstance(node, SequenceNode) and node.container in ("list", "tuple") and node.length
+    if not (is_plain_list and isinstance(other, DictNode) and other.kind == "histogram_list"):
+        return node
+    from livehist.outputs.conversion.values import convert_by_index  # That module imports this one.
+
+    total: AnyNode = NoneNode()
+    for fragment in node.fragments:
+        check_nodes(total, added := convert_by_index(node.container, fragment))
+        total = merge_nodes(total, added)
+    return total
 
 
 def check_nodes(target: Node, source: Node) -> int:
     """Apply `Node.check_merge` to nodes of any two types."""
-    if isinstance(source, type(target)):
-        return target.check_merge(source)
     if _is_identity(target, source):
         return source.get_size() - target.get_size()
-    if not _is_identity(source, target):
+    if _is_identity(source, target):
+        return 0
+    if isinstance(source, type(target)):
+        return target.check_merge(source)
+    matched_target, source = _match_container(target, source), _match_container(source, target)
+    if not isinstance(source, type(matched_target)):
         check_equal("type", target.describe()["kind"], source.describe()["kind"])
-    return 0
+        return 0
+    return int(matched_target.get_size() - target.get_size() + matched_target.check_merge(source))
 
 
 def merge_nodes(target: AnyNode, source: Any) -> AnyNode:
@@ -280,7 +306,8 @@ def merge_nodes(target: AnyNode, source: Any) -> AnyNode:
     if _is_identity(target, source):
         target = source.copy()
     elif not _is_identity(source, target):
-        target.merge(source)
+        target = _match_container(target, source)
+        target.merge(_match_container(source, target))
     return target
 
 

@@ -1,0 +1,90 @@
+"""A chunk without selected events merges with the others, in any order."""
+
+import random
+from collections import defaultdict
+
+import awkward as ak
+import hist
+import numpy as np
+import pytest
+
+from livehist import Column
+from livehist.errors import OutputError
+from livehist.outputs.shards import join_shards, split_partial
+from tests.unit.output_samples import create_partial, merge_randomly
+
+ROWS_OF_CHUNKS = [[], [[1, 2]], [], [], [[3, 4], [1, 6]], []]
+
+
+def create_histogram():
+    return hist.Hist.new.Reg(2, 0, 8).Double()
+
+
+def fill_by_key(rows):
+    return {key: create_histogram().fill([value for other, value in rows if other == key]) for key, _ in rows}
+
+
+def convert_to_lists(value):
+    if isinstance(value, dict | list | tuple):
+        return [convert_to_lists(item) for item in (value.items() if isinstance(value, dict) else value)]
+    value = value.values() if isinstance(value, hist.Hist) else getattr(value, "value", value)
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda rows: ak.sum(ak.Array([*rows, [0]])[:-1], axis=0),
+        lambda rows: Column(np.array(rows)),
+        lambda rows: Column(np.array([str(row) for row in rows])),
+        lambda rows: Column(ak.Array(rows) if rows else np.zeros(0)),
+        lambda rows: (fill_by_key(rows), len(rows)),
+        lambda rows: [len(rows), create_histogram().fill(rows[0][:0]) if rows else None],
+    ],
+)
+def test_result_equals_that_of_one_chunk(analysis):
+    expected = convert_to_lists(analysis([row for rows in ROWS_OF_CHUNKS for row in rows]))
+    for seed in range(20):
+        outputs = merge_randomly(list(map(analysis, ROWS_OF_CHUNKS)), random.Random(seed))
+        assert convert_to_lists(outputs.to_user()) == expected
+    shards_of_chunks = [
+        split_partial(create_partial(analysis(rows), rank), 3) for rank, rows in enumerate(ROWS_OF_CHUNKS)
+    ]
+    for shards in shards_of_chunks[1:]:
+        for total, shard in zip(shards_of_chunks[0], shards, strict=True):
+            total.merge(shard)
+    assert convert_to_lists(join_shards(shards_of_chunks[0]).outputs.to_user()) == expected
+
+
+def test_values_of_single_events_are_not_summed():
+    with pytest.raises(OutputError, match="shape of a summed array"):
+        merge_randomly([np.zeros(0), np.ones(1), np.ones(1)], random.Random(0))
+
+
+def create_tree():
+    return defaultdict(create_tree)
+
+
+class Yields:
+    def __init__(self):
+        self.histograms = defaultdict(lambda: defaultdict(create_histogram))
+        self.unused = create_tree()
+
+    def __iadd__(self, other):
+        for key, histograms in other.histograms.items():
+            for name, histogram in histograms.items():
+                self.histograms[key][name] += histogram
+        return self
+
+
+def test_own_addition_can_use_its_default_factories():
+    def fill_yields(rows):
+        yields = Yields()
+        for key, value in rows:
+            yields.histograms[key][value > 2].fill(value)
+        return yields
+
+    total = merge_randomly(list(map(fill_yields, ROWS_OF_CHUNKS)), random.Random(0)).to_user()
+    expected = fill_yields([row for rows in ROWS_OF_CHUNKS for row in rows])
+    assert convert_to_lists(total.histograms) == convert_to_lists(expected.histograms)
+    assert len(create_partial(expected).outputs.root.entries.popitem()[1].key) < 10_000
