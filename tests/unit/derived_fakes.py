@@ -28,6 +28,10 @@ TARGET = Target("snapshot", "skim", "data")
 STEP_SECONDS = 0.5
 
 
+def build_type_key(type_name, column_names=b"columns "):
+    return column_names + 2 * type_name.ljust(8)
+
+
 class FakeStores:
     """A root's first letter is its site. `disks` has, by root, whether the copy of each name is intact.
 
@@ -66,10 +70,10 @@ class FakeStores:
         self.manifest_files.append(self.write_file(replicas, rank))
         return self.manifest_files[-1].name
 
-    def start_publication(self, files, type_names=(b"int64", b"int64")):
+    def start_publication(self, files, type_keys):
         job, plan = build_job("ab")
-        total, items = Partial(BitMap([0, 1])), enumerate(zip(files, type_names, strict=True))
-        parts = (DerivedPart(file, rank, 0, b"", Encoding(), b"columns " + name) for rank, (file, name) in items)
+        total, items = Partial(BitMap([0, 1])), enumerate(zip(files, type_keys, strict=True))
+        parts = (DerivedPart(file, rank, 0, b"", Encoding(), key) for rank, (file, key) in items)
         total.derived = {TARGET: tuple(parts)}
         self.saved_files, self.is_running = list(files), True
         self.machine.add_publication(publication := Publication(job, plan, total, (), self.now))
@@ -141,4 +145,4 @@ class FakeStores:
         else:
             return "no replica is reachable"
         file = self.write_file(root, rank, entry_count=entry_count)
-        return {TARGET: (DerivedPart(file, rank, 0, b"", Encoding(), b"columns int64"),)}
+        return {TARGET: (DerivedPart(file, rank, 0, b"", Encoding(), build_type_key(b"int64")),)}

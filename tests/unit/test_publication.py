@@ -9,7 +9,7 @@ from livehist.master.derived.publication import Publication
 from livehist.model.derived import DerivedPart, Encoding, Target
 from livehist.model.files import FileRecord
 from livehist.outputs.partial import Partial
-from tests.unit.derived_fakes import FakeStores
+from tests.unit.derived_fakes import FakeStores, build_type_key
 from tests.unit.scheduling_fakes import build_job
 
 
@@ -18,7 +18,7 @@ def create_publication(type_names):
     total, parts = Partial(BitMap([0, 1])), []
     for rank, type_name in enumerate(type_names):
         file = FileRecord(f"query/{rank}.root", "Events", 1, 10, b"", (0, 10), ("a", "b"))
-        parts.append(DerivedPart(file, rank, 0, b"", Encoding(), b"columns " + type_name))
+        parts.append(DerivedPart(file, rank, 0, b"", Encoding(), build_type_key(type_name)))
     total.derived = {Target("snapshot", "skim", "data"): tuple(parts)}
     return Publication(job, plan, total, (), now=0.0)
 
@@ -44,7 +44,7 @@ def start_publication(roots, first_replicas, second_replicas, type_names=(b"int6
     stores = FakeStores(roots)
     stores.advance(1)
     files = [stores.write_file(item, rank, size=size) for rank, item in enumerate([first_replicas, second_replicas])]
-    return stores, stores.start_publication(files, type_names)
+    return stores, stores.start_publication(files, map(build_type_key, type_names))
 
 
 def has_intact_files(stores, publication):
@@ -157,4 +157,14 @@ def test_promotion_reads_parts_from_their_current_replicas():
     stores.attach_nodes("a2", "a3", incarnation="second")
     stores.advance(15)
     assert stores.recomputed_ranks == []
+    assert has_intact_files(stores, publication)
+
+
+@pytest.mark.parametrize(("old_names", "expected_ranks"), [(b"columns ", []), (b"records ", [0])])
+def test_part_that_an_earlier_release_saved_with_other_columns_is_recomputed(old_names, expected_ranks):
+    stores = FakeStores("a0 a1")
+    files = [stores.write_file("a0 a1", rank) for rank in range(2)]
+    publication = stores.start_publication(files, [build_type_key(b"int64", old_names)[:16], build_type_key(b"int64")])
+    stores.advance(10)
+    assert stores.recomputed_ranks == expected_ranks
     assert has_intact_files(stores, publication)

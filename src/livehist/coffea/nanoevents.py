@@ -86,7 +86,9 @@ def _mark_computed_fields(schema: NanoAODSchema, columns: ChunkColumns) -> None:
         record = form.get("content", form)
         for index, field in enumerate(() if collection in columns.schema else record.get("fields", ())):
             if (name := f"{collection}_{field}") not in columns.schema and name not in schema.rename_items:
-                text = describe_computed_field(collection, field)
+                original = schema.alias_items.get(name, "")
+                original_field = original.removeprefix(f"{collection}_") if original in columns.schema else ""
+                text = describe_computed_field(collection, field, original_field)
                 record["contents"][index] = _set_description(record["contents"][index], text)
 
 

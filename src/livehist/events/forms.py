@@ -29,9 +29,16 @@ class BranchNotFoundError(NotFoundError, AttributeError, ak.errors.FieldNotFound
         return f"{type(self).__name__}({str(self)!r})"
 
 
-def describe_computed_field(collection: str, field: str) -> str:
-    """Return the `__doc__` parameter that marks a field of NanoEvents without a branch. A skim omits such a field."""
-    return f"{collection}.{field} is computed by the schema"
+def describe_computed_field(collection: str, field: str, original_field: str = "") -> str:
+    """Return the `__doc__` parameter that marks a field of NanoEvents without a branch, or an alias of another."""
+    return f"{collection}.{field} is computed by the schema{original_field and ' from '}{original_field}"
+
+
+def parse_original_field(description: object, collection: str, field: str) -> str | None:
+    """Return the `original_field` of `describe_computed_field`, or None if `description` is another."""
+    if isinstance(description, str) and description.startswith(prefix := describe_computed_field(collection, field)):
+        return description.removeprefix(prefix).removeprefix(" from ")
+    return None
 
 
 @functools.lru_cache(maxsize=4096)

@@ -16,11 +16,13 @@ from livehist.events.columns import ChunkColumns
 from livehist.events.composed_columns import OpenFriend
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
+from livehist.events.index.file_index import FileIndex
 from livehist.events.reader import EventReader
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
-from livehist.executor.row_files import encode_table
-from livehist.executor.row_tables import Table, build_table, concatenate_tables, read_table
+from livehist.executor.row_files import build_stored_name, encode_table
+from livehist.executor.row_tables import Table, build_table, read_table
 from livehist.executor.sources import MemorySource, ReadChannel
+from livehist.executor.table_promotion import concatenate_tables, have_equal_schemas
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.derived import BLOCK_BYTES, Encoding, Target, split_blocks
@@ -33,6 +35,15 @@ from livehist.outputs.nodes.mapping import prefix_error
 _VISITED_CLASSES = (Rows, EntryList, dict)
 
 _written_trees: set[tuple[Target, str]] = set()  # By this executor.
+
+
+def _check_index(index: FileIndex, table: Table, encoding: Encoding) -> None:
+    """Raise `OutputError` unless the file of `index` has every column and row of `table`."""
+    schema, prefix = index.get_schema(), f"format={encoding.format!r} cannot store"
+    if names := [name for name in table.columns if build_stored_name(name, encoding) not in schema]:
+        raise OutputError(f"{prefix} the columns {names!s:.1000} under these names")
+    if (row_count := index.cluster_boundaries[-1]) != table.row_count:
+        raise OutputError(f"{prefix} the columns: the file would have {row_count} of {table.row_count} rows")
 
 
 class DerivedOutputs:
@@ -77,14 +88,25 @@ class DerivedOutputs:
             path.unlink()
 
     def combine_parts(self, target: Target, encoding: Encoding, open_part: OpenFriend) -> None:
-        """Write the rows of all friends of the chunk's file to one file, with their common types."""
-        reader, tables = EventReader(), []
-        for position, part in enumerate(self._chunk.file.friends):
-            source = open_part(position)
-            if part.file.entry_count:  # It may be at another site, so it is read whole, not column by column.
-                source = MemorySource(source.read_ranges([(0, part.file.size)])[0], source.read_index())
-            tables.append(read_table(reader.open_chunk(source, part.file, 0, part.file.entry_count)))
-        self._store_table(target, encoding, concatenate_tables(tables))
+        """Write the rows of the first friends of the chunk's file to one file, with the types of the remaining ones.
+
+        Those have no rows. A single part that has these types already is not written again.
+        """
+        reader, files = EventReader(), [part.file for part in self._chunk.file.friends]
+
+        def read_part(position: int, row_count: int) -> Table:
+            source, file = open_part(position), files[position]
+            if row_count:  # It may be at another site, so it is read whole, not column by column.
+                source = MemorySource(source.read_ranges([(0, file.size)])[0], source.read_index())
+            return read_table(reader.open_chunk(source, file, 0, row_count))
+
+        part_count = max(1, sum(file.entry_count > 0 for file in files))
+        templates = [read_part(position, 0) for position in range(part_count, len(files))]
+        if part_count == 1 and have_equal_schemas(table := read_part(0, 0), concatenate_tables([table], templates)):
+            self._channel.call_daemon(DeclareTarget(self._position, target))
+            return
+        tables = [read_part(position, files[position].entry_count) for position in range(part_count)]
+        self._store_table(target, encoding, concatenate_tables(tables, templates))
 
     def _store_rows(self, rows: Rows, columns: ChunkColumns) -> StoredRows:
         target, records = Target(rows.kind, rows.name, self._chunk.dataset, rows.replace), rows.records
@@ -123,7 +145,9 @@ class DerivedOutputs:
         content = encode_table(table, encoding)
         read_ranges = MemorySource(content).read_ranges
         index = build_index(SourceFile(read_ranges, len(content), target.name), encoding.tree, b"")
-        index = replace(index, untyped_names=table.list_untyped_names())
+        _check_index(index, table, encoding)
+        untyped_names = tuple(build_stored_name(name, encoding) for name in table.list_untyped_names())
+        index = replace(index, untyped_names=untyped_names, omitted_columns=table.omitted_columns)
         label = "part.parquet" if encoding.format == "parquet" else "part.root"
         self._send_file(
             read_ranges(split_blocks(len(content))), SealFile(self._position, target, label, encoding, index)

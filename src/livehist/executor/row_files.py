@@ -1,7 +1,9 @@
 """Writes records as an RNTuple, a TTree or a Parquet table, in memory."""
 
+import functools
 import io
 import re
+from collections.abc import Callable
 from typing import Any
 
 import awkward as ak
@@ -34,18 +36,21 @@ def _create_codec(encoding: Encoding) -> Any:
     return codec
 
 
-def _build_root_name(name: str) -> str:
-    """Replace the characters that separate the parts of a path in ROOT."""
-    return re.sub("[./]", "_", name)
+def build_stored_name(name: str, encoding: Encoding) -> str:
+    """Replace what separates the parts of a path in ROOT, and the brackets that a TTree takes for a size."""
+    if encoding.format == "ttree":
+        return re.sub(r"[./\[]", "_", name).replace("]", "")
+    return name if encoding.format == "parquet" else re.sub("[./]", "_", name)
 
 
-def _assign_root_names(table: Table) -> Table:
-    columns = {}
+def _assign_root_names(table: Table, encoding: Encoding) -> Table:
+    build_name, columns = functools.partial(build_stored_name, encoding=encoding), {}
     for name, column in table.columns.items():
-        if (root_name := _build_root_name(name)) in columns:
+        if (root_name := build_name(name)) in columns:
             raise ValueError(f"two columns would both be called {root_name!r}")
         columns[root_name] = column
-    return Table(columns, {_build_root_name(name): _build_root_name(item) for name, item in table.counters.items()})
+    counters = {build_name(name): build_name(item) for name, item in table.counters.items()}
+    return table._replace(columns=columns, counters=counters)
 
 
 def _assign_counters(table: Table) -> dict[str, str]:
@@ -60,6 +65,28 @@ def _assign_counters(table: Table) -> dict[str, str]:
 
 def _fill_unknown_type(layout: Any, **_: Any) -> Any:
     return layout.to_NumpyArray("float64") if layout.is_unknown else None
+
+
+def _replace_empty_arrays(layout: Any, continuation: Callable[[], Any], **_: Any) -> Any:
+    """No format stores the fixed size 0, so such arrays become lists."""
+    layout = continuation()
+    return layout.to_ListOffsetArray64(True) if layout.is_regular and layout.is_list and not layout.size else layout
+
+
+def _fill_empty_option(layout: Any, **_: Any) -> Any:
+    """`ak.to_arrow_table` needs an item to put beneath the missing values."""
+    if isinstance(layout, ak.contents.IndexedOptionArray) and not layout.content.length:
+        return layout.copy(content=layout.content.form.length_one_array())
+    return None
+
+
+def _transform_columns(columns: Columns, type_pattern: str, transformation: Callable[..., Any]) -> Columns:
+    return {
+        name: ak.transform(transformation, column, numpy_to_regular=True)
+        if re.search(type_pattern, str(column.type.content))
+        else column
+        for name, column in columns.items()
+    }
 
 
 def _remove_options(name: str, layout: Any) -> Any:
@@ -105,7 +132,7 @@ def _write_root(file: _MemoryFile, table: Table, encoding: Encoding) -> None:
     codec = None if encoding.compression == "none" else _create_codec(encoding)
     write_tree = _write_ttree if encoding.format == "ttree" else _write_rntuple
     with uproot.recreate(file, compression=codec) as directory:
-        write_tree(directory, encoding.tree, _assign_root_names(table))
+        write_tree(directory, encoding.tree, _assign_root_names(table, encoding))
 
 
 def _write_parquet(file: _MemoryFile, table: Table, encoding: Encoding) -> None:
@@ -115,7 +142,9 @@ def _write_parquet(file: _MemoryFile, table: Table, encoding: Encoding) -> None:
         raise ValueError(f"it has no compression {encoding.compression!r}")
     codec = _PARQUET_CODECS[encoding.compression]
     pyarrow.parquet.write_table(
-        ak.to_arrow_table(ak.Array(table.columns), extensionarray=False),
+        ak.to_arrow_table(
+            ak.Array(_transform_columns(table.columns, r"\?|option\[", _fill_empty_option)), extensionarray=False
+        ),
         file,
         row_group_size=CLUSTER_ROW_COUNT,
         compression=codec,
@@ -129,10 +158,11 @@ def encode_table(table: Table, encoding: Encoding) -> memoryview:
     """Return the content of a file with the columns of `table`. The type `unknown` is stored as float64."""
     file, columns = _MemoryFile(), dict(table.columns)
     columns |= {name: ak.transform(_fill_unknown_type, columns[name]) for name in table.list_untyped_names()}
+    columns = _transform_columns(columns, r"\b0 \* ", _replace_empty_arrays)
     write_file = _write_parquet if encoding.format == "parquet" else _write_root
     try:
-        write_file(file, Table(columns, table.counters), encoding)
-    except (TypeError, ValueError, KeyError, NotImplementedError) as error:
+        write_file(file, table._replace(columns=columns), encoding)
+    except (TypeError, ValueError, LookupError, NotImplementedError) as error:
         types = {str(column.type.content): name for name, column in columns.items()}
         examples = ", ".join(f"{name}: {column_type}" for column_type, name in types.items())
         raise OutputError(f"format={encoding.format!r} cannot store the columns ({examples:.2000}): {error}") from None

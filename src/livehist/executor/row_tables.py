@@ -1,4 +1,4 @@
-"""The columns of a skim or friend. Their names, types and counters never depend on one chunk's values."""
+"""The columns of a skim or friend. Where one chunk's values affect its schema, `table_promotion` unifies it."""
 
 from collections.abc import Container, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -9,7 +9,7 @@ from awkward.contents import Content
 
 from livehist.errors import OutputError
 from livehist.events.columns import ChunkColumns
-from livehist.events.forms import describe_computed_field
+from livehist.events.forms import parse_original_field
 from livehist.events.index.schema import Layout, Schema
 from livehist.events.lazy_record import LazyRecord
 
@@ -19,10 +19,14 @@ _STRING_KINDS = ("string", "bytestring", "char", "byte")
 
 
 class Table(NamedTuple):
-    """`counters` names the counter branch of each list column that is known to share its sizes with others."""
+    """`counters` names the counter branch of each list column that is known to share its sizes with others.
+
+    See `FileIndex` for `omitted_columns`.
+    """
 
     columns: Columns
     counters: dict[str, str]
+    omitted_columns: dict[str, tuple[str, bool]]
 
     @property
     def row_count(self) -> int:
@@ -63,11 +67,38 @@ def _remove_parameters(layout: Content) -> Content:
     return layout.copy(content=_remove_parameters(layout.content), parameters=None)
 
 
-def _omit_computed_fields(layout: Content, collection: str, suffix: str) -> Content:
-    def is_computed(field: str) -> bool:
-        return bool(layout[field].purelist_parameter("__doc__") == describe_computed_field(collection, field))
+def _has_default_values(layout: Content, field: str, original_field: str) -> bool:
+    """awkward keeps a field's description through arithmetic, so only the values show whether it was assigned."""
+    values = ak.Array(layout[field])
+    if not original_field:
+        return not ak.count_nonzero(values, axis=None) and values.ndim == layout.purelist_depth
+    return original_field in layout.fields and bool(
+        ak.array_equal(values, layout[original_field], equal_nan=True, check_parameters=False)
+    )
 
-    return layout[[field for field in layout.fields if not (field.endswith(suffix) and is_computed(field))]]
+
+def _omit_computed_fields(
+    layout: Content, collection: str, is_renamed: bool, omitted_columns: dict[str, tuple[str, bool]]
+) -> Content:
+    """Omit what the schema computes again for its own collections, and the global indexes, whose names end in G.
+
+    Those are valid only within their chunk.
+    """
+    originals = {
+        field: parse_original_field(layout[field].purelist_parameter("__doc__"), collection, field)
+        for field in layout.fields
+    }
+    fields = [field for field, original in originals.items() if original is None or not field.endswith("G")]
+    if not is_renamed and (stored_field := next((field for field in fields if originals[field] is None), None)):
+        for field in fields.copy():
+            if (original := originals[field]) is not None and _has_default_values(layout, field, original):
+                fields.remove(field)
+                omitted_columns[f"{collection}_{field}"] = f"{collection}_{original or stored_field}", bool(original)
+    return layout[fields]
+
+
+def _count_items(layout: Content) -> Content:
+    return ak.values_astype(ak.num(layout), np.int32, highlevel=False)
 
 
 class _Flattener(NamedTuple):
@@ -76,6 +107,8 @@ class _Flattener(NamedTuple):
     collections: set[str]
     flattens_all: bool
     column_names: set[str]
+    free_counters: set[str]  # The source's counters that are not among `column_names`.
+    omitted_columns: dict[str, tuple[str, bool]]
 
     def iter_branches(
         self, name: str, layout: Content, counter: str | None
@@ -86,16 +119,17 @@ class _Flattener(NamedTuple):
         if collection is None and any(description is not None for description in descriptions):
             collection = name  # A selection of fields, or `ak.zip`, drops the name but keeps coffea's descriptions.
         if collection in self.collections:
-            # The schema computes the fields of its own collections again. Global indexes, whose names end in G, are
-            # valid only within their chunk.
-            layout = _omit_computed_fields(layout, collection, "" if name == collection else "G")
+            layout = _omit_computed_fields(layout, collection, name != collection, self.omitted_columns)
+        is_weight_list = not layout.fields and layout.purelist_parameter("__doc__") is not None and layout.is_list
+        if is_weight_list and f"n{name}" in self.free_counters:  # NanoEvents hide the counter of `PSWeight`, too.
+            yield (counter := f"n{name}"), _count_items(layout), None
         if not layout.fields or not (self.flattens_all or (name == collection and name in self.collections)):
             yield name, layout, counter
             return
         item_type = (layout.content if layout.is_option else layout).form.type
         if counter is None and isinstance(item_type, ak.types.ListType):
             counter = find_unused_name(f"n{name}", self.column_names)
-            yield counter, ak.values_astype(ak.num(layout[layout.fields[0]]), np.int32, highlevel=False), None
+            yield counter, _count_items(layout[layout.fields[0]]), None
         for field in layout.fields:
             yield from self.iter_branches(f"{name}_{field}", layout[field], counter)
 
@@ -117,7 +151,10 @@ def build_table(records: ak.Array, source: ChunkColumns, flattens_records: bool)
     """Return the packed columns of `records`, which an analysis has computed from `source`."""
     layouts, source_counters = _read_fields(records, source.file_schema)
     collections = {name.partition("_")[0] for name in source.branch_names if "_" in name}
-    table, flattener = Table({}, {}), _Flattener(collections, flattens_records, set(layouts))
+    table, free_counters = Table({}, {}, {}), {f"n{name}" for name in layouts}.intersection(source.branch_names)
+    flattener = _Flattener(
+        collections, flattens_records, set(layouts), free_counters - layouts.keys(), table.omitted_columns
+    )
     for field, layout in layouts.items():
         for name, branch, counter in flattener.iter_branches(field, layout, source_counters.get(field)):
             if name in table.columns:
@@ -144,24 +181,4 @@ def read_table(columns: ChunkColumns) -> Table:
     arrays = {name: columns.read_column(name) for name in columns.branch_names}
     for name in arrays.keys() & columns.index.untyped_names:
         arrays[name] = ak.transform(_restore_unknown_type, arrays[name])
-    return Table(arrays, _find_counters(columns.schema, columns.branch_names))
-
-
-def _concatenate_arrays(name: str, arrays: list[ak.Array]) -> ak.Array:
-    """The result has the common type of `arrays`. Raise if that does not hold all of their values exactly."""
-    result, start = ak.to_packed(ak.concatenate(arrays)), 0
-    for array in arrays:
-        if len(array) and array.type.content != result.type.content:
-            values = ak.nan_to_none(array), ak.nan_to_none(result[start : start + len(array)])
-            if "union[" in str(result.type) or values[0].tolist() != values[1].tolist():
-                raise OutputError(f"column {name!r} has the types {array.type.content} and {result.type.content}")
-        start += len(array)
-    return result
-
-
-def concatenate_tables(tables: Sequence[Table]) -> Table:
-    """The order of the columns is that of the last table, which is the same template for all parts that need one."""
-    return Table(
-        {name: _concatenate_arrays(name, [table.columns[name] for table in tables]) for name in tables[-1].columns},
-        dict(set.intersection(*(set(table.counters.items()) for table in tables))),
-    )
+    return Table(arrays, _find_counters(columns.schema, columns.branch_names), columns.index.omitted_columns)

@@ -34,7 +34,7 @@ _SPECIALIZING_RUN_COUNT = 5  # Per format and analysis. Python 3.11 specializes 
 def _create_sample_file(encoding: Encoding) -> tuple[MemorySource, FileRecord]:
     values = np.linspace(0, 1, _EVENT_COUNT, dtype=np.float32)
     columns = {"weight": ak.Array(values), "pt": ak.unflatten(values, np.arange(_EVENT_COUNT) % 3)}
-    content = encode_table(Table(columns, {"pt": "npt"}), encoding)
+    content = encode_table(Table(columns, {"pt": "npt"}, {}), encoding)
     file = FileRecord("sample", encoding.tree, len(content), _EVENT_COUNT, b"", (0, _EVENT_COUNT))
     index = build_index(SourceFile(MemorySource(content).read_ranges, file.size, file.name), encoding.tree, b"")
     return MemorySource(content, encode_record(index)), file

@@ -100,7 +100,7 @@ def export_datasets(
     def list_files(group: PartGroup) -> list[FileRecord]:
         try:
             if group.needs_combination:
-                return list_group_files(group, list_part_files(combine_group(group))[0])
+                return list_group_files(group, next(iter(list_part_files(combine_group(group))), None))
         except UnavailableError as error:
             if group.templates:
                 raise QueryFailedError(f"no data set was written, since its files need one schema: {error}") from None

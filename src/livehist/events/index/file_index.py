@@ -78,6 +78,8 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     entry_order: EntryOrder | None = None  # None in an older stored index; see `FileCache.upgrade_index`.
     untyped_names: tuple[str, ...] = ()  # The columns of a derived file whose values did not determine a type.
     type_revision: int = 0
+    # The fields of NanoEvents that a derived file omits, each with another column and whether it is that one's copy.
+    omitted_columns: dict[str, tuple[str, bool]] = {}
 
     def __post_init__(self) -> None:
         if self.type_revision < TYPE_REVISION and self.get_schema().has_revised_types:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.catalog.derived import PartGroup, group_products, group_small_parts, list_group_files
+from livehist.catalog.part_types import list_outdated_parts
 from livehist.master.derived.audit import Audit, ReplicasByName
 from livehist.model.chunks import ChunkPlan
 from livehist.model.derived import DerivedPart, PartsByTarget, Target, list_part_files, merge_parts
@@ -26,7 +27,7 @@ COMBINATION_TIMEOUT = 30.0  # After this long without a result, the remaining pa
 MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader.
 MAX_FAILED_REPAIR_COUNT = 2  # After that, a file is published with the verified copies that it has.
 MAX_LISTED_RANGE_COUNT = 50
-LOST_FILES_REASON = "no copy of its derived files is reachable"
+LOST_FILES_REASON = "its derived files have no intact, reachable copy in the current layout"
 
 
 @dataclass(eq=False)
@@ -124,6 +125,8 @@ class Publication:
         match task.request:
             case CombineParts() if task.group:
                 self._combined_files[task.group] = next(iter(list_part_files(result)), None)
+                if self._combined_files[task.group] is None:
+                    self._skip_equal_promotions(task.group)
             case RecomputeChunk(_, chunk):
                 others = {
                     target: tuple(part for part in parts if part.rank != chunk.rank)
@@ -159,6 +162,16 @@ class Publication:
         self._has_repaired_files |= bool(audit.copies) and not has_failed
         if self.unaudited_files is not None and audit.new_files is self.unaudited_files:
             self._failed_repair_count += has_failed
+
+    def _skip_equal_promotions(self, group: PartGroup) -> None:
+        """The part of `group` has needed no promotion, so no other single part with its types does."""
+
+        def is_equal(other: PartGroup | None) -> bool:
+            if other is None or (other.target, len(other.parts)) != (group.target, 1):
+                return False
+            return (other.parts[0].type_key, other.templates) == (group.parts[0].type_key, group.templates)
+
+        self._queued_tasks = deque(task for task in self._queued_tasks if not is_equal(task.group))
 
     def _find_lost_files(
         self, files: list[FileRecord], audit: Audit, get_change_time: Callable[[str], float], now: float
@@ -210,6 +223,9 @@ class Publication:
 
     def _plan_combinations(self, now: float) -> None:
         products = group_products(self._parts, self.job.user).items()
+        if outdated_parts := [part for _, product in products for part in list_outdated_parts(product.parts)]:
+            self._plan_recomputations({part.file.name for part in outdated_parts}, now)
+            return
         self._groups_by_name = {
             name: group_small_parts(product) for name, product in products if name not in self._published_names
         }

@@ -19,26 +19,18 @@ _CHUNK_INDEX = MAX_CHUNK_COUNT - 1  # The splits of the job's own chunks must no
 _run_ids = itertools.count(-1, -1)  # The scheduler does not know these runs.
 
 
-class _UncombinablePartsError(UnavailableError):
-    """No worker can combine the parts, for example because no type holds all their values."""
-
-
 def _describe_failure(result: RunResult) -> str:
     return result.failures[0].message if result.failures else result.printed_text
 
 
 async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: ExecutorRequest) -> PartsByTarget:
-    """Return no parts if those of a combination must stay as they are."""
     if isinstance(request, RecomputeChunk):
         return await _recompute_chunk(pool, directory, request)
-    try:
-        return await combine_parts(pool, request)
-    except _UncombinablePartsError:
-        return {}
+    return await combine_parts(pool, request)
 
 
 async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTarget:
-    """The executor reads the parts like friends, and writes the new file like any other."""
+    """The executor reads the parts like friends, and writes the new file like any other, if it differs."""
     first = request.parts[0]
     assert first.encoding is not None
     file = replace(first.file, friends=tuple(FriendPart("", part.file, 0) for part in request.parts))
@@ -48,14 +40,13 @@ async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTar
         RunSpec(job, [chunk], [FileLocation(file.name, None)]), run_id=next(_run_ids)
     )
     parts = result.partial.derived if result.partial else {}
-    if [file.entry_count for file in list_part_files(parts)] != [sum(part.file.entry_count for part in request.parts)]:
-        is_permanent = any(failure.kind is FailureKind.USER for failure in result.failures)
+    row_counts = [file.entry_count for file in list_part_files(parts)]
+    if not parts or row_counts not in ([], [sum(part.file.entry_count for part in request.parts)]):
         reason = _describe_failure(result)
         if result.failures and result.failures[0].kind is FailureKind.READ:
             # The prefix names the first part and its replica, whichever part has failed.
             reason = reason.split(f"entries [{chunk.start}, {chunk.stop}): ", 1)[-1]
-        message = f"cannot combine {len(request.parts)} parts of {request.target.name!r}: {reason}"
-        raise (_UncombinablePartsError if is_permanent else UnavailableError)(message)
+        raise UnavailableError(f"cannot combine {len(request.parts)} parts of {request.target.name!r}: {reason}")
     return parts
 
 
