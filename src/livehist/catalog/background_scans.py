@@ -95,4 +95,6 @@ async def run_background_scans(catalog: Catalog) -> None:
                 await rescan_dataset(catalog, entry)
             except LivehistError as error:
                 logger.warning("background scan of %r failed: %s", entry.info.name, error)
+            except Exception:
+                logger.exception("background scan of %r failed", entry.info.name)
             retries[entry.patterns_blob] = get_time() + delay, 2 * delay

@@ -122,6 +122,7 @@ class ClusterScan:
         self._site_by_root: dict[str, str] = {}
         self._further_replicas: set[tuple[str, str]] = set()  # (storage root, logical name)
         self._max_index_bytes = 0
+        self.user = ""  # Empty for a background scan.
         self.described_count = 0
         self.total_count = 0
         self.unlisted_roots: set[str] = set()
@@ -401,7 +402,7 @@ class ClusterScan:
         while True:
             problem = f"site {site} is unreachable"
             if (location := self._get_sites().get(site)) is not None:
-                message = replace(message, submaster_address=location.address)
+                message = replace(message, submaster_address=location.address, user=self.user)
                 try:
                     return await call_with_probes(self._network, location.address, message, payload, _PROBE)
                 except UnavailableError as error:

@@ -49,6 +49,7 @@ class ScanTable:
             if len(self._running) >= MAX_RUNNING_SCANS:
                 raise InvalidRequestError(f"{MAX_RUNNING_SCANS} scans are in progress, which is the limit")
             scan = self._create_scan()
+            scan.user = request.user or ""
             task: asyncio.Task[Message | Reply] = asyncio.create_task(
                 self._requests.execute_once(str(request.user), message, functools.partial(run_scan, scan))
                 if isinstance(message, Mutation)

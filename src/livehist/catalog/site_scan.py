@@ -34,9 +34,9 @@ async def _call_any_server(
     raise UnavailableError(f"storage root {message.root} is unreachable: {reason}" if message.root else reason)
 
 
-async def _list_root(network: Network, root: str, servers: list[str], encoded_patterns: Buffer) -> Listing:
+async def _list_root(network: Network, root: str, servers: list[str], encoded_patterns: Buffer, user: str) -> Listing:
     try:
-        listing = decode(await _call_any_server(network, servers, ListFiles(root), encoded_patterns), Listing)
+        listing = decode(await _call_any_server(network, servers, ListFiles(root, user), encoded_patterns), Listing)
     except ReadError as error:
         raise RegistrationError(f"cannot list storage root {root}: {error}" if root else str(error)) from error
     return replace(listing, batch_size=listing.batch_size * len(servers), server_count=len(servers))
@@ -72,12 +72,15 @@ async def handle_site_request(request: Request, network: Network, servers_by_roo
         case ScanSite("probe"):
             return Reply()
         case ScanSite("list", roots):
-            listings = await run_all(_list_root(network, root, get_servers(root), request.payload) for root in roots)
+            listings = await run_all(
+                _list_root(network, root, get_servers(root), request.payload, message.user) for root in roots
+            )
             return Reply(payload=[encode(dict(zip(roots, listings, strict=True)))])
         case ScanSite("describe", roots, depth):
             files = decode(request.payload, dict[str, list[FileRequest]])
             results = await run_all(
-                _describe_root(network, DescribeFiles(root, depth), get_servers(root), files[root]) for root in roots
+                _describe_root(network, DescribeFiles(root, depth, message.user), get_servers(root), files[root])
+                for root in roots
             )
             return Reply(payload=[encode(dict(zip(roots, results, strict=True)))])
     raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")

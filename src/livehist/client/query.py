@@ -95,7 +95,7 @@ class Query:
         self._connection = connection
         self._plans = plans
         self.last_info = info
-        self._plan: Future[ChunkPlan] | None = None
+        self._plan: tuple[list[str], Future[ChunkPlan]] | None = None  # With the names of its manifests.
         self._lock = threading.Lock()
 
     def iter_views(self, outputs: OutputKeys | None = None) -> Iterator[View]:
@@ -171,12 +171,14 @@ class Query:
 
     def list_files(self) -> dict[str, list[FileRecord]]:
         """Return the files of each data set, as of the submission."""
-        return {item.name: list(self._plans.get_manifest(item.manifest_blob).files) for item in self.last_info.datasets}
+        return {
+            item.name: list(self._plans.get_manifest(item.manifest_blob).files) for item in self.get_info().datasets
+        }
 
     def list_unreadable_ranges(self) -> list[MissingRange]:
         """Return the ranges for which the running query waits, because none of their replicas can be read."""
         message = self._connection.call(GetUnreadableChunks(self.id)).get_message(UnreadableChunks)
-        return list_missing_ranges(self._load_plan().result(), message.chunks_by_reason)
+        return list_missing_ranges(self._load_plan(self.get_info()).result(), message.chunks_by_reason)
 
     def download_files(self, dataset: str, output_directory: str | os.PathLike[str]) -> list[Path]:
         """Like `Client.download_dataset`, for the files that a query that is not complete has saved for `dataset`."""
@@ -246,16 +248,21 @@ class Query:
             if time.monotonic() >= wait_until:
                 return None
 
-    def _load_plan(self) -> Future[ChunkPlan]:
+    def _load_plan(self, info: QueryInfo) -> Future[ChunkPlan]:
+        """A manifest is replaced, and later deleted, if its derived files move. The chunks stay the same."""
+        blobs = [item.manifest_blob for item in info.datasets]
         with self._lock:
-            if self._plan is None or (self._plan.done() and self._plan.exception()):
-                self._plan = run_in_thread(self._plans.get_plan, self.last_info)
-            return self._plan
+            if self._plan is not None:
+                pending_blobs, plan = self._plan
+                if not plan.exception() if plan.done() else pending_blobs == blobs:
+                    return plan
+            self._plan = blobs, run_in_thread(self._plans.get_plan, info)
+            return self._plan[1]
 
     def _fetch_view(
         self, after_sequence: int, wait_seconds: float, deadline: float, **fields: Any
     ) -> DescribedView | None:
-        pending_plan = self._load_plan()
+        self._load_plan(self.last_info)
         # Imported here, while the query runs, because clients that fetch no view do not need numba.
         import_started_at = time.monotonic()
         from livehist.outputs.partial import Partial
@@ -265,6 +272,6 @@ class Query:
             return None
         header, partial = response.get_message(ViewHeader), Partial.decode(response.payload)
         timeout = None if deadline == math.inf else max(deadline - time.monotonic(), RESPONSE_GRACE_SECONDS)
-        plan = pending_plan.result(timeout)
+        plan = self._load_plan(header.info).result(timeout)
         view = partial.build_view(header.info, plan, header.missing_chunks_by_reason)
         return DescribedView(view, header.description or [])

@@ -27,6 +27,7 @@ from livehist.submaster.cluster_identity import load_cluster_id, save_cluster_id
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.system.disk_reserve import maintain_ballast
+from livehist.system.disk_watchdog import DiskWatchdog
 from livehist.transport.interface import Handler, Network
 from livehist.worker.derived.executor_requests import write_parts
 from livehist.worker.derived.replication import Replicator
@@ -70,9 +71,10 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
         user_quota_bytes=config.user_quota_bytes,
         package_index=config.package_index,
     )
-    server = MasterServer(settings, network, metadata, blobs, run_renewals, can_vote)
-    if len(config.master_addresses) > 1:
-        services.append(blobs.scrub_blobs)
+    watchdog = DiskWatchdog(directory)
+    server = MasterServer(settings, network, metadata, blobs, run_renewals, can_vote, watchdog.is_hung)
+    if len(config.master_addresses) > 1:  # Only then can another master lead.
+        services += blobs.scrub_blobs, watchdog.run
     return Assembly(server, [*services, server.run, lambda: maintain_ballast(directory / "ballast")])
 
 
@@ -138,6 +140,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         return pool
 
     file_service.start()
+    watchdog = DiskWatchdog(Path(config.state_directory))
     server: WorkerServer = WorkerServer(
         name=config.name,
         site=config.site,
@@ -151,11 +154,12 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         ),
         create_executors=create_executors,
         column_cache_bytes=config.column_cache_bytes,
+        is_disk_hung=watchdog.is_hung,
     )
     (pool,) = pools
     resources.push_async_callback(pool.close)
     await pool.start()  # The worker attaches to its sub-master only once it can run a packet.
-    return Assembly(server, [server.run])
+    return Assembly(server, [server.run, watchdog.run])
 
 
 def _trusts_all_users(config: SiteNodeConfig) -> bool:

@@ -1,5 +1,6 @@
 """The service through which other nodes list, describe and read the files under one node's storage roots."""
 
+import asyncio
 import contextlib
 import functools
 import hashlib
@@ -40,6 +41,7 @@ from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
+from livehist.system import hung_paths
 from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 
@@ -85,11 +87,11 @@ class FileService:
         match request.message:
             case ProbeFileService():
                 return Reply()
-            case ListFiles(root):
-                return Reply(payload=[encode(await self._list_files(root, decode(request.payload, list[str])))])
-            case DescribeFiles(root, depth):
+            case ListFiles(root, user):
+                return Reply(payload=[encode(await self._list_files(root, decode(request.payload, list[str]), user))])
+            case DescribeFiles(root, depth, user):
                 files = decode(request.payload, list[FileRequest])
-                return Reply(payload=[encode(await self._describe_files(root, files, depth))])
+                return Reply(payload=[encode(await self._describe_files(root, files, depth, user))])
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
@@ -124,12 +126,12 @@ class FileService:
     def _count_scanners(self, root: StorageRoot | None) -> int:
         return max(self._process_count, MAX_CONCURRENT_URL_SCANS if root and is_url(root.location) else 1)
 
-    async def _list_files(self, root_name: str, patterns: list[str]) -> Listing:
+    async def _list_files(self, root_name: str, patterns: list[str], user: str) -> Listing:
         task = ListTask(self._get_scan_root(root_name, patterns), patterns)
         if task.root is not None:
             result = await self._scanners.run_task(task)
         elif any(map(has_wildcards, patterns)):
-            (result,) = await self._url_scanner.run_tasks([task])
+            (result,) = await self._url_scanner.run_tasks([task], user)
         else:
             result = TaskResult(Listing(list(enumerate(patterns)), 0))
         if result.listing is None:
@@ -139,7 +141,9 @@ class FileService:
             return Listing(result.listing.matches, batch_size)
         return replace(result.listing, batch_size=batch_size, supports_globs=not is_http_url(task.root.location))
 
-    async def _describe_files(self, root_name: str, files: list[FileRequest], depth: ScanDepth) -> Descriptions:
+    async def _describe_files(
+        self, root_name: str, files: list[FileRequest], depth: ScanDepth, user: str
+    ) -> Descriptions:
         root = self._get_scan_root(root_name, [file.name for file in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions = Descriptions()
@@ -165,7 +169,7 @@ class FileService:
                 add_result(task, await self._scanners.run_task(task))
 
         async def describe_urls(shard: list[DescribeTask]) -> None:
-            for task, result in zip(shard, await self._url_scanner.run_tasks(shard), strict=True):
+            for task, result in zip(shard, await self._url_scanner.run_tasks(shard, user), strict=True):
                 add_result(task, result)
 
         count = min(self._count_scanners(root), len(tasks))
@@ -205,11 +209,15 @@ class FileService:
         self, root_name: str, file: FileRecord, expected_byte_count: int, read: Callable[[FileSource], list[Buffer]]
     ) -> Reply:
         root = self._get_root(root_name)
+        hung_paths.check_path(location := join_location(root.location, file.name))
 
         def read_source() -> list[Buffer]:
-            location = join_location(root.location, file.name)
             with contextlib.closing(open_source(location, file, root.index_directory)) as source:
                 return read(source)
 
-        content = await self._read_queues[root_name].run_read(expected_byte_count, read_source)
+        timer = asyncio.get_running_loop().call_later(hung_paths.HANG_TIMEOUT_SECONDS, hung_paths.start_probe, location)
+        try:
+            content = await self._read_queues[root_name].run_read(expected_byte_count, read_source)
+        finally:
+            timer.cancel()
         return Reply(payload=[content], is_urgent=True)

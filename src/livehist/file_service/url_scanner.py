@@ -9,7 +9,8 @@ import asyncio
 import contextlib
 import enum
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
+from weakref import WeakValueDictionary
 
 import msgspec
 from msgspec import Struct
@@ -30,6 +31,7 @@ from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
 from livehist.system.access_rules import list_credential_paths, list_home_directories
 
 FORK_SERVER_IDLE_TIMEOUT = 300.0
+SHARE_COUNT = 4  # The scans of one user, or of one server, get one share of the processes.
 
 
 class UrlPolicy(enum.Enum):
@@ -63,13 +65,15 @@ def _fork_child(client: ForkClient, sockets: Sequence[socket.socket]) -> socket.
 
 
 class UrlScanner:
-    """Runs at most `process_count` processes, which cannot read `hidden_paths` or modify `readable_paths`."""
+    """Runs `process_count` processes per share, which cannot read `hidden_paths` or modify `readable_paths`."""
 
     def __init__(
         self, process_count: int, hidden_paths: Sequence[str], readable_paths: Sequence[str], policy: UrlPolicy
     ) -> None:
         self._policy = policy
-        self._slots = ScannerSlots(process_count)
+        self._process_count = process_count
+        self._slots = ScannerSlots(SHARE_COUNT * process_count)
+        self._shares: WeakValueDictionary[tuple[str, str], ScannerSlots] = WeakValueDictionary()
         self._hidden_paths = [*hidden_paths, *list_home_directories(), *list_credential_paths()]
         self._readable_paths = readable_paths
         self._readers = ForkClient("livehist.file_service.url_reader")
@@ -81,13 +85,13 @@ class UrlScanner:
         self._readers.stop_server()
         self._scanners.stop_server()
 
-    async def run_tasks(self, tasks: Sequence[ListTask | DescribeTask]) -> list[TaskResult]:
+    async def run_tasks(self, tasks: Sequence[ListTask | DescribeTask], user: str = "") -> list[TaskResult]:
         """Return one result per task. A crash or timeout fails only its own task."""
         if self._policy is UrlPolicy.REFUSE:
             raise UnavailableError("only a worker may fetch a URL that is under no storage root, and none is attached")
         results: list[TaskResult] = []
         thread_count = _choose_thread_count(tasks)
-        async with self._slots.select_slots(tasks[0]):
+        async with self._occupy_slot(tasks[0], user):
             while remaining_tasks := tasks[len(results) :]:
                 with self._keep_fork_servers(), contextlib.ExitStack() as processes:
                     results += await self._run_process(remaining_tasks, thread_count, processes)
@@ -95,6 +99,18 @@ class UrlScanner:
                     results.pop()
                     thread_count = 1
         return results
+
+    @contextlib.asynccontextmanager
+    async def _occupy_slot(self, task: ListTask | DescribeTask, user: str) -> AsyncIterator[None]:
+        """A silent server holds a slot until its requests time out."""
+        url = task.patterns[0] if isinstance(task, ListTask) else task.name
+        server = url.partition("://")[2].partition("/")[0]
+        user_share, server_share = (
+            self._shares.setdefault(key, ScannerSlots(self._process_count))
+            for key in (("user", user), ("server", server))
+        )
+        async with user_share.select_slots(task), server_share.select_slots(task), self._slots.select_slots(task):
+            yield
 
     @contextlib.contextmanager
     def _keep_fork_servers(self) -> Iterator[None]:

@@ -12,9 +12,11 @@ from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.tasks import TaskSet, get_time, run_all
 from livehist.transport.interface import Network
 
+MIN_AVAILABLE_BYTES = 1 << 20
+
 
 async def _has_blobs_of(source: Replica, replica: Replica) -> bool:
-    """Raises `DiskFullError` if `replica` has no space for the blobs that it lacks."""
+    """Raises `DiskFullError` if `replica` has no space for the blobs that it lacks, or for new ones."""
     expected_count = len(replica.stored_names)
     try:
         has_current_inventory = await replica.count_blobs() >= expected_count and replica.is_listed
@@ -23,6 +25,8 @@ async def _has_blobs_of(source: Replica, replica: Replica) -> bool:
     missing_names = source.stored_names & replica.missing_names
     if missing_names and (byte_count := sum_blob_bytes(missing_names)) > replica.available_bytes:
         raise DiskFullError(f"the master at {replica.address} has no space for the {byte_count:,} bytes that it lacks")
+    if replica.available_bytes < MIN_AVAILABLE_BYTES:  # No blob would reach a majority during the restart.
+        raise DiskFullError(f"the master at {replica.address} has no space for new results")
     return has_current_inventory and not missing_names
 
 

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from livehist import metrics
+from livehist.control.ticker import call_periodically
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.master.leader import Leader
 from livehist.master.peers import Peers
@@ -23,6 +24,7 @@ from livehist.tasks import run_all
 from livehist.transport.interface import Network, Reply, Request
 
 RESIGNATION_PAUSE_SECONDS = 0.5
+DISK_CHECK_INTERVAL_SECONDS = 1.0
 _TERM_ENDED = "the leader's term has ended"
 # These need no lease: they affect no job, and the leader confirms its term before it answers.
 _VIEW_REQUEST_TYPES = (client_messages.GetView, client_messages.ListQueries, client_messages.GetManifest)
@@ -45,11 +47,13 @@ class MasterServer:
         blobs: BlobStore,
         run_renewals: RenewalRunner | None = None,
         can_vote: Callable[[], Awaitable[bool]] | None = None,
+        is_disk_hung: Callable[[], bool] = bool,
     ) -> None:
         self._settings = settings
         self._network = network
         self._blobs = blobs
         self._can_vote = can_vote
+        self._is_disk_hung = is_disk_hung
         is_sole_master = len(settings.master_addresses) == 1
         self._election = Election(
             metadata, settings.name, settings.address, is_sole_master, run_renewals, self._probe_master
@@ -100,7 +104,11 @@ class MasterServer:
         if isinstance(request.message, replication.REQUEST_TYPES):
             return await replication.handle_blob_request(self._blobs, request)
         if isinstance(request.message, GetMasterState) and request.user is None:
-            return Reply(MasterState(self._settings.name, self._can_vote is None or await self._can_vote()))
+            return Reply(
+                MasterState(
+                    self._settings.name, not self._is_disk_hung() and (self._can_vote is None or await self._can_vote())
+                )
+            )
         if isinstance(request.message, GetPeerState) and request.user is None:
             return Reply(self._peers.build_state())
         is_view_request = isinstance(request.message, _VIEW_REQUEST_TYPES)
@@ -125,6 +133,7 @@ class MasterServer:
         """Serve until the term ends, which raises `UnavailableError`."""
         self._leader = Leader(self._settings, store, self._open_blobs(store.term), self._plans, self._network)
         self._leader.tasks.spawn(self._hold_lease(store))
+        self._leader.tasks.spawn(call_periodically(self._check_disk, DISK_CHECK_INTERVAL_SECONDS))
         self._leader.tasks.spawn(self._start_leader(self._leader))
         metrics.IS_LEADER.set(1)
         try:
@@ -147,6 +156,10 @@ class MasterServer:
 
     async def _probe_master(self, address: str) -> None:
         await self._network.call(address, client_messages.GetLeader(), timeout=LEASE_SECONDS)
+
+    def _check_disk(self) -> None:
+        if self._is_disk_hung():
+            raise NotLeaderError("its disk does not respond")
 
     async def _hold_lease(self, store: FencedStore) -> None:
         await self._election.hold(store)

@@ -29,6 +29,7 @@ class ListFiles(Message):
     """To a file service. The payload is an encoded `list[str]` of patterns; the response's is a `Listing`."""
 
     root: str
+    user: str = ""
 
 
 class Listing(Struct):
@@ -60,6 +61,7 @@ class DescribeFiles(Message):
 
     root: str
     depth: ScanDepth = ScanDepth.HEADER
+    user: str = ""
 
 
 class Descriptions(Struct):
@@ -116,6 +118,7 @@ class ScanSite(Message):
     roots: list[str]
     depth: ScanDepth = ScanDepth.HEADER
     submaster_address: str = ""
+    user: str = ""  # Whose share of the URL scanners it takes.
 
 
 class ScanProgress(Message):

@@ -1,6 +1,6 @@
 """The workers of a site that cannot fetch, store or start the code of one job."""
 
-from collections.abc import Collection
+from collections.abc import Iterable
 from typing import NamedTuple
 
 MIN_BACKOFF_SECONDS = 0.5
@@ -34,7 +34,7 @@ class StartupFailures:
         backoff_seconds = min(failure.last_at - failure.first_at, MAX_BACKOFF_SECONDS)
         return now < failure.last_at + max(MIN_BACKOFF_SECONDS, backoff_seconds)
 
-    def find_site_error(self, workers: Collection[str], now: float) -> str | None:
+    def find_site_error(self, workers: Iterable[str], now: float) -> str | None:
         """Return a message if each of `workers` has been failing for the timeout, and one has failed recently."""
         if all(now - failure.last_at >= SITE_ERROR_SECONDS for failure in self._by_worker.values()):
             return None

@@ -53,6 +53,7 @@ class WorkerMachine:
         self._has_deferred_report = False
         self._report_interval = 0.0
         self._probed_at = -math.inf
+        self._is_disk_hung = False
         self._covered_times: dict[str, float] = {}  # By job ID: the time of the last report that covered it.
 
     def receive_directive(self, directive: Directive, now: float) -> None:
@@ -62,9 +63,7 @@ class WorkerMachine:
         self._report_interval = directive.report_interval
         self._is_report_due |= self.uplink.needs_snapshot
         for job_id in directive.ended_job_ids:
-            self.outputs.end_job(job_id)
-            if queue := self._queues.get(job_id):
-                self._is_report_due |= self.slots.discard_chunks(queue, queue.compute_working_chunks())
+            self._discard_job(job_id)
         for job_id, job_directive in directive.job_directives.items():
             if job_id not in self._queues and job_directive.job is not None:
                 self._queues[job_id] = ChunkQueue(job_directive.job)
@@ -75,6 +74,15 @@ class WorkerMachine:
             else:
                 self._is_report_due |= bool(job_directive.assignments)
         self.slots.set_priorities(directive.priorities)
+        self.set_disk_hung(self._is_disk_hung)
+
+    def set_disk_hung(self, is_hung: bool) -> None:
+        """Outputs that spill to a hung disk cannot be delivered, so the worker gives up its chunks and its slots."""
+        if is_hung != self._is_disk_hung:
+            self._is_disk_hung = is_hung
+            self._publish_capacity()
+        for job_id in self._queues if is_hung else ():
+            self._discard_job(job_id)
 
     def fail_job(self, job_id: str, error: Exception) -> None:
         self.uplink.add_events(JobEvents(job_id, failures=[build_job_failure(job_id, error)]))
@@ -83,15 +91,13 @@ class WorkerMachine:
     def receive_probe_reply(self, now: float) -> None:
         if self._submaster_index != 0 and self._drain_deadline == math.inf:
             self._drain_deadline = now + DRAIN_TIMEOUT_SECONDS
-            self.uplink.set_capacity(replace(self._capacity, slots_by_worker={self.uplink.name: 0}))
-            self._is_report_due = True
+            self._publish_capacity()
 
     def drain_chunks(self) -> bool:
         """Offer no slots from now on. Return whether the sub-master knows that, and has all outputs."""
         if self._capacity.slots_by_worker[self.uplink.name]:
             self._capacity = replace(self._capacity, slots_by_worker={self.uplink.name: 0})
-            self.uplink.set_capacity(self._capacity)
-            self._is_report_due = True
+            self._publish_capacity()
         return self.uplink.is_acknowledged and not (self.uplink.needs_snapshot or self._has_chunks())
 
     def finish_run(self, run: Run, partial: Partial | None, events: JobEvents, now: float) -> None:
@@ -161,6 +167,8 @@ class WorkerMachine:
                 queue.events = JobEvents(job_id)
         self._queues = {job_id: self._queues[job_id] for job_id in job_reports}
         self._has_reported_free_slot = self.slots.has_free_slot
+        if self._is_disk_hung:  # Only deliveries remain, and they may never end.
+            return self.uplink.build_report({}, 0, now)
         covered = {job_id: item for job_id, item in job_reports.items() if job_id not in aged_job_ids}
         report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
         report.partials = self.outputs.encode_attachments(job_reports)
@@ -191,8 +199,18 @@ class WorkerMachine:
         self._submaster_index = submaster_index
         self._attach_deadline = now + NEXT_ATTACH_TIMEOUT_SECONDS
         self._drain_deadline = math.inf
-        self.uplink.set_capacity(self._capacity)
+        self._publish_capacity()
+
+    def _publish_capacity(self) -> None:
+        has_slots = self._drain_deadline == math.inf and not self._is_disk_hung
+        idle_capacity = replace(self._capacity, slots_by_worker={self.uplink.name: 0})
+        self.uplink.set_capacity(self._capacity if has_slots else idle_capacity)
         self._is_report_due = True
+
+    def _discard_job(self, job_id: str) -> None:
+        self.outputs.end_job(job_id)
+        if queue := self._queues.get(job_id):
+            self._is_report_due |= self.slots.discard_chunks(queue, queue.compute_working_chunks())
 
     def _apply_job_directive(self, queue: ChunkQueue, job_directive: JobDirective, now: float) -> None:
         if job_directive.estimate is not None:

@@ -58,6 +58,7 @@ class WorkerServer:
         file_service: FileServer,
         create_executors: Callable[[FetchArtifacts], Executors],
         column_cache_bytes: int = 0,
+        is_disk_hung: Callable[[], bool] = bool,
     ) -> None:
         capacity = Capacity(
             site, {name: slot_count}, {root: [address] for root in file_service.root_names}, column_cache_bytes
@@ -65,6 +66,7 @@ class WorkerServer:
         self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
         self._name = name
         self._profile = profile
+        self._is_disk_hung = is_disk_hung
         self._network = network
         self._file_service = file_service
         self._executors = create_executors(
@@ -122,6 +124,7 @@ class WorkerServer:
                 run.is_stalled = self._executors.measure_read_wait(run.id) > TICK_SECONDS
             if run.active_seconds > TICK_SECONDS and not run.is_suspended:
                 run.cpu_seconds = self._executors.measure_cpu_seconds(run.id)
+        self._machine.set_disk_hung(self._is_disk_hung())
         self._machine.tick(now, is_stalled=now - self._ticked_at > MAX_TICK_GAP_SECONDS)
         self._ticked_at = now
         self._execute_commands()

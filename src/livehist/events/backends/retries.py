@@ -42,6 +42,9 @@ POLICY = RetryPolicy()
 OUTAGE_POLICY = RetryPolicy(attempt_count=1, base_timeout_seconds=1.0, max_throttled_seconds=0.0)
 OUTAGE_SECONDS = 30.0  # After the last failure.
 _outage_deadlines: dict[str, float] = {}  # By server.
+# During an outage, a file whose request has timed out fails without a request for this long, whatever its chunk count.
+FILE_RETRY_SECONDS = 2.0
+_timeouts: dict[str, tuple[float, str]] = {}  # By URL: the time of the next request, and the message until then.
 
 
 def compute_timeout(byte_count: int = 0, policy: RetryPolicy | None = None) -> float:
@@ -70,6 +73,11 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
     """
     server = urlsplit(url).netloc
     policy = OUTAGE_POLICY if time.monotonic() < _outage_deadlines.get(server, 0.0) else POLICY
+    retry_at, message = _timeouts.get(url, (0.0, ""))
+    if policy is OUTAGE_POLICY and time.monotonic() < retry_at:
+        raise ReadError(message)
+    _timeouts.pop(url, None)
+    started_at = time.monotonic()
 
     def attempt_request() -> T:
         result = request()
@@ -95,4 +103,7 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
             delay_seconds = policy.backoff_seconds * (2**failure_count - 1)
         time.sleep(delay_seconds)
     _outage_deadlines[server] = time.monotonic() + OUTAGE_SECONDS
-    raise ReadError(f"cannot read {strip_credentials(url)} {redact_message(problem, url)}")
+    message = f"cannot read {strip_credentials(url)} {redact_message(problem, url)}"
+    if time.monotonic() - started_at >= timeout:
+        _timeouts[url] = time.monotonic() + FILE_RETRY_SECONDS, message
+    raise ReadError(message)

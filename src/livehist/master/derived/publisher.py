@@ -16,10 +16,12 @@ from livehist.master.derived.manager import DerivedManager
 from livehist.master.derived.origins import OriginTracer
 from livehist.master.derived.publication import Publication
 from livehist.master.queries.stored_query import StoredQuery
+from livehist.model.codec import encode
 from livehist.model.derived import Target
 from livehist.tasks import cancel_tasks, get_time, map_bounded
 
 MAX_DATASETS_PER_QUERY = 2000
+MAX_METADATA_BYTES_PER_QUERY = 16 << 20  # Each data set gets its own copy of its source's metadata.
 MAX_CONCURRENT_DATASETS = 4  # Of one query. Storing each needs a connection to every other master.
 POLL_SECONDS = 0.1
 RETRY_SECONDS = 0.5
@@ -31,6 +33,17 @@ T = TypeVar("T")
 def _select_common_metadata(query: StoredQuery, targets: list[Target]) -> dict[str, Any]:
     first, *others = (query.definition.metadata_by_dataset[target.source] for target in targets)
     return dict(item for item in first.items() if all(item in other.items() for other in others))
+
+
+def _check_metadata_size(query: StoredQuery, targets_by_name: dict[str, list[Target]]) -> None:
+    byte_count = 0
+    for targets in targets_by_name.values():
+        byte_count += len(encode(_select_common_metadata(query, targets)))
+        if byte_count > MAX_METADATA_BYTES_PER_QUERY:
+            raise OutputError(
+                f"the query's {len(targets_by_name)} data sets would inherit more than "
+                f"{MAX_METADATA_BYTES_PER_QUERY:,} bytes of metadata; pass large values as variables or files"
+            )
 
 
 async def _run_with_views(
@@ -78,6 +91,7 @@ class Publisher:
         self._manager.tick()  # The query may end before the next periodic one.
         if (count := len(targets_by_name)) > MAX_DATASETS_PER_QUERY:
             raise OutputError(f"the query writes {count} data sets; the limit is {MAX_DATASETS_PER_QUERY}")
+        _check_metadata_size(query, targets_by_name)
         with contextlib.suppress(UnavailableError, ProtocolError):  # The publication repeats it.
             await self._check_replacements(query, targets_by_name, is_final=False)
 

@@ -8,7 +8,6 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 
 from livehist.catalog.manifest_store import decode_manifest
-from livehist.errors import LivehistError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import Manifest
 from livehist.model.plans import PlanKey
@@ -60,7 +59,7 @@ class PlanPreloader:
             await self._wakeup.wait()
             self._wakeup.clear()
             for key in [key for key, plan in self._plans.items() if plan is None]:
-                with contextlib.suppress(LivehistError):  # Repeated after the next `set_keys`.
+                with contextlib.suppress(Exception):  # Repeated after the next `set_keys`. The leader reports it.
                     await self._preload_plan(key)
 
     async def _preload_plan(self, key: PlanKey) -> None:

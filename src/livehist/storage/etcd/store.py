@@ -19,7 +19,11 @@ _MIN_TIMEOUT_SECONDS = 1.0
 _MAX_TIMEOUT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 1e6
 _FAILBACK_INTERVAL_SECONDS = 1.0
-_PAGE_KEY_COUNT = 5_000
+# etcd limits a page only by its keys, and sends nothing until it has encoded all of it.
+_FIRST_PAGE_KEY_COUNT = 8
+_MAX_PAGE_KEY_COUNT = 5_000
+_MAX_PAGE_GROWTH = 32
+_PAGE_BYTES = 4 << 20
 
 
 class _NotDeliveredError(UnavailableError):
@@ -83,6 +87,7 @@ class EtcdStore:
     def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
         self._gateways = [EtcdGateway(endpoint, ssl_context) for endpoint in endpoints]
         self._active_index = 0
+        self._page_limits: dict[str, int] = {}  # By prefix, while a larger page of it has failed.
         self._failback: asyncio.Task[None] | None = None
 
     async def get(self, key: str) -> bytes | None:
@@ -90,18 +95,29 @@ class EtcdStore:
         return decode_entries(response).get(key)
 
     async def get_prefix(self, prefix: str, revision: int | None = None) -> dict[str, bytes]:
+        """The size of each page follows from the values of the previous one."""
         # The byte 0xff never occurs in UTF-8, and etcd refuses an empty key.
-        request = {"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff", "limit": _PAGE_KEY_COUNT}
+        request: dict[str, object] = {"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff"}
         if revision is not None:
             request["revision"] = revision
         entries: dict[str, bytes] = {}
+        key_count = _FIRST_PAGE_KEY_COUNT
         while True:
-            response = await self._call_any_member("kv/range", request, is_idempotent=True)
-            entries |= decode_entries(response)
+            try:
+                response = await self._call_any_member("kv/range", request | {"limit": key_count}, is_idempotent=True)
+            except UnavailableError:
+                if key_count > _FIRST_PAGE_KEY_COUNT:  # Its values may have been larger than the earlier ones.
+                    self._page_limits[prefix] = max(_FIRST_PAGE_KEY_COUNT, key_count // _MAX_PAGE_GROWTH)
+                raise
+            entries |= (page := decode_entries(response))
             if not response.get("more"):
+                self._page_limits.pop(prefix, None)
                 return entries
             request.setdefault("revision", response["header"]["revision"])
             request["key"] = next(reversed(entries)).encode() + b"\0"
+            fitting_count = 1 + _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
+            max_count = self._page_limits.get(prefix, _MAX_PAGE_KEY_COUNT)
+            key_count = min(fitting_count, _MAX_PAGE_GROWTH * key_count, max_count)
 
     async def transact(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
         request = {

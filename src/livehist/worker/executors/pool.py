@@ -27,6 +27,7 @@ from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
 from livehist.outputs.encoding.partial_codec import Splits
+from livehist.system import hung_paths
 from livehist.system.memory import list_pids_by_group
 from livehist.transport.interface import Network
 from livehist.worker.derived.run_files import DerivedStorage, RunFiles
@@ -208,6 +209,10 @@ class ExecutorPool:
             except LivehistError as error:
                 unreadable.append(failures.build_read_failure(chunk, error))
         result = await self.execute_located_run(spec, servers, run_id) if spec.chunks else RunResult()
+        failed = {failure.chunk_index for failure in result.failures if failure.kind is FailureKind.READ}
+        locations = (item for chunk, item in zip(spec.chunks, spec.locations, strict=True) if chunk.index in failed)
+        if location := next(filter(None, locations), None):
+            hung_paths.start_probe(location.location)
         result.failures += unreadable
         return result
 

@@ -30,6 +30,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.model.queries import Job, Usage
+from livehist.system import hung_paths
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.reads.idle_queue import IdleQueue
@@ -119,6 +120,7 @@ class ReadService:
         replica = chunk.file.replicas[0]
         if (root := self._roots.get(replica)) is not None:
             location = join_location(root.location, chunk.file.name)
+            hung_paths.check_path(location)
             has_cached_blocks = self._cache.touch_entry(compute_marker_key(chunk))
             return FileLocation(location, root.index_directory, self._cache.is_persistent, has_cached_blocks)
         if is_url(replica):
