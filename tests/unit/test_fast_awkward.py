@@ -18,10 +18,11 @@ import vector
 from awkward.contents import IndexedArray, ListArray, ListOffsetArray, NumpyArray
 from awkward.index import Index32, Index64
 
-from livehist.environment.library_patches import SWITCH_VARIABLE, TESTED_VERSIONS
+from livehist.environment.library_patches import SWITCH_VARIABLE, TESTED_VERSIONS, patch_attributes
 from livehist.executor.environment import build_template_environment
 from livehist.fast_awkward import kernels, ufuncs
 from livehist.fast_awkward.patches import install_fast_paths
+from livehist.fast_awkward.slices import select_optional_items
 
 
 def add_docstrings(array):
@@ -117,7 +118,9 @@ def describe_call(function, *operands):
 
 
 def check_calls(function, operands_by_label):
-    expected = {label: describe_call(function, *operands)[0] for label, operands in operands_by_label.items()}
+    """The reference has the one correction of awkward, which another test compares with a loop."""
+    with patch_attributes({(ak.contents.ListArray, "_getitem_next_jagged"): select_optional_items}):
+        expected = {label: describe_call(function, *operands)[0] for label, operands in operands_by_label.items()}
     with install_fast_paths():
         for label, operands in operands_by_label.items():
             assert describe_call(function, *operands)[0] == expected[label], label
@@ -340,3 +343,24 @@ def test_untested_version_is_not_patched(monkeypatch):
 def test_kernels_compile_without_a_writable_cache_directory():
     environment = os.environ | {"NUMBA_CACHE_LOCATOR_CLASSES": "ZipCacheLocator"}  # It finds no directory.
     subprocess.run([sys.executable, "-c", f"import {kernels.__name__}"], env=environment, check=True)
+
+
+def test_optional_indexes_select_from_their_own_event_of_a_masked_array():
+    generator = np.random.default_rng(0)
+    for _ in range(100):
+        counts = generator.integers(generator.choice([0, 3]), 4, 6)
+        values = ak.unflatten(generator.random(counts.sum()), counts)
+        cut = generator.random(6) < 0.6
+        selections = [
+            ak.argmax(values, axis=1, keepdims=True),
+            ak.argmax(values.mask[generator.random(6) < 0.6], axis=1, keepdims=True),
+            ak.pad_none(ak.argsort(values), 2, clip=True),
+            ak.mask(ak.local_index(values), values > 0.5),
+        ]
+        for masked, selection in itertools.product([values.mask[cut], ak.Array(values.mask[cut].tolist())], selections):
+            expected = [
+                None if None in (items, indexes) else [None if index is None else items[index] for index in indexes]
+                for items, indexes in zip(masked.tolist(), selection.tolist(), strict=True)
+            ]
+            with install_fast_paths():
+                assert masked[selection].tolist() == expected

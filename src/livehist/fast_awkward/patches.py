@@ -32,6 +32,7 @@ _FAST_PATH_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
     (IndexedArray, "_push_inside_record_or_project"): records.push_index_into_record,
     (ak._connect.numpy, "array_ufunc"): ufuncs.apply_ufunc,
     (ak.Array, "__getitem__"): slices.slice_array,
+    (ListArray, "_getitem_next_jagged"): slices.select_optional_items,
     (ak.operations.ak_fields, "_impl"): fields.list_fields,
     (ak.operations.ak_with_field, "_impl"): fields.assign_field,
     (NumpyArray, "_carry"): layouts.carry_numbers,

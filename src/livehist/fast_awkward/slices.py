@@ -3,7 +3,7 @@
 from typing import Any
 
 import numpy as np
-from awkward.contents import IndexedOptionArray, NumpyArray, RegularArray
+from awkward.contents import IndexedOptionArray, ListArray, ListOffsetArray, NumpyArray, RegularArray
 from awkward.index import Index
 
 from livehist.environment.library_patches import check_supported
@@ -124,6 +124,29 @@ def _select_within_lists(layout: Any, selection: Any) -> Any:
     content, flags = _apply_mask(content, items, parameters)
     new_offsets = create_index(indexes.count_true_before(flags, get_indexes(offsets)))
     return layouts.create_lists(new_offsets, content, parameters)
+
+
+def _pack_selection(selection: Any) -> Any:
+    """Return `selection` without unused items, and with all others in order."""
+    if selection.is_list:
+        lists = selection.to_ListOffsetArray64(True)
+        return ListOffsetArray(lists.offsets, _pack_selection(lists.content[: lists.offsets[-1]]))
+    if not selection.is_option:
+        return selection
+    is_valid = selection.mask_as_bool(valid_when=True)
+    index = Index(np.where(is_valid, np.cumsum(is_valid) - 1, -1))
+    return IndexedOptionArray(index, _pack_selection(selection.project()))
+
+
+def select_optional_items(self: Any, slicestarts: Any, slicestops: Any, slicecontent: Any, tail: Any) -> Any:
+    """Correct awkward for optional or nested indexes. It applies them to other events unless their lists are adjacent.
+
+    They are not if the array has missing lists, as after `events.mask[cut]`.
+    """
+    check_supported(type(slicecontent) in (IndexedOptionArray, ListOffsetArray) and self._backend is indexes.BACKEND)
+    check_supported(not np.array_equal(np.append(slicestarts.data, slicecontent.length), np.append(0, slicestops.data)))
+    lists = _pack_selection(ListArray(slicestarts, slicestops, slicecontent))
+    return self._getitem_next_jagged(lists.starts, lists.stops, lists.content, tail)
 
 
 def _is_integer(layout: Any) -> bool:
