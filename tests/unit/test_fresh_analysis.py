@@ -436,7 +436,7 @@ def test_cached_function_with_side_effects_runs_in_each_chunk(project):
             return {"scale": table["scale"] * len(get_row(99)), "draws": {draw_offset(), get_generator().random()}}
     """)
     outputs = project.compute_outputs(analysis)
-    assert (outputs["scale"], len(outputs["draws"])) == (6, 6)
+    assert (outputs["scale"], len(outputs["draws"])) == (6, 1 + 3)
 
 
 def test_import_inside_the_analysis_runs_once_and_keeps_its_effects(project, capsys):

@@ -87,6 +87,7 @@ def test_unchanged_and_unused_values_are_not_shipped(project, monkeypatch):
     expected = build_bundle(analysis)
     assert b"module_changes" not in expected[1][expected[0].function_digest]
     analysis(ak.Array([{"x": 1}]))
+    sys.modules["config"].load.cache_clear()
     sys.modules["config"].connect("private")
     monkeypatch.setenv("PASSWORD", "private")
     assert build_bundle(analysis)[0].function_digest == expected[0].function_digest
@@ -245,9 +246,9 @@ CACHING_HELPERS = {
 @pytest.mark.parametrize("case", CACHING_HELPERS)
 def test_helper_that_the_client_has_called_is_not_a_change(project, case):
     analysis = load_analysis(project, CACHING_HELPERS[case], "config.get(1)")
-    expected = build_bundle(analysis)
     assert analysis(None) == 5
-    assert build_bundle(analysis) == expected
+    code, artifacts = build_bundle(analysis)
+    assert b"module_changes" not in artifacts[code.function_digest]
     assert project.compute_outputs(analysis) == 15
 
 

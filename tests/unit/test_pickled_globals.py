@@ -39,3 +39,18 @@ def test_two_modules_with_one_name_keep_their_own_values(project, monkeypatch):
         specification.loader.exec_module(modules[-1])
     outputs = project.compute_outputs(lambda events: {(module.YEAR, module.get_year()) for module in modules})
     assert outputs == {(2017, 2017), (2018, 2018)}
+
+
+@pytest.mark.parametrize(
+    ("definitions", "expression"),
+    [
+        ("CUT, SELECTION = 5, 'CUT + 0'", "eval(SELECTION)"),
+        ("CUT = 5", "len(pandas.DataFrame({'x': range(9)}).query('x < @CUT'))"),
+        ("class Year(enum.Enum):\n A = 2018, 5\n def __init__(self, _, scale): self.scale = scale", "Year.A.scale"),
+        ("numpy.savez('scale.npz', muon=5); SCALES = numpy.load('scale.npz')", "int(SCALES['muon'])"),
+        ("class Table:\n @functools.cached_property\n def scale(self): return 5", "Table().scale"),
+    ],
+)
+def test_ordinary_global_of_a_script_is_shipped(project, definitions, expression):
+    source = f"import enum, functools, numpy, pandas\n{definitions}\ndef process(events): return {expression}"
+    assert project.compute_outputs(project.load_cell(source)) == 15

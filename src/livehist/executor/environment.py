@@ -2,12 +2,14 @@
 
 import os
 import re
+import sys
 import tempfile
 import time
-from collections.abc import Mapping
+from pathlib import Path
 
 from livehist.environment.library_patches import SWITCH_VARIABLE
 from livehist.environment.profile import build_profile_environment
+from livehist.shipping.query_environment import QueryEnvironment
 
 # They locate the node's installation, so an executor keeps its node's values.
 _INSTALLATION_VARIABLES = (
@@ -43,10 +45,14 @@ def build_template_environment() -> dict[str, str]:
     return _build_base_environment(*_CACHE_VARIABLES)
 
 
-def set_analysis_variables(variables: Mapping[bytes, bytes]) -> None:
-    """Replace this executor's variables with the base ones and the declared `variables`."""
+def set_analysis_variables(environment: QueryEnvironment) -> None:
+    """Replace this executor's variables with the base ones and those of the query, and drop its own arguments."""
     base_environment = _build_base_environment("NUMBA_CACHE_DIR")
     os.environ.clear()
     os.environ.update(base_environment | dict.fromkeys(SCRATCH_VARIABLES, tempfile.gettempdir()))
-    os.environb.update(variables)
+    os.environb.update(environment.variables)
+    if environment.time_zone:  # The worker may lack the zone's file, and the C library would then assume UTC.
+        (path := Path(tempfile.gettempdir(), ".time-zone")).write_bytes(environment.time_zone)
+        os.environ["TZ"] = f":{path}"
+    del sys.argv[1:]
     time.tzset()

@@ -39,9 +39,9 @@ from livehist.executor.protocol import (
     list_imported_libraries,
 )
 from livehist.executor.run_sum import RunSum, append_part
+from livehist.executor.seed_guard import SeedGuard
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
-from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored
-from livehist.executor.withheld_inputs import WithheldInputGuard
+from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored, discard_printed_text
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
@@ -97,12 +97,13 @@ class Executor:
         self._preloaded_libraries = list_imported_libraries()
         self._log_descriptor = log_descriptor
         environment = decode((code_directory / ENVIRONMENT_FILE).read_bytes(), QueryEnvironment)
-        set_analysis_variables(environment.variables)
+        set_analysis_variables(environment)
         work_path = Path(assignment.scratch_directory, "work")
         self._working_directory = WorkingDirectory(work_path, self._files_directory, environment)
-        self._loader = AnalysisLoader(code_directory, self._working_directory, library_objects)
-        self._input_guard = WithheldInputGuard(environment, self._working_directory, self._loader.artifact)
+        self._loader = AnalysisLoader(code_directory, environment, self._working_directory, library_objects)
+        self._input_guard = self._loader.input_guard
         self._state_guard = PrefilledStateGuard(self._loader)
+        self._seed_guard = SeedGuard(self._loader)
         self._read_channel = ReadChannel(read_channel)
         self._sources: RunSources
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
@@ -293,6 +294,12 @@ class Executor:
                 if channel is None:
                     return run_chunk()
                 value = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls())
+                if part.stop - part.start > 1 and self._seed_guard.check_seeds(
+                    part.dataset, run_chunk, iter_half_calls()
+                ):
+                    with discard_printed_text():
+                        reset_state()
+                        value = run_chunk()
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))

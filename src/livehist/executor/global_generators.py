@@ -3,16 +3,26 @@
 import ctypes
 import functools
 import hashlib
+import operator
 import random
 import secrets
 import sys
 import traceback
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
-from numba._helperlib import rnd_get_np_state_ptr, rnd_get_py_state_ptr, rnd_get_state, rnd_seed  # type: ignore[attr-defined]
-from numpy.random import bit_generator, mtrand
+from numba._helperlib import (  # type: ignore[attr-defined]
+    rnd_get_np_state_ptr,
+    rnd_get_py_state_ptr,
+    rnd_get_state,
+    rnd_seed,
+    rnd_set_state,
+)
+from numpy.random import _mt19937, bit_generator, mtrand
 
 from livehist.environment.library_patches import replace_attributes
 from livehist.model.chunks import Chunk
@@ -29,6 +39,8 @@ class _NumbaState(ctypes.Structure):
 _GLOBAL_GENERATOR = mtrand.get_bit_generator()
 _GLOBAL_STATE = _NumpyState.from_address(_GLOBAL_GENERATOR.ctypes.state_address)
 _seed_python_generator = random.Random.seed
+_convert_entropy = bit_generator._coerce_to_uint32_array  # type: ignore[attr-defined]
+_explicit_seeds: set[int] = set()
 
 
 def _derive_seed(seed: bytes, label: str, byte_count: int = 16) -> bytes:
@@ -58,6 +70,7 @@ class _EntropySource:
     def set_seed(self, seed: bytes) -> None:
         self._seed = seed
         self.call_counts: Counter[str] = Counter()
+        self.last_bits = -1
 
     def draw_bits(self, bit_count: int) -> int:
         callers = _list_callers()
@@ -65,7 +78,8 @@ class _EntropySource:
             return secrets.randbits(bit_count)
         label = repr([caller for caller in callers if caller[0] not in sys.stdlib_module_names])
         self.call_counts[label] += 1
-        return int.from_bytes(_derive_seed(self._seed, f"{label} {self.call_counts[label]}", bit_count // 8))
+        self.last_bits = int.from_bytes(_derive_seed(self._seed, f"{label} {self.call_counts[label]}", bit_count // 8))
+        return self.last_bits
 
 
 _ENTROPY_SOURCE = _EntropySource()
@@ -73,10 +87,35 @@ _ENTROPY_SOURCE = _EntropySource()
 
 @functools.wraps(_seed_python_generator)
 def _seed_from_entropy_source(generator: random.Random, a: Any = None, version: int = 2) -> None:
+    _explicit_seeds.update([] if a is None else [hash(repr(a))])
     _seed_python_generator(generator, _ENTROPY_SOURCE.draw_bits(128) if a is None else a, version)
 
 
+def _record_entropy(entropy: Any) -> Any:
+    """A `SeedSequence` calls this for its entropy and for its spawn key."""
+    words = _convert_entropy(entropy)
+    if len(words) and entropy is not _ENTROPY_SOURCE.last_bits:
+        _explicit_seeds.add(hash(words.tobytes()))
+    return words
+
+
+def _record_legacy_seed(seed: Any) -> int:
+    """`np.random.seed` and `RandomState` call this instead of `operator.index`."""
+    _explicit_seeds.add(hash(np.asarray(seed).tobytes()))
+    return operator.index(seed)
+
+
+def take_explicit_seeds() -> set[int]:
+    """Return a hash of each seed that was given to a generator of Python or numpy since the last call."""
+    seeds = _explicit_seeds.copy()
+    _explicit_seeds.clear()
+    return seeds
+
+
 def install_entropy_source() -> None:
+    _ENTROPY_SOURCE.set_seed(secrets.token_bytes(16))
+    replace_attributes({(bit_generator, "_coerce_to_uint32_array"): _record_entropy})
+    replace_attributes({(_mt19937, "operator"): SimpleNamespace(index=_record_legacy_seed)})
     replace_attributes({(random.Random, "seed"): _seed_from_entropy_source})
     replace_attributes({(random, "seed"): random._inst.seed, (bit_generator, "randbits"): _ENTROPY_SOURCE.draw_bits})
     np.random.seed(0)  # Discards the generator's `SeedSequence`, which holds the operating system's entropy.
@@ -87,10 +126,13 @@ def verify_entropy_source() -> bool:
         seed_global_generators(bytes(16))
         return [random.Random().random(), np.random.default_rng().random(), np.random.random()]
 
-    return draw_numbers() == [*draw_numbers()[:2], np.random.RandomState([0] * 4).random()]
+    is_reproducible = draw_numbers() == [*draw_numbers()[:2], np.random.RandomState([0] * 4).random()]
+    take_explicit_seeds()
+    np.random.default_rng(1), np.random.RandomState(2)
+    return is_reproducible and len(take_explicit_seeds()) == 2
 
 
-def get_global_state() -> list[object]:
+def get_global_state() -> list[Any]:
     """Return a value that changes when the analysis draws from a global generator or creates one without a seed."""
     numba_states = map(rnd_get_state, (rnd_get_py_state_ptr(), rnd_get_np_state_ptr()))
     return [random.getstate(), np.random.get_state(legacy=False), *numba_states, _ENTROPY_SOURCE.call_counts.total()]
@@ -119,3 +161,26 @@ def seed_global_generators(seed: bytes) -> None:
     # numba's public `seed` takes 32 bits, which would give two of 100,000 chunks the same stream.
     rnd_seed(rnd_get_py_state_ptr(), _derive_seed(seed, "numba random"))
     rnd_seed(rnd_get_np_state_ptr(), _derive_seed(seed, "numba numpy.random"))
+
+
+@contextmanager
+def replace_global_streams(seed: bytes) -> Iterator[None]:
+    """Use the streams of `seed` in the block, and continue the current ones afterwards."""
+    python_state, numpy_state, *numba_states, _ = get_global_state()
+    numpy_generator, source_state, seeds = (
+        mtrand.get_bit_generator(),
+        vars(_ENTROPY_SOURCE).copy(),
+        take_explicit_seeds(),
+    )
+    seed_global_generators(seed)
+    try:
+        yield
+    finally:
+        random.setstate(python_state)
+        mtrand.set_bit_generator(numpy_generator)
+        np.random.set_state(numpy_state)
+        for address, state in zip((rnd_get_py_state_ptr(), rnd_get_np_state_ptr()), numba_states, strict=True):
+            rnd_set_state(address, state)
+        vars(_ENTROPY_SOURCE).update(source_state)
+        _explicit_seeds.clear()
+        _explicit_seeds.update(seeds)

@@ -88,6 +88,7 @@ class _EntryIterator(Iterator[Any], AbstractContextManager[Any]):
 
 
 def _open_path(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) -> Any:
+    guard.check_opened_path(path)
     try:
         return call()
     except FileNotFoundError:

@@ -1,29 +1,36 @@
 """The executor's side of code shipping: it loads the analysis once, and resets its state before each chunk."""
 
+import ast
 import gc
+import importlib.util
 import linecache
 import pickle
 import sys
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import contextmanager
 from importlib.machinery import ExtensionFileLoader
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from livehist.environment.pandas_options import set_changed_options
 from livehist.executor.function_caches import FunctionCaches
-from livehist.executor.global_generators import get_global_state, seed_global_generators
+from livehist.executor.global_generators import get_global_state, seed_global_generators, take_explicit_seeds
+from livehist.executor.import_check import ImportCheck
 from livehist.executor.import_hook import ImportHook
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
 from livehist.executor.snapshot import Origin, Snapshot
 from livehist.executor.state_records import MappingRecord, Record, create_process_records, list_changed_keys
+from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.codec import decode
 from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.behaviors import list_behavior_data
-from livehist.shipping.module_changes import assign_constants, list_changed_variables
+from livehist.shipping.client_caches import ClientCache
+from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
+from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.random_state import mix_seed
 
 _IMPORT_SEED = bytes(16)
@@ -46,7 +53,11 @@ class AnalysisLoader:
     """
 
     def __init__(
-        self, code_directory: Path, working_directory: WorkingDirectory, library_objects: LibraryObjects
+        self,
+        code_directory: Path,
+        environment: QueryEnvironment,
+        working_directory: WorkingDirectory,
+        library_objects: LibraryObjects,
     ) -> None:
         self.analysis: Any = None
         self.snapshot = Snapshot(library_objects)
@@ -54,7 +65,10 @@ class AnalysisLoader:
         self._working_directory = working_directory
         self._library_objects = library_objects
         self._import_hook = ImportHook(code_directory / FILES_DIRECTORY, self._observe_import)
-        self._function_caches = FunctionCaches()
+        self.input_guard = WithheldInputGuard(environment, working_directory, self.artifact)
+        directories = [code_directory / FILES_DIRECTORY, working_directory.path]
+        self._import_check = ImportCheck(self.artifact, directories, self.input_guard)
+        self._function_caches = FunctionCaches(self._import_check, self.input_guard)
         self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names
         self._seed = _IMPORT_SEED
@@ -84,35 +98,44 @@ class AnalysisLoader:
                 print(message, file=sys.stderr)
             with _pause_garbage_collection():
                 self._load_analysis()
-        self._prepare_call()
+        self._prepare_call(keeps_changes=False)
 
     def restore_records(self, kept_records: Container[Record]) -> None:
         """Like `reset_state`, but keep the changes to `kept_records`, and those that only loading again would undo."""
         self.snapshot.restore_state(record for record in self.list_changed_records() if record not in kept_records)
-        self._prepare_call()
+        self._prepare_call(keeps_changes=True)
 
-    def _prepare_call(self) -> None:
+    def _prepare_call(self, keeps_changes: bool) -> None:
         self._changed_records = None
         self._working_directory.enter_directory()
-        self._function_caches.start_chunk(self.snapshot, int.from_bytes(self._seed))
+        self._function_caches.start_chunk(self.snapshot, int.from_bytes(self._seed), keeps_changes)
         seed_global_generators(self._seed)
         mix_seed(self.snapshot.list_generators(), int.from_bytes(self._seed))
+        take_explicit_seeds()
 
     def _load_analysis(self) -> None:
+        self._function_caches.start_load()
         self.analysis, self.snapshot = None, Snapshot(self._library_objects)
         self._working_directory.enter_directory()
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
-        for name, literals in self.artifact.assigned_constants.items():
-            assign_constants(name, literals)
-        analysis = AnalysisUnpickler(self.artifact.pickled_analysis).load()
-        self._extend_snapshot(analysis)
+        self._import_check.import_modules()
+        self._set_pandas_options()
+        analysis = (unpickler := AnalysisUnpickler(self.artifact.pickled_analysis)).load()
+        caches: list[ClientCache] = unpickler.load() if self.artifact.has_cache_entries else []
+        self._function_caches.finish_load(caches)
+        self._extend_snapshot(analysis, [result.values for cache in caches for _, result in cache.results])
         self.snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
         if not self._has_reported_reload:
             gc.freeze()  # The state lasts as long as the process.
         self._working_directory.accept_files()
         self.analysis = analysis
+
+    def _set_pandas_options(self) -> None:
+        if self.artifact.pandas_options and importlib.util.find_spec("pandas"):
+            importlib.import_module("pandas")
+            set_changed_options({key: ast.literal_eval(text) for key, text in self.artifact.pandas_options.items()})
 
     def _list_package_modules(self) -> dict[str, ModuleType]:
         """Return the modules of the installed packages that the analysis imports and whose whole state is reset.
@@ -130,7 +153,7 @@ class AnalysisLoader:
                 modules |= members
         return modules
 
-    def _extend_snapshot(self, analysis: Any) -> None:
+    def _extend_snapshot(self, analysis: Any, cached_values: Iterable[Any] = ()) -> None:
         snapshot = self.snapshot
         packages, shipped_modules = self._list_package_modules(), self._import_hook.list_shipped_modules()
         self._library_objects.add_modules(excluded_names=[*packages, *shipped_modules])
@@ -143,6 +166,7 @@ class AnalysisLoader:
             owner, name = variable.find_owner()
             snapshot.client_bindings.add((id(owner if isinstance(owner, type) else vars(owner)), name))
             snapshot.add_values([variable.get_value()], Origin.CLIENT)
+        snapshot.add_values(cached_values, Origin.CLIENT)
         snapshot.add_values(module_values, Origin.MODULE)
         snapshot.add_values([analysis], Origin.INSTANCE)
         for behavior, key in list_behavior_data() if self.analysis is None else ():

@@ -7,6 +7,7 @@ they share, and a table that is only read is never copied again.
 import enum
 import gc
 import itertools
+import operator
 import sys
 from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
@@ -34,28 +35,36 @@ class Origin(enum.Enum):
         return self in (Origin.CLIENT, Origin.INSTANCE)
 
 
-def _are_equal(first: object, second: object) -> bool:
-    try:
-        return first == second
-    except Exception:  # An item was replaced by one whose comparison has no truth value, such as an array.
-        return False
-
-
 class _Table:
-    """Many dicts and lists, which one `==` compares with their shallow copies far faster than a record each would."""
+    """Many dicts and lists, whose items one pass compares far faster than a record each would."""
 
     def __init__(self, rows: list[Any], origin: Origin) -> None:
         self.origin = origin
-        self._rows, self._copies = rows, [row.copy() for row in rows]
+        self._set_rows(rows)
+
+    def _set_rows(self, rows: list[Any]) -> None:
+        self._rows, self._dicts = rows, [row for row in rows if type(row) is dict]
+        self._copies = [row.copy() for row in rows]
+        self._lengths, self._items = list(map(len, rows)), list(self._iter_items())
+
+    def _iter_items(self) -> Iterator[Any]:
+        return itertools.chain.from_iterable(itertools.chain(self._rows, map(dict.values, self._dicts)))
 
     def extract_changed_rows(self) -> Iterator[Record]:
-        if _are_equal(self._rows, self._copies):
+        if self._lengths == list(map(len, self._rows)) and all(map(operator.is_, self._iter_items(), self._items)):
             return
-        for index, (row, saved) in enumerate(zip(self._rows, self._copies, strict=True)):
-            if not _are_equal(row, saved):
-                record = records.DictRecord(row) if type(row) is dict else records.CollectionRecord(row)
-                record.saved, self._rows[index], self._copies[index] = saved, None, None
+        unchanged_rows = []
+        for row, saved in zip(self._rows, self._copies, strict=True):
+            is_dict = type(row) is dict
+            if records._are_identical(row, saved) and (
+                not is_dict or records._are_identical(row.values(), saved.values())
+            ):
+                unchanged_rows.append(row)
+            else:
+                record = records.DictRecord(row) if is_dict else records.CollectionRecord(row)
+                record.saved = saved
                 yield record
+        self._set_rows(unchanged_rows)
 
 
 class Snapshot:
@@ -73,10 +82,11 @@ class Snapshot:
         self.problem: str | None = None
         self._library_objects = library_objects
         self._objects: dict[int, object] = {}  # Holding each object keeps its ID unique.
+        self._parent = parent
         self._parent_objects: dict[int, object] = {} if parent is None else parent._objects
         self._library_container_ids: set[int] = set()
         self._tables: list[_Table] = []
-        self._generator_records: list[Record] = []
+        self.generator_records: list[Record] = []
         self._code_strings: set[str] = set()
         self._recorded_library_names: dict[Any, set[str]] = {}  # By module, class or function.
 
@@ -89,8 +99,11 @@ class Snapshot:
     def create_child(self) -> "Snapshot":
         return Snapshot(self._library_objects, self)
 
+    def create_sibling(self) -> "Snapshot":
+        return Snapshot(self._library_objects, self._parent)
+
     def list_generators(self) -> list[Any]:
-        return [record.owner for record in self._generator_records]
+        return [record.owner for record in self.generator_records]
 
     def add_namespace(self, namespace: dict[str, Any], origin: Origin) -> list[Any]:
         """Save the bindings of the globals `namespace`, and return their values for `add_values`."""
@@ -135,11 +148,11 @@ class Snapshot:
         return {record: record.read_contents() for record in self.list_changed_records()}
 
     def read_generator_states(self) -> list[Any]:
-        return [record.read_contents() for record in self._generator_records]
+        return [record.read_contents() for record in self.generator_records]
 
     def restore_state(self, changed_records: Iterable[Record]) -> None:
         """Undo the changes. A change that cannot be undone sets `problem`."""
-        for record in (*changed_records, *self._generator_records):
+        for record in (*changed_records, *self.generator_records):
             try:
                 if self.origins.get(record) is Origin.PACKAGE and self._has_new_resource(record):
                     record.saved = record.read_contents()
@@ -229,6 +242,6 @@ class Snapshot:
         for record in object_graph.iter_records(value):
             yield from record.list_children()
             if isinstance(record, records.GeneratorRecord):
-                self._generator_records.append(record)
+                self.generator_records.append(record)
             else:
                 self.origins[record] = origin

@@ -23,6 +23,8 @@ from typing import Any
 
 import numpy as np
 
+from livehist.environment.pandas_options import get_changed_options, set_changed_options
+
 COLLECTION_TYPES = (list, set, deque)
 BUFFER_TYPES = (bytearray, array.array)
 _INTERPRETER_CACHE_NAMES = ("__annotations__", "__annotations_cache__", "__slotnames__")
@@ -189,6 +191,7 @@ def create_process_records() -> list[Record]:
         SettingRecord(lambda: list(warnings.filters), _set_warning_filters),
         SettingRecord(lambda: locale.setlocale(locale.LC_ALL), lambda name: locale.setlocale(locale.LC_ALL, name)),
         SettingRecord(np.get_printoptions, lambda options: np.set_printoptions(**options)),
+        SettingRecord(get_changed_options, set_changed_options),
         SettingRecord(sys.getrecursionlimit, sys.setrecursionlimit),
         SettingRecord(
             lambda: decimal.getcontext().__reduce__()[1],

@@ -11,7 +11,7 @@ import posix
 import re
 import sys
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from types import FrameType
 from typing import Any, ClassVar, NoReturn
@@ -39,6 +39,10 @@ def _is_user_frame(frame: FrameType | None) -> bool:
     return frame is not None and is_local_path(_get_module_name(frame), frame.f_code.co_filename)
 
 
+def _is_livehist_frame(frame: FrameType | None) -> bool:
+    return frame is not None and _get_module_name(frame).startswith("livehist.")
+
+
 def _find_caller(skipped_packages: frozenset[str] = sys.stdlib_module_names) -> FrameType | None:
     for frame, _ in traceback.walk_stack(sys._getframe()):
         if (name := _get_module_name(frame)) not in _GUARD_MODULES and name.partition(".")[0] not in skipped_packages:
@@ -56,8 +60,24 @@ def _is_copy_destination(path: Any) -> bool:
     return any(frame.f_locals.get("dst") == path for frame in frames)
 
 
+class _MissingPackageFinder:
+    """The last item of `sys.meta_path`, which only the modules reach that no other has found."""
+
+    __livehist_shared__ = True
+
+    def __init__(self, report_package: Callable[[str], None]) -> None:
+        self._report_package = report_package
+
+    def find_spec(self, name: str, path: object, target: object = None) -> None:
+        self._report_package(name)
+
+
 class WithheldInputGuard:
-    """The functions that `install_input_patches` patches report to the `current` guard, which is the newest."""
+    """The functions that `install_input_patches` patches report to the `current` guard, which is the newest.
+
+    The top level of a module that the client has imported may lack an input, since its results are compared with the
+    client's. `tolerated_lookup_count` counts those lookups; `missing_packages` and `missing_paths` have their names.
+    """
 
     current: ClassVar["WithheldInputGuard | None"] = None
 
@@ -68,6 +88,11 @@ class WithheldInputGuard:
         self._pickled_analysis = artifact.pickled_analysis
         self._source_names = artifact.source_lines.keys()  # `inspect` and numba look for them before `linecache`.
         self._error: AnalysisRefusedError | None = None
+        self.tolerated_lookup_count = 0
+        self.missing_packages: dict[str, None] = {}
+        self.missing_paths: dict[str, None] = {}
+        self._client_packages = environment.installed_packages
+        sys.meta_path.append(_MissingPackageFinder(self._check_missing_package))
         WithheldInputGuard.current = self
 
     @contextmanager
@@ -76,6 +101,32 @@ class WithheldInputGuard:
         yield
         if self._error is not None:
             raise self._error
+
+    def withhold_defaults(self, names: Iterable[str]) -> None:
+        """Hide the values that an import gave to the variables `names` in place of the client's."""
+        for name in self._withheld_names.intersection(names):
+            if not MACHINE_VARIABLE.fullmatch(name):
+                os.environ._data.pop(os.fsencode(name), None)  # type: ignore[attr-defined]
+
+    def _check_missing_package(self, name: str) -> None:
+        """An error that the analysis catches would make it take a fallback that the client does not take."""
+        if name in self._client_packages and _is_user_frame(_find_caller()):
+            if self._tolerate_lookup():
+                self.missing_packages[name] = None
+            else:
+                self._error = AnalysisRefusedError(
+                    f"it looks for the package {name}, which only the client has. Submit with that package in "
+                    f"requirements= or, if it is pure Python, with modules=[{name!r}]."
+                )
+
+    def check_opened_path(self, path: Any) -> None:
+        if (other_path := self.directory.find_ambiguous_path(path)) is None or _is_livehist_frame(_find_caller()):
+            return
+        if not self._tolerate_lookup():
+            self._refuse_analysis(
+                f"it opens {other_path}, but another file was shipped under that name: a worker has one directory for "
+                "the working directory and all modules. Rename one of the files, and ship both with files=."
+            )
 
     def check_variable(self, name: str) -> None:
         if name in self._withheld_names and (frame := _find_caller(_ACCESSOR_MODULES)) is not None:
@@ -101,9 +152,11 @@ class WithheldInputGuard:
         relative_path = self.directory.find_withheld_path(path, lambda: _is_user_frame(_find_caller()))
         if relative_path is None or relative_path in self._source_names:
             return
-        if self._is_repeating_client_import() or _is_copy_destination(path):
+        if _is_copy_destination(path):
             return
-        if (frame := _find_running_import()) is None or _is_user_frame(frame):  # Libraries look for their settings.
+        if self._tolerate_lookup():
+            self.missing_paths[relative_path] = None
+        elif (frame := _find_running_import()) is None or _is_user_frame(frame):  # Libraries look for their settings.
             is_module = relative_path.endswith(".py") and not relative_path.startswith(("/", "../"))
             option = f"modules={[get_module_name(relative_path)]}" if is_module else f"files={[relative_path]}"
             self._refuse_analysis(
@@ -114,7 +167,7 @@ class WithheldInputGuard:
 
     def list_withheld_names(self, directory: Any) -> list[str]:
         """Return the names that a listing of `directory` has only on the client, unless livehist itself lists it."""
-        if (frame := _find_caller()) is not None and _get_module_name(frame).startswith("livehist."):
+        if _is_livehist_frame(_find_caller()):
             return []
         if self.directory.is_private_ancestor(directory):
             self.check_missing_path(os.path.join(directory, "*"))
@@ -133,11 +186,15 @@ class WithheldInputGuard:
         names = (name for name in self._withheld_names if name in words or name.startswith(prefixes))
         return {name for name in names if not MACHINE_VARIABLE.fullmatch(name)}
 
-    def _is_repeating_client_import(self) -> bool:
-        return (frame := _find_running_import()) is not None and _get_module_name(frame) in self._imported_modules
+    def _tolerate_lookup(self) -> bool:
+        is_tolerated = (frame := _find_running_import()) is not None and _get_module_name(
+            frame
+        ) in self._imported_modules
+        self.tolerated_lookup_count += is_tolerated
+        return is_tolerated
 
     def _refuse_variable(self, name: str, caller: FrameType | None) -> None:
-        if not (_is_user_frame(caller) and self._is_repeating_client_import()):
+        if not (_is_user_frame(caller) and self._tolerate_lookup()):
             self._refuse_analysis(
                 f"the environment variable {name} is set on the client, but the query does not declare it. Pass "
                 f"environment={{{name!r}: os.environ[{name!r}]}} (--env {name}) to send it, "

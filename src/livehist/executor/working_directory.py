@@ -44,6 +44,7 @@ class WorkingDirectory:
         self._package_links = list(_link_entries(str(files_directory), str(path), links_packages=True))
         self.path = path
         self._files_directory = files_directory
+        self._roots = [f"{root}/" for item in (path, files_directory) for root in (item, item.resolve())]
         self._environment = environment
         self._output_prefixes: tuple[str, ...] = ()
         self._initial_files: set[tuple[str, int, int]] = set()
@@ -125,6 +126,14 @@ class WorkingDirectory:
                 return path
         return None
 
+    def find_ambiguous_path(self, path: Any) -> str | None:
+        """Return the client's file that `path` may stand for, if that is not the shipped file at `path`."""
+        if not self._environment.ambiguous_paths or (prefix := self._find_prefix(path, self._roots)) is None:
+            return None
+        is_beside_module = self._find_prefix(path, self._roots[:2]) is None
+        other_path = self._environment.ambiguous_paths.get(os.fsencode("./" * (not is_beside_module) + prefix[:-1]))
+        return None if other_path is None else os.fsdecode(other_path)
+
     def is_private_ancestor(self, directory: Any) -> bool:
         """Return whether `directory` stands for one above the client's working directory or modules."""
         return (
@@ -139,16 +148,23 @@ class WorkingDirectory:
         path = Path(os.path.abspath(text := os.fsdecode(missing_path)))
         absent = next((item for item in (*reversed(path.parents), path) if not posix.access(item, os.F_OK)), path)
         leaves_working_directory = text.startswith("../") or self.is_private_ancestor(absent.parent)
-        return text if leaves_working_directory or bytes(absent) in self._environment.client_paths else None
+        is_client_path = bytes(absent) in self._environment.client_paths or self._is_in_client_home(path)
+        return text if leaves_working_directory or is_client_path else None
+
+    def _is_in_client_home(self, missing_path: Path) -> bool:
+        """Return whether the client's home directory has the first part of `missing_path` that the worker's lacks."""
+        if not self._environment.home_paths or not missing_path.is_relative_to(home := Path.home()):
+            return False
+        path = missing_path.relative_to(home)
+        absent = next(
+            (item for item in (*reversed(path.parents[:-1]), path) if not posix.access(home / item, os.F_OK)), path
+        )
+        return bytes(absent) in self._environment.home_paths
 
     @functools.cached_property
     def _withheld_names_by_prefix(self) -> dict[str, list[str]]:
         items = self._environment.withheld_paths.items()
         return {os.fsdecode(prefix): list(map(os.fsdecode, names)) for prefix, names in items}
-
-    @functools.cached_property
-    def _roots(self) -> list[str]:
-        return [f"{root}/" for path in (self.path, self._files_directory) for root in (path, path.resolve())]
 
     def _find_prefix(self, path: Any, roots: list[str]) -> str | None:
         """Return `path` relative to one of `roots`, with a final "/", unless it is in the output directory."""

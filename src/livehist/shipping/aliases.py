@@ -72,10 +72,13 @@ def build_view_reductions(objects: Iterable[Any]) -> dict[int, tuple[Any, ...]]:
     return reductions
 
 
-def list_reachable_objects(value: Any, *, follows_closures: bool = True) -> list[Any]:
+def list_reachable_objects(
+    value: Any, *, follows_closures: bool = True, leaf_types: tuple[type, ...] = ()
+) -> list[Any]:
     """Return the objects that are reachable from `value` other than through a class, a module, a logger or globals."""
     parts: dict[int, Any] = {}
-    level, leaf_types = [value], _SHARED_TYPES if follows_closures else (*_SHARED_TYPES, FunctionType)
+    level = [value]
+    leaf_types += _SHARED_TYPES if follows_closures else (*_SHARED_TYPES, FunctionType)
     while new_parts := {id(item): item for item in level if type(item) not in SCALAR_TYPES and id(item) not in parts}:
         parts |= new_parts
         holders = (item for item in new_parts.values() if not issubclass(type(item), leaf_types))
@@ -104,6 +107,10 @@ class AliasFinder:
             or (type(item).__module__ in module_names and not isinstance(item, enum.Enum | type))
         }
         self._buffers = [extent.owner for extent in _iter_extents(self._objects.values())]
+
+    def list_objects(self) -> list[Any]:
+        """Return those of `objects` that can be modified."""
+        return list(self._objects.values())
 
     def list_shared_objects(self, value: Any) -> list[Any]:
         parts = list_reachable_objects(value) if self._objects else []

@@ -2,9 +2,40 @@
 
 from msgspec import Struct
 
-ANALYSIS_FORMAT_VERSION = 2
-# Version 1 differs only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
-READABLE_FORMAT_VERSIONS = (1, 2)
+ANALYSIS_FORMAT_VERSION = 3
+# Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
+# Both lack the fields that have defaults.
+READABLE_FORMAT_VERSIONS = (1, 2, 3)
+
+
+class ExpectedVariable(Struct, frozen=True, array_like=True):
+    """A variable that an executor's import should give the client's value. The digests are from `value_digests`.
+
+    With `has_value`, that value is in `ExpectedImport.pickled_values`. `is_named` is false if the analysis can reach
+    the variable only by reflection. If the value belongs to the installed package `library_name`, its state may differ.
+    """
+
+    module_name: str
+    path: str
+    digest: bytes
+    structure_digest: bytes
+    has_value: bool
+    is_named: bool
+    library_name: str | None
+
+
+class ExpectedImport(Struct, frozen=True):
+    """The shipped modules in the order in which the client imported them, and what that import should give.
+
+    The digests ignore `directories`. The import gives `defaulted_names`, which are environment variables, other values
+    than the client has.
+    """
+
+    module_names: list[str] = []
+    directories: list[bytes] = []
+    variables: list[ExpectedVariable] = []
+    pickled_values: bytes = b""
+    defaulted_names: list[bytes] = []
 
 
 class AnalysisHeader(Struct, frozen=True):
@@ -18,9 +49,14 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     """The artifact that `Code.function_digest` names.
 
     `source_lines` has, by file name and line number, the source of the code that is pickled by value.
-    `assigned_constants` has, by module and name, the literals that the client assigned in shipped modules.
+    `assigned_constants` has, by module and name, the literals that the client assigned in modules, and
+    `pandas_options` those of its calls of `pandas.set_option`. With `has_cache_entries`, `pickled_analysis` continues
+    with a second pickle: a list of `ClientCache`.
     """
 
     pickled_analysis: bytes
     source_lines: dict[str, dict[int, str]]
     assigned_constants: dict[str, dict[str, str]]
+    expected_import: ExpectedImport = ExpectedImport()
+    has_cache_entries: bool = False
+    pandas_options: dict[str, str] = {}

@@ -3,10 +3,13 @@
 import hashlib
 import linecache
 import os
+import re
 import sys
 from collections.abc import Callable, Iterable
 from types import ModuleType
 from typing import Any
+
+from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
 from livehist.model.codec import encode
@@ -15,21 +18,30 @@ from livehist.shipping.aliases import build_view_reductions
 from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
+from livehist.shipping.client_caches import ClientCache, find_client_caches
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
-from livehist.shipping.library_settings import add_library_settings
-from livehist.shipping.local_modules import get_module_name, iter_imports
-from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes
-from livehist.shipping.pickling import AnalysisPickler
+from livehist.shipping.library_settings import add_library_settings, list_pandas_options
+from livehist.shipping.local_modules import get_module_name, iter_code_objects, iter_imports
+from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
+from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
 from livehist.shipping.query_environment import (
     MAX_TEXT_BYTES,
     QueryEnvironment,
     Variables,
     encode_variables,
+    get_default_variables,
+    list_ambiguous_paths,
     list_client_paths,
+    list_home_paths,
+    list_installed_packages,
     list_withheld_paths,
+    read_time_zone,
 )
+from livehist.shipping.reference_import import list_client_directories
 
 PathArgument = str | os.PathLike[str]
+
+_MAX_EVALUATED_GLOBAL_BYTES = 16 << 20  # A word in a string may only resemble the name of a sample of events.
 
 
 def build_bundle(
@@ -51,34 +63,49 @@ def build_bundle(
     files = [files] if isinstance(files, str | os.PathLike) else list(files)
     data_paths = tuple(os.fspath(file) for file in files)
     variables = encode_variables(environment := {} if environment is None else environment)
-    withheld_names = os.environ.keys() - environment.keys()
+    defaults = {name: value for name, value in get_default_variables().items() if name not in environment}
+    variables |= encode_variables(defaults)
+    withheld_names = os.environ.keys() - environment.keys() - defaults.keys()
+    overrides = {name: value for name, value in environment.items() if os.environ.get(name) != value}
+    shipped_analysis = analysis
     changes = ModuleChanges({}, {}, [], [], {})
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
         collector, paths, contents, digests = bundle_files
         sizes = {relative_path: len(content) for relative_path, content in contents.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
-        previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names)
+        previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names, overrides)
         add_library_settings(changes, collector.list_libraries())
         if changes.values.keys() <= previous.values.keys() and changes.detached.keys() <= previous.detached.keys():
             break
-        pickler, pickled_analysis = _pickle_analysis(AnalysisWithChanges(analysis, changes))
+        pickler, pickled_analysis = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
+    directories = list_client_directories(bundle_files)
+    if caches := find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides)):
+        pickled_analysis = _pickle_analysis(shipped_analysis, caches)[1]
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
         pickled_analysis,
         _collect_source_lines(pickler),
         changes.constants,
+        replace(changes.expected_import, directories=sorted(map(os.fsencode, directories))),
+        bool(caches),
+        list_pandas_options(collector.list_libraries()),
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
     texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]
+    strings = [text.encode(errors="replace") for text in pickler.strings]
     query_environment = QueryEnvironment(
         variables,
         sorted(map(os.fsencode, withheld_names)),
         sorted(sources.keys() & sys.modules.keys()),
         list_withheld_paths(paths, [pickled_analysis, *sources.values()]),
         os.getcwdb(),
-        list_client_paths([*map(os.fsencode, pickler.absolute_paths), *texts]),
+        list_client_paths([*(text for text in strings if text.startswith(b"/")), *texts]),
+        list_home_paths([*strings, *texts]),
+        list_ambiguous_paths(paths, collector.paths, contents),
+        list_installed_packages(),
+        b"" if "TZ" in environment else read_time_zone(),
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts
@@ -86,17 +113,51 @@ def build_bundle(
     return Code(function_digest, tuple(digests.items()), environment_digest), artifacts
 
 
-def _pickle_analysis(analysis: Callable[..., Any]) -> tuple[AnalysisPickler, bytes]:
-    pickler = AnalysisPickler()
-    try:
+def _pickle_analysis(
+    analysis: Callable[..., Any], caches: list[ClientCache] | None = None
+) -> tuple[AnalysisPickler, bytes]:
+    """`caches` become a second pickle, which shares its objects with the first."""
+
+    def dump_analysis(pickler: AnalysisPickler) -> bytes:
         content = pickler.dump_bytes(attach_behaviors(analysis))
+        return pickler.dump_bytes(caches) if caches else content
+
+    try:
+        content = dump_analysis(pickler := AnalysisPickler())
+        evaluated_names: set[str] = set()
+        while new_names := _find_evaluated_names(pickler) - evaluated_names:
+            evaluated_names |= new_names
+            content = dump_analysis(pickler := AnalysisPickler(evaluated_names=evaluated_names))
         if histograms := list(filter(is_filled_histogram, pickler.objects.values())):
             analysis = AnalysisWithFilledHistograms(analysis, histograms)
         if (reductions := build_view_reductions(pickler.objects.values())) or histograms:
-            content = AnalysisPickler(reductions).dump_bytes(attach_behaviors(analysis))
+            content = dump_analysis(AnalysisPickler(reductions, evaluated_names))
         return pickler, content
     except Exception as error:
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
+
+
+def _find_evaluated_names(pickler: AnalysisPickler) -> set[str]:
+    """Return the globals that a pickled function may name in a string, as in `eval(cut)` or `query("x < @CUT")`."""
+    names: set[str] = set()
+    for function in pickler.functions:
+        if used_names := EVALUATION_NAMES.intersection(list_code_names(function.__code__)) - {"evaluate"}:
+            codes = [code for item in pickler.functions for code in iter_code_objects(item.__code__)]
+            local_names = {name for code in codes for name in code.co_varnames}
+            texts = pickler.strings.difference(*(code.co_names for code in codes))
+            pattern = r"(?<=@)\w+" if used_names == {"query"} else r"(?<![\w.])(?!__)\w+"
+            words = {word for text in texts for word in re.findall(pattern, text)} - local_names
+            names.update(
+                name for name in words & function.__globals__.keys() if _can_pickle(function.__globals__[name])
+            )
+    return names
+
+
+def _can_pickle(value: Any) -> bool:
+    try:
+        return bool(AnalysisPickler(max_bytes=_MAX_EVALUATED_GLOBAL_BYTES).dump_bytes(value))
+    except Exception:
+        return False
 
 
 def _list_module_names(pickler: AnalysisPickler) -> tuple[str, ...]:

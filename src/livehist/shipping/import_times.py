@@ -3,7 +3,7 @@
 import sys
 import time
 
-_import_times: dict[str, float] = {}
+_import_times: dict[str, float] = {}  # In the order in which the latest imports started.
 
 
 class _ImportRecorder:
@@ -11,11 +11,18 @@ class _ImportRecorder:
 
     def find_spec(self, name: str, path: object, target: object = None) -> None:
         if name not in sys.modules or target is not None:
+            _import_times.pop(name, None)
             _import_times[name] = time.time()
 
 
 def record_import_times() -> None:
     sys.meta_path.insert(0, _ImportRecorder())
+
+
+def sort_by_import(module_names: list[str]) -> list[str]:
+    """Sort by the start of the import. Modules that were imported before livehist come first, in the given order."""
+    index_by_name = {name: index for index, name in enumerate(list(_import_times))}
+    return sorted(module_names, key=lambda name: index_by_name.get(name, -1))
 
 
 def _get_process_start_time() -> float:

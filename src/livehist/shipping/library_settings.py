@@ -1,41 +1,129 @@
 """The assignments to installed packages in the client's script or notebook, such as `Schema.strict = False`."""
 
 import ast
+import functools
 import linecache
-import re
+import os
 import sys
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 from contextlib import suppress
 from inspect import getattr_static
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from livehist.shipping.module_changes import ModuleChanges
+from livehist.environment.pandas_options import get_changed_options
+from livehist.shipping.module_changes import ContainerItems, ModuleChanges
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import is_importable
 
-_ASSIGNMENT = re.compile(r"^[ \t]*(\w+(?:\.\w+)+)(?:(\[.*\])? *[-+*/|]?=(?!=)|(\.(?:append|extend|update)\())", re.M)
+_MODIFYING_METHODS = frozenset(
+    {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
+)
+_MAGIC_FUNCTIONS = ("run_cell_magic", "run_line_magic")
 
 
-def _iter_assignments() -> Iterator[tuple[Variable, Any, bool]]:
-    """Yield each assigned variable, its current value, and whether only its items were assigned."""
+class _Target(NamedTuple):
+    """An assigned attribute, as a dotted name. With `is_container`, only items changed: the one at `keys`, or any."""
+
+    names: tuple[str, ...]
+    is_container: bool = False
+    keys: tuple[Any, ...] = ()
+
+
+class _Statements(NamedTuple):
+    """What a source assigns, the dotted names that its imports bind, and the arguments of its `%run` commands."""
+
+    targets: list[_Target]
+    imports: dict[str, tuple[str, ...]]
+    script_paths: list[str]
+
+
+def _parse_target(node: ast.expr, is_container: bool = False, keys: tuple[Any, ...] = ()) -> _Target | None:
+    match node:
+        case ast.Name(id=name):
+            return _Target((name,), is_container, keys)
+        case ast.Attribute(value=owner, attr=name) if (target := _parse_target(owner)) is not None:
+            return target if target.is_container else _Target((*target.names, name), is_container, keys)
+        case ast.Subscript(value=owner, slice=index):
+            with suppress(TypeError, ValueError):
+                return _parse_target(owner, True, (ast.literal_eval(index),))
+            return _parse_target(owner, True)
+    return None
+
+
+@functools.lru_cache(maxsize=4096)
+def _parse_statements(source: str) -> _Statements:
+    statements, targets = _Statements([], {}, []), []
+    try:
+        tree = ast.parse(source)
+    except (SyntaxError, ValueError):  # It has not run.
+        return statements
+    for node in ast.walk(tree):
+        match node:
+            case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store() | ast.Del()):
+                targets.append(_parse_target(node))
+            case ast.Call(func=ast.Attribute(value=owner, attr=method)) if method in _MODIFYING_METHODS:
+                targets.append(_parse_target(owner, is_container=True))
+            case ast.Call(func=ast.Name(id="setattr"), args=[owner, ast.Constant(value=str(name)), _]):
+                targets.append(_parse_target(ast.Attribute(owner, name)))
+            case ast.Call(func=ast.Attribute(attr=function), args=arguments) if function in _MAGIC_FUNCTIONS:
+                magic_name, *texts = (str(getattr(argument, "value", "")) for argument in arguments)
+                statements.script_paths.extend(texts[0].split() if magic_name == "run" else ())
+                for nested in map(_parse_statements, map(str.strip, texts)):
+                    targets += nested.targets
+                    statements.imports.update(nested.imports)
+            case ast.Import(names=aliases):
+                for alias in aliases:
+                    names = tuple(alias.name.split("."))
+                    statements.imports[alias.asname or names[0]] = names if alias.asname else names[:1]
+            case ast.ImportFrom(module=str(module_name), names=aliases, level=0):
+                for alias in aliases:
+                    statements.imports[alias.asname or alias.name] = (*module_name.split("."), alias.name)
+    statements.targets.extend(filter(None, targets))
+    return statements
+
+
+def _iter_statements(namespace: Mapping[str, Any]) -> Iterator[_Statements]:
+    """Yield those of IPython's executed cells and the files that they ran, or else those of the script."""
+    for source in namespace.get("_ih") or ["".join(linecache.getlines(namespace.get("__file__") or ""))]:
+        yield (statements := _parse_statements(source))
+        for text in statements.script_paths:
+            path = os.path.expanduser(text.strip("'\""))
+            yield _parse_statements("".join(linecache.getlines(path) or linecache.getlines(f"{path}.py")))
+
+
+def _resolve_names(value: Any, names: tuple[str, ...]) -> tuple[Variable | None, Any]:
+    path: list[str] = []
+    for name in names:
+        if isinstance(value, ModuleType):
+            path = [value.__name__]
+        elif isinstance(value, type) and is_importable(value):
+            path = [value.__module__, value.__qualname__]
+        get_attribute: Any = getattr if path and not isinstance(value, type) else getattr_static
+        value, path = get_attribute(value, name), path and [*path, name]
+    return Variable(path[0], ".".join(path[1:])) if path else None, value
+
+
+def _iter_assignments() -> Iterator[tuple[Variable, Any, _Target]]:
+    """Yield each assigned variable and its current value."""
     namespace = vars(sys.modules["__main__"])
-    lines = namespace.get("_ih") or linecache.getlines(namespace.get("__file__") or "")  # IPython's executed cells.
-    for expression, subscript, method in dict.fromkeys(_ASSIGNMENT.findall("\n".join(lines))):
-        root_name, *names = expression.split(".")
+    all_statements = list(_iter_statements(namespace))
+    imports = {name: names for statements in all_statements for name, names in statements.imports.items()}
+    for target in (target for statements in all_statements for target in statements.targets):
+        root_name, *names = target.names
         with suppress(AttributeError, KeyError):
-            value, path = namespace[root_name], []
-            for name in names:
-                if isinstance(value, ModuleType):
-                    path = [value.__name__]
-                elif isinstance(value, type) and is_importable(value):
-                    path = [value.__module__, value.__qualname__]
-                get_attribute: Any = getattr if path and not isinstance(value, type) else getattr_static
-                value, path = get_attribute(value, name), path and [*path, name]
-            if path:
-                yield Variable(path[0], ".".join(path[1:])), value, bool(subscript or method)
+            variable, value = (
+                _resolve_names(namespace[root_name], tuple(names)) if root_name in namespace else (None, 0)
+            )
+            if variable is None and (names or target.is_container):  # As after `from library import CUTS`.
+                package, *import_names = imports[root_name]
+                root = _resolve_names(sys.modules[package], tuple(import_names))[1]
+                if namespace.get(root_name, root) is root:
+                    variable, value = _resolve_names(sys.modules[package], (*import_names, *names))
+            if variable is not None:
+                yield variable, value, target
 
 
 def _is_literal(value: Any) -> bool:
@@ -44,13 +132,36 @@ def _is_literal(value: Any) -> bool:
     return False
 
 
+def _select_items(previous: Any, container: Any, keys: tuple[Any, ...]) -> ContainerItems:
+    """A registry may hold objects that cannot be pickled, so only its assigned items are shipped if they are known."""
+    is_partial = previous is None or not previous.is_complete
+    if isinstance(container, Mapping) and is_partial and keys and keys[0] in container:
+        return ContainerItems((previous.items if previous else {}) | {keys[0]: container[keys[0]]}, False)
+    return ContainerItems(dict(container) if isinstance(container, Mapping) else container, True)
+
+
 def add_library_settings(changes: ModuleChanges, libraries: Container[str]) -> None:
     """Add the assignments to those of `libraries` that are not in the standard library."""
-    for variable, value, is_container in _iter_assignments():
+    behavior = getattr(sys.modules.get("awkward"), "behavior", None)  # It is shipped by itself.
+    for variable, value, target in _iter_assignments():
         package = variable.module_name.partition(".")[0]
-        if package in libraries and package not in ("livehist", *sys.stdlib_module_names):
-            if _is_literal(value):
-                changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(value)
-            elif not is_container or isinstance(value, np.ndarray):  # A registry must keep its identity.
-                changes.module_names.append(variable.module_name)
-                changes.values[variable] = value
+        if package not in libraries or package in ("livehist", *sys.stdlib_module_names) or value is behavior:
+            continue
+        previous = changes.values.get(variable)
+        if target.is_container and not isinstance(value, Mapping | list | set | np.ndarray):
+            continue  # Such as the module in `np.append(...)`.
+        if _is_literal(value):
+            changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(value)
+        elif not target.is_container or isinstance(value, np.ndarray):
+            changes.module_names.append(variable.module_name)
+            changes.values[variable] = value
+        elif previous is not value and (target.keys or type(value) in (dict, list, set)):
+            changes.module_names.append(variable.module_name)
+            changes.values[variable] = _select_items(previous, value, target.keys)
+
+
+def list_pandas_options(libraries: Container[str]) -> dict[str, str]:
+    """Return the literal of each changed option. Those for display count only if the analysis names pandas."""
+    ignored_prefixes = ("plotting.",) if "pandas" in libraries else ("display.", "plotting.", "styler.")
+    options = get_changed_options().items()
+    return {key: repr(value) for key, value in options if _is_literal(value) and not key.startswith(ignored_prefixes)}

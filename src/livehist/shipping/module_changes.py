@@ -13,30 +13,36 @@ from typing import Any, NamedTuple
 
 from livehist.errors import InvalidRequestError
 from livehist.shipping.aliases import AliasFinder
+from livehist.shipping.artifact import ExpectedImport
 from livehist.shipping.bundle_files import BundleFiles
+from livehist.shipping.cache_entries import has_plain_entries
+from livehist.shipping.expected_import import Candidate, build_expected_import
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
-from livehist.shipping.import_times import get_import_time
-from livehist.shipping.local_modules import ModuleCollector
+from livehist.shipping.import_times import get_import_time, sort_by_import
+from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
     Variable,
     find_used_names,
     iter_variables,
-    list_code_names,
 )
-from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially
+from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially, list_code_names
+from livehist.shipping.query_environment import Variables
 from livehist.shipping.random_state import GENERATOR_TYPES
-from livehist.shipping.reference_import import compare_with_import
+from livehist.shipping.reference_import import compare_with_import, list_client_directories
 from livehist.shipping.value_digests import compute_digest
 
 _MIN_SECRET_LENGTH = 6
+# Code that uses one of these can reach the members of a package that no import statement names.
+_DISCOVERY_NAMES = frozenset({"__import__", "__subclasses__", "import_module"})
 
 
 class ModuleChanges(NamedTuple):
     """`constants` apply as each module is imported, and `values` after the import of all `module_names`.
 
     `modifiable_variables` are those of `values` that hold nothing from a call on the client. `detached` has the
-    variables that cannot be shipped, with the pickled objects that they share.
+    variables that cannot be shipped, with the pickled objects that they share. `used_values` are the values of all
+    variables that the analysis names.
     """
 
     constants: dict[str, dict[str, str]]
@@ -44,10 +50,28 @@ class ModuleChanges(NamedTuple):
     module_names: list[str]
     modifiable_variables: list[Variable]
     detached: dict[Variable, list[Any]]
+    used_values: Mapping[Variable, Any] = {}
+    expected_import: ExpectedImport = ExpectedImport()
 
 
 class ChangedValueThatCannotBePickled:
     """Replaces a variable that the analysis does not name, so that using it through `getattr` fails."""
+
+    def __bool__(self) -> bool:
+        raise TypeError("the analysis uses a module variable whose value in the client could not be shipped")
+
+
+class ContainerItems(NamedTuple):
+    """Items for a package's container, which keeps its identity. With `is_complete`, they replace all others."""
+
+    items: Any
+    is_complete: bool
+
+
+def _fill_container(container: Any, items: Any, is_complete: bool) -> None:
+    if is_complete:
+        container.clear()
+    (container.extend if isinstance(container, list) else container.update)(items)
 
 
 class AnalysisWithChanges:
@@ -65,7 +89,10 @@ class AnalysisWithChanges:
         for name in self._module_names:
             importlib.import_module(name)
         for variable, value in self._values.items():
-            variable.set_value(value)
+            if isinstance(value, ContainerItems):
+                _fill_container(getattr(*variable.find_owner()), *value)
+            else:
+                variable.set_value(value)
 
     def __call__(self, events: Any) -> Any:
         digests = self._compute_digests()
@@ -90,7 +117,8 @@ def list_changed_variables(analysis: Any) -> list[Variable]:
         analysis = analysis._analysis
     if not isinstance(analysis, AnalysisWithChanges):
         return []
-    return [variable for variable in analysis._values if variable not in analysis._modifiable_variables]
+    variables = [variable for variable, value in analysis._values.items() if not isinstance(value, ContainerItems)]
+    return [variable for variable in variables if variable not in analysis._modifiable_variables]
 
 
 def assign_constants(module_name: str, literals: Mapping[str, str]) -> None:
@@ -99,8 +127,7 @@ def assign_constants(module_name: str, literals: Mapping[str, str]) -> None:
     for path, text in literals.items():
         variable, value = Variable(module_name, path), ast.literal_eval(text)
         if type(current := variable.get_value()) is type(value) and type(value) in (dict, list, set):
-            current.clear()
-            current.__init__(value)
+            _fill_container(current, value, is_complete=True)
         else:
             variable.set_value(value)
 
@@ -138,26 +165,47 @@ def _select_value(variable: Variable, value: Any, is_named: bool, secrets: Colle
     return ChangedValueThatCannotBePickled()
 
 
-def find_module_changes(pickler: AnalysisPickler, files: BundleFiles, withheld_names: Collection[str]) -> ModuleChanges:
-    """Compare the variables that the pickled analysis may use with an import without the variables `withheld_names`."""
-    paths = files.collector.find_module_paths(files.collector.root_names)
-    module_names = [name for name in list(sys.modules) if name in paths and not is_loaded_specially(name)]
+def list_secrets(withheld_names: Collection[str]) -> list[bytes]:
+    return [os.fsencode(text) for name in withheld_names if len(text := os.getenv(name, "")) >= _MIN_SECRET_LENGTH]
+
+
+def _find_variables(
+    pickler: AnalysisPickler, shipped_names: Collection[str]
+) -> tuple[list[str], dict[Variable, Any], set[str]]:
+    """Return those of `shipped_names` that this process has imported, their variables, and the names in use."""
+    names = [name for name in list(sys.modules) if name in shipped_names and not is_loaded_specially(name)]
+    values = dict(item for name in sort_by_import(names) for item in iter_variables(name))
+    code_names = (name for function in pickler.functions for name in list_code_names(function.__code__))
+    return sort_by_import(names), values, find_used_names([*pickler.global_names, *code_names], values)
+
+
+def find_module_changes(
+    pickler: AnalysisPickler, files: BundleFiles, withheld_names: Collection[str], overrides: Variables
+) -> ModuleChanges:
+    """Compare the variables that the pickled analysis may use with an import without the variables `withheld_names`.
+
+    `overrides` are the declared environment variables that differ from this process's. Executors import with them.
+    """
+    collector = files.collector
+    module_names, values, used_names = _find_variables(pickler, collector.find_module_paths(collector.root_names))
+    if not _DISCOVERY_NAMES.isdisjoint(used_names):
+        all_names = {get_module_name(path) for path in collector.paths if path.endswith(".py")}
+        module_names, values, used_names = _find_variables(pickler, all_names)
     if not module_names:
         return ModuleChanges({}, {}, [], [], {})
-    values = dict(item for name in module_names for item in iter_variables(name))
-    code_names = (name for function in pickler.functions for name in list_code_names(function.__code__))
-    used_names = find_used_names([*pickler.global_names, *code_names], values)
     compared_names = find_used_names(files.collector.names_read_at_import - used_names, values) | used_names
     if REFLECTION_NAMES.isdisjoint(compared_names):
         values = {variable: value for variable, value in values.items() if variable.global_name in compared_names}
-    comparison = compare_with_import(files, module_names, pickler.module_names, values, withheld_names)
+    comparison, digests = compare_with_import(
+        files, module_names, pickler.module_names, values, withheld_names, overrides
+    )
     for variable in {variable.module_name: variable for variable in comparison.differences}.values():
         _check_unedited(variable, files.collector)
     for variable in comparison.other_variables:
         if variable.global_name in used_names:
             raise _build_refusal(variable, "this process lacks it")
     changes = ModuleChanges({}, {}, comparison.module_names.copy(), [], {})
-    secrets = [os.fsencode(text) for name in withheld_names if len(text := os.getenv(name, "")) >= _MIN_SECRET_LENGTH]
+    secrets = list_secrets(withheld_names)
     for variable in comparison.differences:
         is_named = variable.global_name in used_names
         changes.values[variable] = _select_value(variable, values[variable], is_named, secrets)
@@ -166,10 +214,19 @@ def find_module_changes(pickler: AnalysisPickler, files: BundleFiles, withheld_n
     finder = AliasFinder(pickler.objects.values(), module_names)
     for variable, value in values.items():  # An alias of a pickled object stays linked only in the same pickle.
         is_imported = variable not in changes.values and variable.module_name in comparison.module_names
-        if is_imported and (shared_objects := finder.list_shared_objects(value)):
+        if is_imported and not has_plain_entries(value) and (shared_objects := finder.list_shared_objects(value)):
             if isinstance(_pickle_value(variable, value), bytes):
                 changes.values[variable] = value
                 changes.modifiable_variables.append(variable)
             else:
                 changes.detached[variable] = shared_objects
-    return changes
+    candidates = [
+        Candidate(variable, values[variable], digests[variable], is_named)
+        for variable in comparison.equal_variables
+        if variable not in changes.values
+        and ((is_named := variable.global_name in used_names) or not REFLECTION_NAMES.isdisjoint(used_names))
+    ]
+    return changes._replace(
+        used_values={variable: value for variable, value in values.items() if variable.global_name in used_names},
+        expected_import=build_expected_import(comparison, candidates, list_client_directories(files)),
+    )

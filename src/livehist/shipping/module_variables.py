@@ -4,15 +4,29 @@ import operator
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from types import CodeType, FunctionType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from livehist.shipping.aliases import list_reachable_objects
-from livehist.shipping.local_modules import is_local_path, iter_code_objects
-from livehist.shipping.value_digests import list_members
+from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.pickling import EVALUATION_NAMES, is_importable, list_code_names
+from livehist.shipping.value_digests import compute_digest, list_members
 
 # Code that uses one of these can reach a variable without naming it.
-REFLECTION_NAMES = frozenset({"__dict__", "attrgetter", "eval", "exec", "getattr", "getmembers", "globals", "vars"})
+REFLECTION_NAMES = EVALUATION_NAMES | {
+    *(
+        "__dict__",
+        "__getattribute__",
+        "__subclasses__",
+        "attrgetter",
+        "dir",
+        "getattr",
+        "getmembers",
+        "hasattr",
+        "methodcaller",
+        "vars",
+    ),
+}
 
 
 class Variable(NamedTuple):
@@ -40,6 +54,13 @@ class Variable(NamedTuple):
         is_definition = callable(value) or isinstance(value, classmethod)
         return is_definition and (getattr(value, "__module__", None), getattr(value, "__qualname__", None)) == self
 
+    def compute_digest(self, value: Any, directories: Iterable[str]) -> bytes:
+        """Include the members of a class or function, unless those are variables themselves."""
+        digest = compute_digest(value, directories)
+        if not callable(value) or self.is_defined_as(value) or (isinstance(value, type) and is_importable(value)):
+            return digest
+        return digest + compute_digest(list_members(value), directories)
+
     def find_owner(self) -> tuple[Any, str]:
         module, (owner_path, _, name) = sys.modules[self.module_name], self.path.rpartition(".")
         return operator.attrgetter(owner_path)(module) if owner_path else module, name
@@ -53,10 +74,6 @@ def iter_variables(module_name: str, owner: Any = None, prefix: str = "") -> Ite
             yield variable, value
         if variable.is_defined_as(value):
             yield from iter_variables(module_name, value, f"{variable.path}.")
-
-
-def list_code_names(code: CodeType) -> list[str]:
-    return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
 
 
 def find_used_names(root_names: Iterable[str], values: Mapping[Variable, Any]) -> set[str]:

@@ -1,5 +1,6 @@
 """Reproducible pickles of analyses: equal code and values give equal bytes, in any process."""
 
+import enum
 import functools
 import inspect
 import io
@@ -8,7 +9,7 @@ import pickle
 import random
 import re
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from importlib.machinery import SourceFileLoader
 from pathlib import PosixPath
 from types import CodeType, FunctionType, ModuleType
@@ -24,9 +25,12 @@ from cloudpickle.cloudpickle import (
 )
 
 from livehist.shipping.aliases import SCALAR_TYPES
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_path, iter_code_objects
 
 CachedFunction: Any = type(functools.cache(len))
+# Code that uses one of these can name a global in a string. `query` is that of pandas, and `evaluate` that of numexpr.
+EVALUATION_NAMES = frozenset({"eval", "evaluate", "exec", "globals", "query"})
+_MAX_STRING_LENGTH = 10_000
 
 
 def is_loaded_specially(module_name: str | None) -> bool:
@@ -77,6 +81,38 @@ def _rebuild_dispatcher(function: FunctionType, local_types: dict[str, Any], opt
     return resolve_dispatcher_from_str("cpu")(function, local_types, options)
 
 
+def _set_enum_state(enum_class: Any, state: tuple[Any, Any, dict[str, dict[str, Any]]]) -> None:
+    set_class_state, class_state, attributes_by_member = state
+    set_class_state(enum_class, class_state)
+    for name, attributes in attributes_by_member.items():
+        vars(enum_class[name]).update(attributes)
+
+
+def _add_member_attributes(enum_class: Any, reduction: tuple[Any, ...]) -> tuple[Any, ...]:
+    """cloudpickle creates the members before the class has its `__init__`."""
+    attributes_by_member = {
+        member.name: {name: item for name, item in vars(member).items() if not re.fullmatch("_.*_", name)}
+        for member in enum_class
+    }
+    return *reduction[:2], (reduction[5], reduction[2], attributes_by_member), None, None, _set_enum_state
+
+
+def _rebuild_cached_property(function: Callable[..., Any], name: str) -> Any:
+    cached_property = functools.cached_property(function)
+    cached_property.attrname = name
+    return cached_property
+
+
+def _rebuild_archive(content: bytes, allows_pickles: bool) -> Any:
+    return np.load(io.BytesIO(content), allow_pickle=allows_pickles)
+
+
+def _reduce_archive(archive: Any) -> tuple[Any, ...]:
+    """The result of `np.load` for an .npz file holds that file open."""
+    np.savez(file := io.BytesIO(), **archive)
+    return _rebuild_archive, (file.getvalue(), archive.allow_pickle)
+
+
 def _compile_signatures(dispatcher: Any, signatures: list[Any]) -> None:
     for signature in signatures:
         dispatcher.compile(signature)
@@ -95,19 +131,40 @@ def _is_dispatcher(value: object) -> bool:
     return registry is not None and isinstance(value, registry.CPUDispatcher)
 
 
+def list_code_names(code: CodeType) -> list[str]:
+    return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
+
+
+class _BoundedFile(io.BytesIO):
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
+
+    def write(self, content: Any) -> int:
+        if self.tell() + memoryview(content).nbytes > self._max_bytes:
+            raise OverflowError(f"the pickle exceeds {self._max_bytes} bytes")
+        return super().write(content)
+
+
 class AnalysisPickler(cloudpickle.Pickler):
     """Also records the `module_names` and `global_names` that it refers to, and the `functions` pickled by value.
 
-    `objects` has everything that it has pickled except scalars, by ID, and `absolute_paths` the strings and paths that
-    start with "/". `reductions` overrides those of some objects.
+    `objects` has everything that it has pickled except scalars, by ID, and `strings` the strings and paths that are not
+    long. `reductions` overrides those of some objects. A function that evaluates strings also gets its globals among
+    `evaluated_names`. A pickle of more than `max_bytes` raises `OverflowError`.
     """
 
-    def __init__(self, reductions: Mapping[int, tuple[Any, ...]] | None = None) -> None:
-        self._file = io.BytesIO()
+    def __init__(
+        self,
+        reductions: Mapping[int, tuple[Any, ...]] | None = None,
+        evaluated_names: Collection[str] = (),
+        max_bytes: int = sys.maxsize,
+    ) -> None:
+        self._file = _BoundedFile(max_bytes)
+        self._evaluated_names = evaluated_names
         super().__init__(self._file, protocol=5)
         self.module_names: set[str] = set()
         self.global_names: set[str] = set()
-        self.absolute_paths: set[str] = set()
+        self.strings: set[str] = set()
         self.functions: list[FunctionType] = []
         self.objects: dict[int, Any] = {}
         self._reductions = dict(reductions or {})
@@ -130,8 +187,8 @@ class AnalysisPickler(cloudpickle.Pickler):
 
     def persistent_id(self, value: Any) -> object:
         """Sort sets of strings, whose order depends on the hash seed. `reducer_override` is not called for sets."""
-        if type(value) in (str, PosixPath) and str(value).startswith("/"):
-            self.absolute_paths.add(str(value))
+        if type(value) in (str, PosixPath) and len(text := str(value)) <= _MAX_STRING_LENGTH:
+            self.strings.add(text)
         if type(value) in SCALAR_TYPES:
             return None
         self.objects[id(value)] = value
@@ -159,6 +216,10 @@ class AnalysisPickler(cloudpickle.Pickler):
             if _is_dispatcher(value):
                 return _reduce_dispatcher(value)
             return _rebuild_cached_function, (value.__wrapped__, value.cache_parameters())
+        elif type(value) is functools.cached_property:  # That of Python 3.11 has a lock.
+            return _rebuild_cached_property, (value.func, value.attrname)
+        elif type(value) is np.lib.npyio.NpzFile:
+            return _reduce_archive(value)
         return self._reductions.get(id(value), NotImplemented)
 
     def _record_reference(self, value: Any) -> None:
@@ -172,6 +233,9 @@ class AnalysisPickler(cloudpickle.Pickler):
             reduction = super().reducer_override(function)
         if reduction is not NotImplemented:
             self.functions.append(function)
+            if self._evaluated_names and not EVALUATION_NAMES.isdisjoint(list_code_names(function.__code__)):
+                names = sorted(function.__globals__.keys() & self._evaluated_names)
+                reduction[2][1]["__globals__"] |= {name: function.__globals__[name] for name in names}
         return reduction
 
     def _reduce_class(self, value: type) -> Any:
@@ -181,7 +245,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             return reduction
         # Without cloudpickle's random tracker ID, each load also creates a new class instead of reusing the last.
         arguments = tuple(None if argument is tracker_id else argument for argument in reduction[1])
-        return reduction[0], arguments, *reduction[2:]
+        reduction = reduction[0], arguments, *reduction[2:]
+        return _add_member_attributes(value, reduction) if issubclass(value, enum.Enum) else reduction
 
 
 class AnalysisUnpickler(pickle.Unpickler):

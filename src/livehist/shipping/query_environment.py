@@ -1,7 +1,10 @@
 """What a query knows of the client's environment: the declared variables, and the names of what was not sent."""
 
+import filecmp
 import os
 import re
+import sys
+import time
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import islice
@@ -11,6 +14,7 @@ from msgspec import Struct
 
 from livehist.environment.profile import build_profile_environment
 from livehist.errors import InvalidRequestError
+from livehist.shipping.local_modules import is_local_path, list_import_roots
 
 # None declares a variable as unset.
 Variables = Mapping[str, str | None]
@@ -20,6 +24,8 @@ MAX_LISTED_DIRECTORY_COUNT = 16
 MAX_LISTED_ENTRY_COUNT = 200
 MAX_TEXT_BYTES = 256 << 10  # Of a shipped file that may be code or configuration.
 _PRIVATE_DIRECTORIES = frozenset({b"dev", b"proc", b"run", b"sys", b"tmp"})  # Each executor has its own.
+_ACCOUNT_NAME_VARIABLES = ("LOGNAME", "USER")
+_MAX_HOME_DEPTH = 4
 
 
 class QueryEnvironment(Struct, frozen=True):
@@ -27,7 +33,7 @@ class QueryEnvironment(Struct, frozen=True):
 
     `withheld_names` are the client's undeclared variables, and `withheld_paths` is from `list_withheld_paths`. The top
     level of `imported_modules` may use both: the client has run it too, and ships the globals that differ.
-    `client_paths` is from `list_client_paths`.
+    The other fields are from the functions of their names.
     """
 
     variables: dict[bytes, bytes] = {}
@@ -36,6 +42,10 @@ class QueryEnvironment(Struct, frozen=True):
     withheld_paths: dict[bytes, list[bytes]] = {}
     client_directory: bytes = b""
     client_paths: list[bytes] = []
+    home_paths: list[bytes] = []
+    ambiguous_paths: dict[bytes, bytes] = {}
+    installed_packages: list[str] = []
+    time_zone: bytes = b""
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:
@@ -54,6 +64,20 @@ def encode_variables(variables: Variables) -> dict[bytes, bytes]:
     if (byte_count := sum(map(len, [*encoded, *encoded.values()]))) > MAX_ENVIRONMENT_BYTES:
         raise InvalidRequestError(f"environment has {byte_count} bytes; the limit is {MAX_ENVIRONMENT_BYTES}")
     return encoded
+
+
+def read_time_zone() -> bytes:
+    """Return the file of this process's time zone. It is empty for UTC, and if `TZ` spells out the rule."""
+    name = os.environ.get("TZ", "/etc/localtime").removeprefix(":")
+    with suppress(OSError):
+        content = Path(os.environ.get("TZDIR", "/usr/share/zoneinfo"), name).read_bytes()
+        return content if content.startswith(b"TZif") and time.tzname != ("UTC", "UTC") else b""
+    return b""
+
+
+def get_default_variables() -> dict[str, str]:
+    """Return the variables that are sent without a declaration. The standard library reads them unobserved."""
+    return {name: os.environ[name] for name in (*_ACCOUNT_NAME_VARIABLES, "TZ") if name in os.environ}
 
 
 def _list_entries(directory: bytes, max_count: int | None = None) -> list[bytes]:
@@ -95,3 +119,41 @@ def list_client_paths(texts: Iterable[bytes]) -> list[bytes]:
     matches = {match for text in texts for match in re.findall(rb"/(?:%s)\b[\w./+@=-]*" % names, text)}
     paths = [Path(os.fsdecode(match)) for match in sorted(sorted(matches), key=len)[:MAX_LISTED_ENTRY_COUNT]]
     return sorted(filter(os.path.exists, {bytes(item) for path in paths for item in (path, *path.parents)}))
+
+
+def list_home_paths(texts: Collection[bytes]) -> list[bytes]:
+    """Return the existing paths, relative to the home directory, all of whose names occur in `texts`."""
+    if not any(word in text for text in texts for word in (b"home", b"HOME", b"expanduser")):
+        return []
+    home, code, paths = os.path.expanduser(b"~"), b"\0".join(texts), [b""]
+    for prefix in paths:  # Grows by the mentioned entries.
+        if prefix.count(b"/") < _MAX_HOME_DEPTH and len(paths) < MAX_LISTED_ENTRY_COUNT:
+            names = _list_entries(os.path.join(home, prefix), MAX_LISTED_ENTRY_COUNT**2)
+            paths += [prefix + name for name in sorted(names) if name.rstrip(b"/") in code]
+    return [path.rstrip(b"/") for path in paths[1:]]
+
+
+def list_ambiguous_paths(
+    shipped_paths: Mapping[str, Path], module_paths: Mapping[str, Path], contents: Mapping[str, bytes]
+) -> dict[bytes, bytes]:
+    """Return, by relative path of a shipped file, another file of the client for which an analysis could take it.
+
+    An executor has the same files in its working directory, for which a key starts with "./", and beside all modules.
+    """
+    located_paths = {name: path for name, path in module_paths.items() if b"__file__" in contents.get(name, b"")}
+    ambiguous: dict[bytes, bytes] = {}
+    for prefix, directory in [(b"./", Path.cwd()), *((b"", root) for root in sorted(list_import_roots(located_paths)))]:
+        top_level_names = {os.fsdecode(name).rstrip("/") for name in _list_entries(bytes(directory))}
+        for name, path in shipped_paths.items():
+            other = directory / name if name.partition("/")[0] in top_level_names else path
+            if name not in module_paths and other != path and other.is_file() and not filecmp.cmp(other, path, False):
+                ambiguous[prefix + os.fsencode(name)] = bytes(other)
+    return ambiguous
+
+
+def list_installed_packages() -> list[str]:
+    """Return the top-level names in this process's installation directories."""
+    directories = [path for path in sys.path if isinstance(path, str) and not is_local_path("", os.path.join(path, ""))]
+    entries = (os.fsdecode(name) for path in directories for name in _list_entries(os.fsencode(path)))
+    names = {name.rstrip("/").partition(".")[0] for name in entries if name.endswith(("/", ".py", ".so"))}
+    return sorted(filter(str.isidentifier, names - sys.stdlib_module_names - {"__pycache__"}))

@@ -1,9 +1,14 @@
-"""A second import of the shipped modules, in a child of the client, which shows what a worker's import will give."""
+"""A second import of the shipped modules, in a child of the client, which shows what the client has changed since.
 
+The child still has the client's hash seed, packages and absolute paths. Each executor checks its own import for those.
+"""
+
+import builtins
 import functools
 import gc
 import importlib
 import inspect
+import io
 import logging
 import math
 import os
@@ -22,13 +27,16 @@ from typing import Any, NamedTuple
 from cachetools import LRUCache, cached
 
 from livehist.errors import InvalidRequestError
+from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bundle_files import BundleFiles
 from livehist.shipping.local_modules import get_module_name, is_local_path, list_import_roots
 from livehist.shipping.module_variables import Variable, iter_variables
+from livehist.shipping.query_environment import Variables
 from livehist.shipping.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
-_ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR", "USER"})  # A worker has its own.
+_ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR"})  # A worker has its own.
+_SYSTEM_DIRECTORIES = ("/dev/", "/proc/", "/sys/", "/usr/")
 
 # Packages that raised in a child. They are imported again too, since a library may refuse a second registration.
 _stateful_packages: set[str] = set()
@@ -38,17 +46,26 @@ class Comparison(NamedTuple):
     """The outcome of an import of `module_names`, which also defined `other_variables` beside the compared ones.
 
     `constants` are the differences that are literals. Each was assigned directly after the import
-    of its module, since later modules may derive values from it.
+    of its module, since later modules may derive values from it. `library_variables` hold objects that the import did
+    not create. `opened_paths` are the files that it opened beside the shipped and installed ones, and `environment` has
+    the digests of the values that it gave to withheld environment variables.
     """
 
     module_names: list[str]
     differences: list[Variable]
     other_variables: list[Variable]
     constants: set[Variable]
+    equal_variables: list[Variable]
+    library_variables: set[Variable]
+    opened_paths: list[str]
+    environment: dict[str, bytes]
 
 
 class _Request(NamedTuple):
-    """`module_names` are in the order in which the client's imports ended. `digests` ignore `directories`."""
+    """`module_names` are in the order of the client's imports. `digests` ignore `directories`.
+
+    `overrides` are environment variables to set or remove. If there are `constants`, no other literals are assigned.
+    """
 
     file_digests: tuple[tuple[str, str], ...]
     module_names: tuple[str, ...]
@@ -56,6 +73,8 @@ class _Request(NamedTuple):
     withheld_names: frozenset[str]
     directories: frozenset[str]
     digests: tuple[tuple[Variable, bytes], ...]
+    overrides: tuple[tuple[str, str | None], ...] = ()
+    constants: frozenset[Variable] | None = None
 
 
 class _Failure(NamedTuple):
@@ -74,6 +93,18 @@ def _evaluate_cached_properties(value: Any, client_value: Any) -> None:
                 getattr(value, name)
 
 
+def _record_opened_paths(paths: list[str], directory: str) -> None:
+    def open_file(file: Any, *arguments: Any, **keywords: Any) -> Any:
+        stream = original(file, *arguments, **keywords)
+        path = directory if isinstance(file, int) else os.path.abspath(os.fsdecode(file))
+        if not path.startswith((directory, *_SYSTEM_DIRECTORIES)) and is_local_path("", path):
+            paths.append(path)
+        return stream
+
+    original = builtins.open
+    builtins.open = io.open = functools.wraps(original)(open_file)
+
+
 def _import_modules(request: _Request, client_values: Mapping[Variable, Any], directory: str) -> Comparison:
     packages = {get_module_name(path).partition(".")[0] for path, _ in request.file_digests if path.endswith(".py")}
     packages |= _stateful_packages
@@ -81,27 +112,37 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
         del sys.modules[name]
     for name in request.withheld_names - _ACCOUNT_VARIABLES:
         os.environ.pop(name, None)
+    for name, text in request.overrides:
+        os.environ.pop(name, None)
+        os.environ.update({} if text is None else {name: text})
     os.chdir(directory)
     sys.path.insert(0, directory)
     sys.dont_write_bytecode = True
-    digests, comparison = dict(request.digests), Comparison([], [], [], set())
+    del sys.argv[1:]
+    digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), [], {})
+    _record_opened_paths(comparison.opened_paths, directory)
 
     def is_different(variable: Variable, value: Any) -> bool:
         if value is client_values[variable]:
+            comparison.library_variables.update([] if type(value) in SCALAR_TYPES else [variable])
             return False
         _evaluate_cached_properties(value, client_values[variable])
-        return digests[variable] != compute_digest(value, [directory, *request.directories])
+        return digests[variable] != variable.compute_digest(value, [directory, *request.directories])
 
     for name in request.module_names:
         with suppress(Exception):  # The analysis may never import it.
             importlib.import_module(name)
             for variable, value in iter_variables(name):
-                if _is_scalar_literal(literal := client_values.get(variable)) and is_different(variable, value):
+                is_assignable = request.constants is None or variable in request.constants
+                literal = client_values.get(variable)
+                if is_assignable and _is_scalar_literal(literal) and is_different(variable, value):
                     variable.set_value(literal)
                     comparison.constants.add(variable)
     for name in sorted(request.required_names):
         importlib.import_module(name)
-    comparison.module_names.extend(filter(set(request.module_names).__contains__, sys.modules))
+    comparison.module_names.extend(filter(sys.modules.__contains__, request.module_names))
+    for name in request.withheld_names & os.environ.keys():
+        comparison.environment[name] = compute_digest(os.environ[name], [directory, *request.directories])
     for name in comparison.module_names:
         values = dict(iter_variables(name))
         prefixes: tuple[str, ...] = ()  # The members of a definition that differs are not compared.
@@ -115,6 +156,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
                 # A reload leaves the definitions that an edit has removed in the client's module.
                 if variable in values or not variable.is_defined_as(client_values[variable]) or "." in variable.path:
                     comparison.differences.append(variable)
+            else:
+                comparison.equal_variables.append(variable)
     return comparison
 
 
@@ -182,28 +225,43 @@ def _run_comparison(request: _Request, contents: Mapping[str, bytes], values: Ma
     return result
 
 
+def list_client_directories(files: BundleFiles) -> frozenset[str]:
+    """Return the directories for which an executor has its own."""
+    roots = [Path(), *list_import_roots(files.collector.paths)]
+    return frozenset(convert(path) for path in roots for convert in (os.path.abspath, os.path.realpath))
+
+
 def compare_with_import(
     files: BundleFiles,
     module_names: Collection[str],
     required_names: Collection[str],
     values: Mapping[Variable, Any],
     withheld_names: Collection[str],
-) -> Comparison:
-    """Import the modules as an executor does, and compare `values`. The import of `required_names` must succeed."""
+    overrides: Variables,
+) -> tuple[Comparison, dict[Variable, bytes]]:
+    """Import the modules as an executor does, and compare `values`, whose digests it also returns.
+
+    The import of `required_names` must succeed. A variable that `overrides` would change does not count as equal.
+    """
     for name in module_names:
         if getattr(sys.modules[name].__spec__, "_initializing", False):
             raise InvalidRequestError(
                 f"importing {name} submits an analysis that needs {name}, so every worker would submit it again; "
                 'move the submission under `if __name__ == "__main__":`'
             )
-    roots = [Path(), *list_import_roots(files.collector.paths)]
-    directories = frozenset(convert(path) for path in roots for convert in (os.path.abspath, os.path.realpath))
+    directories = list_client_directories(files)
     request = _Request(
         tuple(files.digests.items()),
         tuple(module_names),
         frozenset(required_names).intersection(module_names),
         frozenset(withheld_names),
         directories,
-        tuple((variable, compute_digest(value, directories)) for variable, value in values.items()),
+        tuple((variable, variable.compute_digest(value, directories)) for variable, value in values.items()),
     )
-    return _run_comparison(request, files.contents, values)
+    comparison = _run_comparison(request, files.contents, values)
+    if overrides:
+        request = request._replace(overrides=tuple(overrides.items()), constants=frozenset(comparison.constants))
+        unaffected = set(_run_comparison(request, files.contents, values).equal_variables)
+        equal_variables = list(filter(unaffected.__contains__, comparison.equal_variables))
+        comparison = comparison._replace(equal_variables=equal_variables)
+    return comparison, dict(request.digests)

@@ -3,22 +3,57 @@
 A pickle would not do: it depends on the identity of strings, and fails as a whole for one lock or open file.
 """
 
+import argparse
+import dis
 import functools
 import re
-from collections.abc import Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import PurePath
-from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
+from types import CellType, CodeType, FunctionType, MappingProxyType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 import xxhash
 
-from livehist.shipping.pickling import is_importable
+from livehist.shipping.pickling import is_importable, list_global_generators
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
 _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 # `__reduce_ex__` can return new objects without end, as for a mock.
 MAX_DEPTH = 200
+_CALL_PREPARATION_NAMES = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL"})
+_JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
+_DATA_HOLDER_TYPES = (argparse.Namespace, functools.partial, MethodType, SimpleNamespace)
+
+
+def _describe_instructions(code: CodeType) -> str:
+    """Omit how a call is prepared, which depends on whether the module imports the callee's owner at its top level.
+
+    IPython's autoreload compiles an edited function without the rest of its module.
+    """
+    bytecode, index_by_offset = dis.Bytecode(code), {}
+    instructions: list[dis.Instruction] = []
+    for instruction in bytecode:
+        index_by_offset[instruction.offset] = len(instructions)
+        instructions += [] if instruction.opname in _CALL_PREPARATION_NAMES else [instruction]
+
+    def describe_argument(item: dis.Instruction) -> object:
+        if item.opcode in _JUMP_OPCODES:
+            return index_by_offset[item.argval]
+        return item.argval if item.opcode in dis.hasname else item.arg
+
+    steps = [(item.opname.replace("LOAD_METHOD", "LOAD_ATTR"), describe_argument(item)) for item in instructions]
+    handlers = [
+        [index_by_offset.get(offset) for offset in (entry.start, entry.end, entry.target)]
+        for entry in bytecode.exception_entries  # type: ignore[attr-defined]
+    ]
+    return repr((steps, handlers, code.co_varnames))
+
+
+def _get_type_name(value: object) -> str:
+    """An executor has its own class of numba functions."""
+    return type(value).__qualname__.replace("SharingDispatcher", "CPUDispatcher")
 
 
 def _list_function_parts(function: FunctionType) -> list[Any]:
@@ -35,9 +70,11 @@ def _list_definition_parts(value: Any) -> Sequence[Any] | None:
         return _list_function_parts(value)
     if isinstance(value, type):
         return [value.__module__, value.__qualname__, value.__bases__, is_importable(value)]
+    if isinstance(value, functools.partial):  # `update_wrapper` may have given it `__wrapped__`.
+        return [value.func, value.args, value.keywords]
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
         wrapped = value.__wrapped__
-        return [type(value), _list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
+        return [_get_type_name(value), _list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
     return None
 
 
@@ -67,13 +104,15 @@ def _list_parts(value: Any) -> Sequence[Any]:
         case PurePath():
             return [str(value)]
         case CodeType():
-            return [value.co_code, value.co_exceptiontable, value.co_consts, repr((value.co_names, value.co_varnames))]
+            return [_describe_instructions(value), value.co_consts]
         case CellType():
             return [value.cell_contents]
         case property() | functools.cached_property():
             return [value.fget if isinstance(value, property) else value.func]
         case np.ndarray() if type(value) is np.ndarray and value.dtype.kind in "biufc":
             return [value.dtype.str, value.shape, xxhash.xxh3_128_digest(value.ravel().data)]
+    if any(value is generator for generator in list_global_generators()):
+        return []
     if callable(value) and is_importable(value):
         return [value.__module__, value.__qualname__]
     if (parts := _list_definition_parts(value)) is not None:
@@ -81,6 +120,41 @@ def _list_parts(value: Any) -> Sequence[Any]:
     if isinstance(reduction := value.__reduce_ex__(4), str):
         return [reduction]
     return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5])]
+
+
+def _list_structure_parts(package_names: Collection[str], value: Any) -> Sequence[Any] | None:
+    """Like `_list_parts`, but return None for what can differ with the machine or with livehist's patches."""
+
+    def is_shipped(item: Any) -> bool:
+        return str(getattr(item, "__module__", None)).partition(".")[0] in package_names
+
+    if isinstance(value, dict | MappingProxyType):
+        return [list(value), list(value.values())]
+    if isinstance(value, list | tuple | deque):
+        return list(value)
+    if isinstance(value, np.ndarray):
+        return [value.dtype.str, value.shape, value.tobytes() if value.dtype.kind in "biuSU" else None]
+    if isinstance(value, CellType | ModuleType | PurePath):
+        return _list_parts(value)
+    if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
+        return [value.__wrapped__] if is_shipped(value.__wrapped__) else None
+    if isinstance(value, type | FunctionType):
+        closure = value.__closure__ if isinstance(value, FunctionType) else None
+        return [value.__module__, value.__qualname__, closure] if is_shipped(value) else None
+    if not isinstance(value, _DATA_HOLDER_TYPES) and not is_shipped(type(value)):
+        return None
+    cached_names = [
+        name
+        for name in getattr(value, "__dict__", ())
+        if isinstance(getattr(type(value), name, None), functools.cached_property)
+    ]
+    parts = _list_parts(value)  # The attributes of an instance are a dict among them, or None if there are none.
+    return [
+        ({name: item for name, item in part.items() if name not in cached_names} or None)
+        if type(part) is dict
+        else part
+        for part in parts
+    ]
 
 
 @functools.lru_cache(maxsize=8192)
@@ -105,31 +179,61 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
     prefixes = _sort_prefixes(tuple(directories))
     if type(value) is FunctionType and not value.__closure__:
         return _compute_function_digest(tuple(_list_function_parts(value)), prefixes)
-    digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
 
-    def remove_directories(text: str) -> str:
-        return functools.reduce(lambda text, prefix: text.replace(prefix, "\0"), prefixes, text)
+    def list_parts(item: Any) -> Sequence[Any]:
+        if isinstance(item, ignored_types):
+            return []
+        try:
+            return [_compute_code_digest(item, prefixes)] if type(item) is CodeType else _list_parts(item)
+        except Exception:  # An extension type that cannot be pickled shows only its `repr`.
+            return [_ADDRESS.sub("", _remove_directories(repr(item), prefixes))]
+
+    return _hash_parts(_list_definition_parts(value) or value, prefixes, list_parts, _NUMBER_TYPES)
+
+
+def compute_structure_digest(value: Any, directories: Iterable[str], package_names: Collection[str]) -> bytes:
+    """Hash what equal imports agree on between machines: no floats, and no objects of other than `package_names`."""
+
+    def list_parts(item: Any) -> Sequence[Any] | None:
+        try:
+            return _list_structure_parts(package_names, item)
+        except Exception:
+            return None
+
+    return _hash_parts(value, _sort_prefixes(tuple(directories)), list_parts, _NUMBER_TYPES - {float, complex})
+
+
+def _remove_directories(text: str, prefixes: tuple[str, ...]) -> str:
+    return functools.reduce(lambda text, prefix: text.replace(prefix, "\0"), prefixes, text) if "/" in text else text
+
+
+def _hash_parts(
+    value: Any,
+    prefixes: tuple[str, ...],
+    list_parts: Callable[[Any], Sequence[Any] | None],
+    number_types: frozenset[type],
+) -> bytes:
+    """All objects whose parts are None have one digest."""
+    digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
 
     def hash_value(item: Any, depth: int) -> bytes:
         if type(item) is str:
-            return xxhash.xxh3_128_digest(remove_directories(item).encode(errors="surrogatepass"), seed=1)
-        if type(item) in _NUMBER_TYPES:
+            return xxhash.xxh3_128_digest(_remove_directories(item, prefixes).encode(errors="surrogatepass"), seed=1)
+        if type(item) in number_types:
             return xxhash.xxh3_128_digest((hex(item) if type(item) is int else repr(item)).encode(), seed=2)
         if type(item) is bytes:
             return xxhash.xxh3_128_digest(item, seed=3)
         if id(item) not in digest_by_id:
-            hasher = xxhash.xxh3_128(type(item).__qualname__.encode())
+            hasher = xxhash.xxh3_128(_get_type_name(item).encode())
             digest_by_id[id(item)] = item, hasher.digest()  # The digest of a cyclic reference.
             if isinstance(item, set | frozenset):
                 hasher.update(b"".join(sorted(hash_value(member, depth + 1) for member in item)))
-            elif depth < MAX_DEPTH and not isinstance(item, ignored_types):
-                try:
-                    parts = [_compute_code_digest(item, prefixes)] if type(item) is CodeType else _list_parts(item)
-                except Exception:  # An extension type that cannot be pickled shows only its `repr`.
-                    parts = [_ADDRESS.sub("", remove_directories(repr(item)))]
+            elif (parts := list_parts(item) if depth < MAX_DEPTH else ()) is None:
+                hasher.reset()
+            else:
                 for part in parts:
                     hasher.update(hash_value(part, depth + 1))
             digest_by_id[id(item)] = item, hasher.digest()
         return digest_by_id[id(item)][1]
 
-    return hash_value(_list_definition_parts(value) or value, 0)
+    return hash_value(value, 0)

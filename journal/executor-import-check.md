@@ -1,0 +1,29 @@
+# Checking the import in the executor
+
+**Problem.** The [reference import](module-changes.md) is a fork of the client. It shows what the client has changed, but it
+has the client's hash seed, packages and absolute paths, so it hides every difference that those cause on a worker.
+
+| Option | Verdict |
+| --- | --- |
+| A new interpreter with the executors' profile | Not built. It fixes the hash seed, but still has the client's packages and files. It would load all libraries for each changed value, and could not tell a library's own objects from those of the import. |
+| Digests alone, compared in the executor | Not built: it would refuse every `list(set(...))`, and every table whose last bits depend on the processor. |
+| All globals by value | Not built: it sends the client's paths and large tables. |
+| Digests, with the small values in reserve | Chosen. |
+
+The fork remains for changes and edits. For each variable in use that it found equal, the artifact has a digest and, up to
+1 MiB, a pickle. An executor whose value differs takes the client's, with every variable that shares an object with it. A
+needless replacement is harmless, so that digest can be strict.
+
+Without a pickle a difference means a refusal, so a second digest omits what differs between correct imports: floats, and
+the objects of installed packages, some of which executors patch. The strict one decides if the import lacked a file. A large
+array of floats that only the order of a set permutes therefore passes.
+
+**Wrong guesses.**
+
+- That the client's value is always the right one. `environment={"SCALE": "2"}` is meant to change what the import computes, and
+  was overwritten. If a declared variable differs from the client's, a second fork finds the variables that it affects.
+- That unnamed variables could be sent freely. `getattr` anywhere makes all variables count, including a token that the
+  import read from a file. They get no pickle if the import opened a file beside the shipped and installed ones.
+
+**Cost.** A query grows by up to 4 MiB. Each executor hashes the variables in use once. A global that describes the machine,
+such as `os.cpu_count()`, now has the client's value, as a script's global always had. The analysis format is version 3.
