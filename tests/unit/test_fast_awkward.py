@@ -117,9 +117,13 @@ def describe_call(function, *operands):
         return (type(error), str(error).partition("\n")[0]), None
 
 
-def check_calls(function, operands_by_label):
+def install_correction():
     """The reference has the one correction of awkward, which another test compares with a loop."""
-    with patch_attributes({(ak.contents.ListArray, "_getitem_next_jagged"): select_optional_items}):
+    return patch_attributes({(ak.contents.ListArray, "_getitem_next_jagged"): select_optional_items})
+
+
+def check_calls(function, operands_by_label):
+    with install_correction():
         expected = {label: describe_call(function, *operands)[0] for label, operands in operands_by_label.items()}
     with install_fast_paths():
         for label, operands in operands_by_label.items():
@@ -230,7 +234,8 @@ def run_random_program(seed):
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("DIFFERENTIAL_SEED_COUNT", 12))))
 def test_random_program_equals_awkward(seed):
-    expected_steps = list(run_random_program(seed))
+    with install_correction():
+        expected_steps = list(run_random_program(seed))
     with install_fast_paths():
         for (label, actual), (_, expected) in zip(run_random_program(seed), expected_steps, strict=True):
             assert actual == expected, label
