@@ -1,7 +1,10 @@
 """Derived files survive a master with other metadata, the loss of a site or of two disks, and corrupt copies."""
 
 import mmap
+import os
 import shutil
+import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -131,3 +134,51 @@ def test_download_replaces_hidden_files_and_numbers_a_file_that_is_another_chunk
         (directory / ".new").write_text("edited")
         with pytest.raises(livehist.errors.InvalidRequestError, match="not a file of this download"):
             client.download_dataset("out", directory)
+
+
+def test_worker_that_was_drained_while_paused_takes_neither_chunks_nor_files(data_directory):
+    def get_slot_count():
+        return client.get_cluster_status().sites[0].slots_by_worker.get(worker.name)
+
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=2) as cluster:
+        client, worker = cluster.connect(), cluster.get_node("worker-site-0")
+        submit_skim(client, "earlier", "*.root", delay=2).result(120)  # Meanwhile, the workers get their records.
+        client.delete_dataset("earlier")
+        os.kill(worker.pid, signal.SIGSTOP)
+        wait_until(lambda: client.get_cluster_status().sites[0].lost_workers == [worker.name])
+        client.drain_node(worker.name)
+        os.kill(worker.pid, signal.SIGCONT)
+        wait_until(lambda: get_slot_count() == 0)
+        client.drain_node(worker.name)
+        (query := submit_skim(client, "skim", "*.root")).result(120)
+        assert not list(worker.state_directory.glob(f"derived/*/files/{query.id}/*"))
+        cluster.restart_node(worker.name)
+        wait_until(get_slot_count)
+
+
+def test_running_query_reads_the_copies_that_were_made_after_its_start(data_directory):
+    def read_slowly(events):
+        while not (data_directory / "released").exists():
+            time.sleep(0.05)
+        return events.id.tolist()
+
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=2) as cluster:
+        submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
+        cluster.add_worker("site")
+        (file,) = client.list_files("skim")
+        names = [root.removeprefix("derived@") for root in file.replicas]
+        query = client.submit(read_slowly, "skim", chunk_size=10, unavailable_timeout=60)
+        for name in names:
+            cluster.kill_node(name)
+            client.drain_node(name)
+        (data_directory / "released").touch()
+        assert query.result(120).outputs == IDS
+
+
+def test_stop_during_the_publication_completes_the_query(data_directory):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        client = cluster.connect()
+        query = submit_skim(client, "skim", "*.root", chunk_size=5, view_interval=0.05)
+        next(view for view in query.iter_views() if view.event_count == len(IDS))
+        assert query.stop().status == "complete"
+        assert read_ids(client, "skim") == IDS

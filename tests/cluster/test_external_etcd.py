@@ -71,6 +71,9 @@ def test_store_uses_only_its_own_keys(tmp_path, tls):
             async with open_store(tls, "first/", tmp_path / "b", ["b:1", "c:1"]) as (replacement, _):
                 assert await replacement.get("a%") == b"2"
             await check_refusal("belongs to the masters", tls, "first", tmp_path / "x", ["x:1"])
+            await store.transact({}, {"election/leader": b""})
+            keys.add("first/election/leader")
+            await check_refusal("records of this sole master", tls, "first", tmp_path / "unmounted", ["b:1"])
             await check_refusal("does not have the metadata", tls, "second", tmp_path / "a")
             await etcd.transact({}, dict.fromkeys(keys))
             assert not await store.transact({}, {"key": b"value"})

@@ -45,6 +45,7 @@ class FakeStores:
         self.manifest_files, self.saved_files, self.is_running = [], [], False
         self.delays_repairs = self.delays_attempts = False
         self.delayed_commands, self.recomputed_ranks = [], []
+        self.is_draining_by_root = {}
         self.now = 0.0
         self.attach_nodes(*roots.split())
 
@@ -100,7 +101,8 @@ class FakeStores:
                 self.delayed_commands.append(command)
             case StartAttempt() if self.delays_attempts:
                 self.delayed_commands.append(command)
-            case RequestDigests(root):
+            case RequestDigests(root, is_draining):
+                self.is_draining_by_root[root] = is_draining
                 digests = {"query": compute_listing_digest(self.disks[root])} if self.disks[root] else {}
                 self.machine.receive_digests(root, digests, self.now)
             case TakeInventory(query_id, references, roots):

@@ -145,3 +145,23 @@ def test_new_leader_needs_a_node_whose_copy_no_record_names():
     assert stores.machine.is_needed("a2")
     stores.advance(5)
     assert stores.machine.is_needed("a2")
+
+
+@pytest.mark.parametrize("is_winner", [True, False])
+def test_drain_closes_the_store_and_waits_for_a_file_that_may_still_be_saved(is_winner):
+    stores = FakeStores("a0 a1 a2")
+    stores.is_running = True
+    stores.advance(5)
+    file = stores.write_file("a0 a1")
+    stores.machine.set_draining_roots(frozenset({"a0"}), stores.now)
+    for _ in range(60):
+        assert stores.machine.is_needed("a0") and stores.machine.find_drain_error("a0") is None
+        stores.advance(0.5)
+    assert stores.is_draining_by_root == {"a0": True, "a1": False, "a2": False}
+    stores.saved_files = [file if is_winner else stores.write_file("a1 a2")]
+    stores.advance(5)
+    assert not stores.machine.is_needed("a0")
+    assert {"a1", "a2"} <= set(stores.list_intact_roots(stores.saved_files[0].name))
+    stores.machine.set_draining_roots(frozenset(), stores.now)
+    stores.advance(0.5)
+    assert not stores.is_draining_by_root["a0"]

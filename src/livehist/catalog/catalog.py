@@ -178,7 +178,7 @@ class Catalog:
             if entry.format_version == 1:
                 with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
                     await self._migrate_entry(entry)
-            elif entry.format_version != 2:
+            elif entry.format_version not in (2, 3):
                 check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)

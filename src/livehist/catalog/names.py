@@ -15,7 +15,8 @@ from livehist.model.files import DatasetInfo
 
 ADMIN_USER = "admin"
 DATASET_PREFIX = "datasets/"
-ENTRY_FORMAT_VERSION = 3  # Versions 1 and 2 have no `shared_with`, so their derived data sets are public.
+# Versions 1 and 2 have no `shared_with`, so their derived data sets are public. Up to 3, origins have no `lineages`.
+ENTRY_FORMAT_VERSION = 4
 MAX_NAME_LENGTH = 512
 _NEIGHBOR_COUNT = 4
 

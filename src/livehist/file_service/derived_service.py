@@ -50,6 +50,7 @@ class DerivedService:
         self._store = store
         self._network = network
         self._write_parts = write_parts
+        self._is_draining = False
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, StoreRequest):
@@ -59,8 +60,11 @@ class DerivedService:
     async def _execute_request(self, message: StoreRequest) -> Buffer:
         match message:
             case CopyFile(file, address, user):
+                self._check_acceptance()
                 await self._copy_file(file, address, user)
-            case DigestStoredFiles():
+                self._check_acceptance()  # The leader's last listing may lack this copy.
+            case DigestStoredFiles(is_draining):
+                self._is_draining = is_draining
                 groups = itertools.groupby(sorted(await self._store.list_files()), parse_query_id)
                 return encode({query_id: compute_listing_digest(names) for query_id, names in groups})
             case ListStoredFiles(query_id):
@@ -77,6 +81,10 @@ class DerivedService:
                     raise UnavailableError(f"the node of {self._store.root.name} has no executors")
                 return encode(await self._write_parts(message))
         return b""
+
+    def _check_acceptance(self) -> None:
+        if self._is_draining:
+            raise UnavailableError(f"{self._store.root.name} is drained, and takes no files until its node restarts")
 
     async def _copy_file(self, file: FileRecord, address: str, user: str) -> None:
         source = self._network, address, file.replicas[0], file

@@ -1,6 +1,7 @@
 """Every worker that has attached to the cluster, so that a leader knows which are lost and which were drained."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Iterator, Mapping
 
@@ -9,16 +10,17 @@ from msgspec.structs import replace
 
 from livehist.control.parent import Child
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
+from livehist.errors import LivehistError
 from livehist.master.derived.manager import DerivedManager
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.derived import DERIVED_ROOT_PREFIX
 from livehist.storage.metadata.fenced import FencedStore
-from livehist.tasks import get_time
+from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Network
 
 WORKER_PREFIX = "workers/"
-RECORD_FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2  # Version 1 has no `incarnation`.
 UPDATE_INTERVAL_SECONDS = 1.0
 MAX_RECORDS_PER_UPDATE = 1000
 REATTACH_TIMEOUT_SECONDS = 10.0  # A worker is briefly absent after a restart of its sub-master or the leader.
@@ -28,6 +30,7 @@ class _WorkerRecord(Struct, frozen=True):
     format_version: int
     site: str
     is_draining: bool = False
+    incarnation: str = ""
 
 
 class WorkerTable:
@@ -47,7 +50,8 @@ class WorkerTable:
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(WORKER_PREFIX)).items():
             record = self._records[key.removeprefix(WORKER_PREFIX)] = decode(value, _WorkerRecord)
-            check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
+            if record.format_version != 1:
+                check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
 
     async def run(self) -> None:
         while True:
@@ -55,6 +59,7 @@ class WorkerTable:
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             if records := dict(itertools.islice(self._iter_changed_records(), MAX_RECORDS_PER_UPDATE)):
                 await self._commit_records(records)
+            await run_all(self._repeat_drain(*item) for item in list(self._iter_undrained_workers()))
 
     def list_lost_workers(self, site_name: str) -> list[str]:
         names = (name for name, record in self._records.items() if record.site == site_name and not record.is_draining)
@@ -67,7 +72,7 @@ class WorkerTable:
             response = await self._network.call(site.report.address, DrainNode(name), timeout=CALL_TIMEOUT_SECONDS)
             if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name):
                 return False
-            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, is_draining=True)
+            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, True, site.capacity.incarnations_by_worker[name])
         elif name in self._records:
             if get_time() < self._reattach_deadlines.setdefault(name, get_time() + REATTACH_TIMEOUT_SECONDS):
                 return False
@@ -94,12 +99,28 @@ class WorkerTable:
         return next((site.report.incarnation for site in sites), None)
 
     def _iter_changed_records(self) -> Iterator[tuple[str, _WorkerRecord]]:
-        """A drained worker that offers slots has restarted."""
+        """Only a restart ends a drain."""
         for site in self._sites.values():
-            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name)
             for name, slot_count in site.capacity.slots_by_worker.items():
-                if slot_count and self._records.get(name) != record:
+                incarnation, previous = site.capacity.incarnations_by_worker[name], self._records.get(name)
+                record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, False, incarnation)
+                if slot_count and previous != record and not self._is_draining(name, incarnation):
                     yield name, record
+
+    def _iter_undrained_workers(self) -> Iterator[tuple[Child, str]]:
+        """Yield the workers that were unreachable when they were drained."""
+        for site in self._sites.values():
+            for name, slot_count in site.capacity.slots_by_worker.items():
+                if slot_count and self._is_draining(name, site.capacity.incarnations_by_worker[name]):
+                    yield site, name
+
+    def _is_draining(self, name: str, incarnation: str) -> bool:
+        record = self._records.get(name)
+        return record is not None and record.is_draining and record.incarnation == incarnation
+
+    async def _repeat_drain(self, site: Child, name: str) -> None:
+        with contextlib.suppress(LivehistError):  # Repeated in the next iteration.
+            await self._network.call(site.report.address, DrainNode(name), timeout=CALL_TIMEOUT_SECONDS)
 
     async def _commit_records(self, records: dict[str, _WorkerRecord]) -> None:
         await self._store.commit({WORKER_PREFIX + name: encode(record) for name, record in records.items()})

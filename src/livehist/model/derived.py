@@ -121,6 +121,11 @@ def parse_job_tag(file_name: str) -> JobTag:
     return JobTag(match[1], int(match[2], 16)) if match else JobTag()
 
 
+def parse_rank(file_name: str) -> str:
+    """Return the part of the name that all attempts at one chunk have in common."""
+    return file_name.partition("-")[0]
+
+
 def parse_query_id(file_name: str) -> str:
     return file_name.partition("/")[0]
 

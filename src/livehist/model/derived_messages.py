@@ -50,7 +50,12 @@ class RecomputeChunk(Message):
 
 
 class DigestStoredFiles(Message):
-    """The result is an encoded `dict[str, int]`: the `compute_listing_digest` of each query's files."""
+    """The result is an encoded `dict[str, int]`: the `compute_listing_digest` of each query's files.
+
+    With `is_draining`, the store accepts no copy afterwards, until it restarts or gets this request without it.
+    """
+
+    is_draining: bool = False
 
 
 class ListStoredFiles(Message):

@@ -34,6 +34,7 @@ class RequestDigests(NamedTuple):
     """Answer with `receive_digests`."""
 
     root: str
+    is_draining: bool
 
 
 class TakeInventory(NamedTuple):
@@ -90,7 +91,8 @@ class DerivedMachine:
         self.placement = Placement()
         self._has_job = has_job
         self._incarnations_by_root: dict[str, str] = {}  # The latest of every node that has attached.
-        self._unswept_roots: set[str] = set()  # Not asked for their digests since they have attached.
+        # The failed requests of each attached root whose digests are unknown since it has attached or begun to drain.
+        self._failure_counts_by_unswept_root: dict[str, int] = {}
         self._files_by_query: dict[str, QueryFiles] = {}
         self._publications: dict[str, Publication] = {}
         self._audit_times: dict[str, float] = {}  # By query ID.
@@ -111,13 +113,15 @@ class DerivedMachine:
 
     def is_needed(self, root: str) -> bool:
         """Return whether `root` has, or may have, a needed copy of a referenced file."""
-        return root in self._unswept_roots or bool(self._list_dependents(root))
+        return root in self._failure_counts_by_unswept_root or bool(self._list_dependents(root))
 
     def holds_files(self, root: str) -> bool:
         return any(root in files.held_names_by_root for files in self._files_by_query.values())
 
     def find_drain_error(self, root: str) -> str | None:
         """Return why the files of `root` are not moving, if that has lasted for several audits."""
+        if self._failure_counts_by_unswept_root.get(root, 0) >= MAX_FAILED_AUDIT_COUNT:
+            return f"{root} does not list its files"
         for query_id, files in self._list_dependents(root).items():
             if files.failed_audit_count >= MAX_FAILED_AUDIT_COUNT:
                 return f"the files of query {query_id} cannot be moved: {files.error}"
@@ -125,6 +129,8 @@ class DerivedMachine:
 
     def restart_drain(self, root: str, now: float) -> None:
         """Forget earlier failures, whose cause may have been removed."""
+        if root in self._failure_counts_by_unswept_root:
+            self._failure_counts_by_unswept_root[root] = 0
         for query_id, files in self._list_dependents(root).items():
             files.failed_audit_count = 0
             self._request_audit(query_id, now)
@@ -132,8 +138,7 @@ class DerivedMachine:
     def set_nodes(self, nodes: Mapping[str, StoreNode], now: float) -> None:
         diversity = self.placement.diversity
         if changed_roots := self.placement.set_nodes(nodes, now):
-            self._sweep_times |= dict.fromkeys(changed_roots, now)
-            self._unswept_roots = self._unswept_roots.union(changed_roots).intersection(nodes)
+            self._request_first_sweeps(changed_roots, now)
             self._absence_deadlines.append(now + placement.MAX_ABSENCE_SECONDS)
             for root in filter(nodes.__contains__, changed_roots):
                 if self._incarnations_by_root.setdefault(root, nodes[root].incarnation) != nodes[root].incarnation:
@@ -147,6 +152,7 @@ class DerivedMachine:
             if not new_roots.isdisjoint(files.digests_by_root):
                 files.states.intact.clear()
                 self._request_audit(query_id, now)
+        self._request_first_sweeps(sorted(roots ^ self.placement.draining_roots), now)
         self.placement.set_draining_roots(roots)
         self._use_new_nodes(diversity)
 
@@ -164,12 +170,14 @@ class DerivedMachine:
                 if files.references.is_running and not references.is_running:  # Lost attempts have left files anywhere.
                     self._sweep_times |= dict.fromkeys(self.placement.nodes, now)
                 files.references = references
+                files.has_publication &= references.is_running
                 self._request_audit(query_id, now + files.audit_interval)
 
     def add_publication(self, publication: Publication) -> None:
         self._publications[publication.job.query_id] = publication
         files = self._add_query(publication.job.query_id)
         files.states.intact.clear()
+        files.has_publication = True
         publication.moved = files.moved
 
     def remove_publication(self, query_id: str) -> None:
@@ -178,8 +186,10 @@ class DerivedMachine:
     def receive_digests(self, root: str, digests_by_query: Mapping[str, int] | None, now: float) -> None:
         """`digests_by_query` is None if the call has failed."""
         self._sweeping_roots.remove(root)
-        if root not in self._sweep_times:
-            self._unswept_roots.discard(root)
+        if root not in self._sweep_times and root in self._failure_counts_by_unswept_root:
+            self._failure_counts_by_unswept_root[root] += 1
+            if digests_by_query is not None:
+                del self._failure_counts_by_unswept_root[root]
         self._sweep_times.setdefault(
             root, now + (RETRY_SECONDS if digests_by_query is None else SWEEP_INTERVAL_SECONDS)
         )
@@ -267,7 +277,7 @@ class DerivedMachine:
                 del self._sweep_times[root]
                 if root in self.placement.nodes:
                     self._sweeping_roots.add(root)
-                    self._commands.append(RequestDigests(root))
+                    self._commands.append(RequestDigests(root, root in self.placement.draining_roots))
         self._request_scrubs(now)
         for query_id in [query_id for query_id, time in self._audit_times.items() if time <= now]:
             has_capacity = self._inventory_count < MAX_CONCURRENT_INVENTORIES or query_id in self._publications
@@ -279,6 +289,13 @@ class DerivedMachine:
     def _add_query(self, query_id: str) -> QueryFiles:
         return self._files_by_query.setdefault(query_id, QueryFiles())
 
+    def _request_first_sweeps(self, roots: list[str], now: float) -> None:
+        self._sweep_times |= dict.fromkeys(roots, now)
+        for root in roots:
+            self._failure_counts_by_unswept_root[root] = 0
+            if root not in self.placement.nodes:
+                del self._failure_counts_by_unswept_root[root]
+
     def _list_dependents(self, root: str) -> dict[str, QueryFiles]:
         """Return the queries that need a copy on `root`, or whose copies there have not been audited."""
         return {
@@ -286,6 +303,7 @@ class DerivedMachine:
             for query_id, files in self._files_by_query.items()
             if not files.is_audited
             or root in files.held_names_by_root
+            or (root in self.placement.nodes and root in files.unsaved_roots)
             or (root in self.placement.nodes and files.digests_by_root.get(root, 0) is None)
         }
 

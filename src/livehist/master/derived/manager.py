@@ -137,8 +137,8 @@ class DerivedManager:
 
     async def _execute_command(self, command: RequestDigests | TakeInventory | RepairFiles | UpdateManifests) -> None:
         match command:
-            case RequestDigests(root):
-                digests = await self._fetch_digests(root)
+            case RequestDigests(root, is_draining):
+                digests = await self._fetch_digests(root, is_draining)
                 self._machine.receive_digests(root, digests, get_time())
             case TakeInventory(query_id):
                 inventory = await self._take_inventory(command)
@@ -154,9 +154,9 @@ class DerivedManager:
                 self._machine.finish_update(query_id, get_time())
         self._execute_commands()
 
-    async def _fetch_digests(self, root: str) -> dict[str, int] | None:
+    async def _fetch_digests(self, root: str, is_draining: bool) -> dict[str, int] | None:
         with _log_failure(f"summarize the files of {root}"):
-            return decode(await self._stores.call_store(root, DigestStoredFiles()), dict[str, int])
+            return decode(await self._stores.call_store(root, DigestStoredFiles(is_draining)), dict[str, int])
         return None
 
     async def _take_inventory(self, command: TakeInventory) -> Inventory | str:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from livehist.master.derived.audit import Audit, Copy, References, ReplicasByName
 from livehist.master.derived.copy_states import CopyStates
 from livehist.master.derived.placement import Placement
-from livehist.model.derived import JobTag, compute_listing_digest
+from livehist.model.derived import JobTag, compute_listing_digest, parse_rank
 from livehist.model.files import FileRecord
 
 MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These two limit the audits of one query that changed references or digests cause.
@@ -37,6 +37,8 @@ class QueryFiles:
     digests_by_root: dict[str, int | None] = field(default_factory=dict)  # Of each root that may hold some.
     needed_roots: set[str] = field(default_factory=set)
     held_names_by_root: dict[str, str] = field(default_factory=dict)  # One needed file that each root may hold.
+    unsaved_roots: set[str] = field(default_factory=set)  # With a file that the query may still save or publish.
+    has_publication: bool = False  # From its start until the query has ended.
     states: CopyStates = field(default_factory=CopyStates)
     referenced_tags: set[JobTag] = field(default_factory=set)  # Of the files that had a reference during this term.
     failed_audit_count: int = 0
@@ -90,11 +92,20 @@ class QueryFiles:
         copies = audit.list_needed_copies(self.moved)
         self.needed_roots = {root for root, _ in copies}
         self.held_names_by_root = {root: name for root, name in copies if name in audit.names_by_root.get(root, {name})}
+        self.unsaved_roots = self._find_unsaved_roots(audit)
         self.digests_by_root |= dict.fromkeys(audit.inventory.names_by_root)
         for root, names in audit.names_by_root.items():
             self.digests_by_root[root] = compute_listing_digest(names)
             if not names and root not in self.needed_roots:
                 del self.digests_by_root[root]
+
+    def _find_unsaved_roots(self, audit: Audit) -> set[str]:
+        """Before the publication, an unreferenced file of a saved chunk is that of an attempt which has lost."""
+        if not self.references.is_running and self.references == audit.inventory.references:
+            return set()
+        saved_ranks = set() if self.has_publication else {parse_rank(file.name) for file in audit.inventory.saved_files}
+        names = {name for name in audit.list_unreferenced_names() if parse_rank(name) not in saved_ranks}
+        return {root for root, listing in audit.names_by_root.items() if not names.isdisjoint(listing)}
 
     def _list_obstacles(self, audit: Audit, placement: Placement) -> list[str]:
         """Return the reasons, other than failed calls, for which the audit must be repeated."""

@@ -68,7 +68,7 @@ class ReferenceIndex:
         return [file for file in files if parse_query_id(file.name) == query_id]
 
     async def update_manifest(self, blob: str, replicas_by_name: ReplicasByName) -> None:
-        """A running query keeps its manifest, since its plan names the replicas."""
+        """A running query continues in a new job, since its plan names the replicas."""
         files = (await self._catalog.get_manifest(blob)).files
         new_files = await run_gil_bound(lambda: [assign_replicas(file, replicas_by_name) for file in files])
         if new_files == files:
@@ -78,7 +78,7 @@ class ReferenceIndex:
                 with self._catalog.url_indexes.open_cache() as url_cache:
                     await self._catalog.update_dataset(entry, new_files, url_cache, entry.index_version)
         for query in self._list_resumable_queries():
-            if query.status.is_final and blob in query.list_blobs():
+            if blob in query.list_blobs():
                 await query.replace_manifest(blob, await run_gil_bound(encode, Manifest(new_files)))
 
     def _list_resumable_queries(self) -> list[StoredQuery]:

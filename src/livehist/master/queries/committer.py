@@ -29,6 +29,7 @@ MAX_COMMIT_SPACING_SECONDS = 3.3  # However many jobs there are.
 MAX_VIEW_GAP_SECONDS = 5.0
 BLOCKED_CHECK_SECONDS = 2.0
 MAX_STOP_SECONDS = 4.0  # With `MAX_ATTACH_SECONDS`, below the timeout of a client's call.
+MAX_STOPPED_PUBLICATION_SECONDS = 60.0
 INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
 
 
@@ -60,7 +61,10 @@ class Committer:
         self._event_count_by_site: Counter[str] = Counter()
         self._end_command: EndQuery | None = None
         self._end_commit: Commit | None = None
+        self._end_requested_at = math.inf
+        self._definition = query.definition
         self._wakeup = asyncio.Event()
+        query.on_new_manifest = self._wakeup.set
         self._next_commit_at = -math.inf
         self._committed_at = get_time()
         self._save_seconds = 0.0  # For the replication and the transaction of the last commit.
@@ -89,11 +93,14 @@ class Committer:
         """The first command wins, but a cancellation replaces a stop. `commit` is that of the client's request."""
         statuses = self._end_command and self._end_command.status, command.status
         if self._end_command is None or statuses == (Status.STOPPED, Status.CANCELLED):
-            self._end_command, self._end_commit = command, commit
+            self._end_command, self._end_commit, self._end_requested_at = command, commit, get_time()
         self._wakeup.set()
 
     async def run(self) -> None:
-        """Return once a final status is committed. `UnavailableError` ends the term; any other fails the query."""
+        """Return once a final status is committed, or a new attempt for a job with current replicas.
+
+        `UnavailableError` ends the term; any other error fails the query.
+        """
         try:
             await self._commit_until_final()
         except UnavailableError:
@@ -111,9 +118,10 @@ class Committer:
             await self._wait_until_due()
             if self._end_command is not None and self._end_command.status is Status.STOPPED:
                 await self._flush_finished_chunks()
-            is_published = not (self._batches or self._is_ending()) and await self._publish_datasets()
+            is_idle = not (self._batches or self._is_ending() or self._has_outdated_plan())
+            is_published = is_idle and await self._publish_datasets()
             async with self.query.lock:
-                if self._end_command is not None:
+                if self._end_command is not None or self._has_outdated_plan():
                     self._machine.end_job(self.job.spec.id)
                 if self._batches and not self.is_suspended:
                     await self._commit_batches()
@@ -121,13 +129,26 @@ class Committer:
                     await self.query.commit_status(Status.COMPLETE)
                 elif self._end_command is not None and self._is_ending():
                     await self._commit_end(self._end_command)
+                elif self._has_outdated_plan():
+                    await self.query.commit_status(Status.RUNNING)
+                    if self._end_command is None:
+                        return
             self._queue.release(self._wakeup)
 
+    def _has_outdated_plan(self) -> bool:
+        """Return whether derived files that the job has yet to read have got other replicas."""
+        is_reading = self._end_command is None and not self._has_all_batches()
+        return is_reading and self.query.definition is not self._definition
+
     def _is_ending(self) -> bool:
-        """A query that has saved all its chunks is not incomplete, even if it has reached a quota."""
-        return self._end_command is not None and (
-            self._end_command.status is not Status.INCOMPLETE or self.query.state.coverage != self.job.plan.all_chunks
-        )
+        """A query that has saved all its chunks completes despite a quota or, within a time limit, its user's stop."""
+        if (command := self._end_command) is None:
+            return False
+        if self.is_suspended or not self.job.has_plan or self.query.state.coverage != self.job.plan.all_chunks:
+            return True
+        if command.status is Status.STOPPED and command.error is None:
+            return get_time() >= self._end_requested_at + MAX_STOPPED_PUBLICATION_SECONDS
+        return command.status is not Status.INCOMPLETE
 
     async def _publish_datasets(self) -> bool:
         """Return whether the query's data sets, if it writes any, are in the catalog."""
@@ -166,7 +187,7 @@ class Committer:
         return not ledger.pending and all(holder.reported.is_final for holder in ledger.holders.values() if holder.held)
 
     async def _wait_until_due(self) -> None:
-        while self._end_command is None and not self._has_all_batches():
+        while self._end_command is None and not (self._has_all_batches() or self._has_outdated_plan()):
             delay = min(self._next_commit_at - get_time(), BLOCKED_CHECK_SECONDS) if self._batches else None
             # A query can only become incomplete once its batches are saved, however long its `view_interval` is.
             is_blocked = get_time() >= self._committed_at + BLOCKED_CHECK_SECONDS and self.job.has_all_readable_batches

@@ -247,6 +247,8 @@ class QueryRunner:
     async def _run_job(self, committer: Committer) -> None:
         await committer.run()
         self._remove_job(committer)
+        if not committer.query.status.is_final:
+            self._tasks.spawn(self._run_job(self._add_job(committer.query)))
         self.retain_result(committer.query)
 
 

@@ -84,6 +84,7 @@ class StoredQuery:
         self.job_times: JobTimes | None = None  # While it runs.
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
         self.on_change: Callable[[StoredQuery], None] | None = None  # Called after each write of its records.
+        self.on_new_manifest: Callable[[], None] | None = None
         self._store, self._blobs, self._retention_seconds = storage
         self._committed = asyncio.Event()
         self._is_valid = True
@@ -220,21 +221,22 @@ class StoredQuery:
         await self._commit_state(self.state, self.total)
 
     async def replace_manifest(self, old_blob: str, content: bytes) -> None:
-        """Unless the query has been resumed, give it a manifest that differs from `old_blob` only in its replicas."""
+        """Give the query a manifest that differs from `old_blob` only in its replicas."""
         blob = await self._blobs.put("catalog", [content])
         try:
             async with self.lock:
                 self.check_valid()
-                if self.status.is_final:
-                    datasets = [
-                        replace(info, manifest_blob=blob) if info.manifest_blob == old_blob else info
-                        for info in self.definition.datasets
-                    ]
-                    definition = replace(self.definition, datasets=datasets)
-                    await self._store.commit({DEFINITION_PREFIX + self.id: encode(definition)})
-                    self.definition = definition
-                    vars(self).pop("_datasets_with_metadata", None)
-                    self._report_change()
+                datasets = [
+                    replace(info, manifest_blob=blob) if info.manifest_blob == old_blob else info
+                    for info in self.definition.datasets
+                ]
+                definition = replace(self.definition, datasets=datasets)
+                await self._store.commit({DEFINITION_PREFIX + self.id: encode(definition)})
+                self.definition = definition
+                vars(self).pop("_datasets_with_metadata", None)
+                self._report_change()
+                if self.on_new_manifest is not None:
+                    self.on_new_manifest()
         finally:
             self._blobs.release(blob)
 

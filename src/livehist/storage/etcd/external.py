@@ -16,6 +16,7 @@ logger = logging.getLogger(__name__)
 
 _ID_KEY = "cluster/v1/id"
 _MASTERS_KEY = "cluster/v1/masters"
+_ELECTION_PREFIX = "election/"  # It is empty until a master has served.
 _RETRY_INTERVAL_SECONDS = 2.0
 _LIMIT_ERROR_PATTERN = re.compile("too many operations|larger than max|request is too large")
 
@@ -85,6 +86,11 @@ class ExternalEtcdStore:
         stored_addresses = (await self.get(_MASTERS_KEY) or b"").decode().split()
         if set(stored_addresses).isdisjoint(master_addresses) and self._id is None:
             raise InvalidRequestError(f"key_prefix {self._prefix!r} belongs to the masters at {stored_addresses}")
+        if self._id is None and len(master_addresses) == 1 and await self.get_prefix(_ELECTION_PREFIX):
+            raise InvalidRequestError(
+                f"{self._id_path} is missing, but key_prefix {self._prefix!r} has the records of this sole master; "
+                f"mount or restore {self._id_path.parent}, or choose another key_prefix to start an empty cluster"
+            )
         write_file(self._id_path, [stored_id])
         self._id = stored_id
         await self.transact({}, masters_entry)
