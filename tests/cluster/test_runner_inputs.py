@@ -153,6 +153,12 @@ def test_nullable_parquet_columns_are_fields(storage, client):
         runner(build_fileset(path), lambda events: events.flag.tolist())
 
 
+def test_parquet_strings_keep_their_values(storage, client):
+    ak.to_parquet(ak.Array({"channel": ["ee", "mumu", "ee"]}), path := storage / "fnal/strings.parquet")
+    runner, _ = create_runners(client, format="parquet")
+    assert runner(build_fileset(path), lambda events: events.channel.tolist()) == ["ee", "mumu", "ee"]
+
+
 def test_named_replica_is_read_although_another_is_truncated(storage, client):
     path = write_events(storage / "fnal/replica.root", [1, 2])
     (truncated_path := storage / "eos/cms/store/replica.root").write_bytes(path.read_bytes()[:300])

@@ -2,10 +2,14 @@
 
 import time
 
+import awkward as ak
+import numpy as np
 import pytest
+import uproot
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+import livehist
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
 from livehist.catalog.selections import select_entries
 from livehist.errors import InvalidRequestError
@@ -68,3 +72,26 @@ async def test_versions_of_a_friend_are_ordered_by_their_commits(monkeypatch):
             await cluster.catalog.commit_derived_entries([replace(entry, info=replace(entry.info, origin=origin))])
     first, second = (cluster.catalog.get_dataset(name, "user") for name in ("first", "second"))
     assert first.registered_at < second.registered_at
+
+
+def test_friend_is_checked_under_its_stored_names(tmp_path):
+    jets = ak.zip({"pt": [[1.0, np.nan], []], "eta": [[0.0, 0.0], []]})
+    with uproot.recreate(path := tmp_path / "a.root") as file:
+        file.mktree("Events", {"Jet": jets.type.content}).extend({"Jet": jets})
+
+    def write_friend(build_records):
+        def process(events):
+            return livehist.Friend(build_records(events), "f")
+
+        livehist.run_local(process, path, derived_directory=tmp_path / "derived")
+
+    def build_jets(events, **fields):
+        return {"Jet": ak.zip({"pt": events.Jet_pt, **fields}, parameters={"collection_name": "Jet"})}
+
+    for build_records in (
+        lambda events: {"Jet.pt": 2 * events.Jet_pt},
+        lambda events: build_jets(events, pt=2 * events.Jet_pt),
+    ):
+        with pytest.raises(livehist.QueryFailedError, match=r"columns \['Jet_pt'\]"):
+            write_friend(build_records)
+    write_friend(lambda events: build_jets(events, corrected_pt=2 * events.Jet_pt))

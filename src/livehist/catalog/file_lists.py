@@ -25,6 +25,9 @@ MAX_LIST_BYTES = 512 << 20
 _MISTAKEN_TREE_KEYS = frozenset({"tree", "tree_name", "treeName", "object_path"})
 _COMMENT = re.compile(r"(^|\s)#.*")
 _FILE_URL = re.compile(r"file:(?://(?:localhost(?=/))?)?(.+)")
+_URL_WITH_TREE = re.compile(
+    r"(\w+://[^#]+?(?:\.root(?:\.\d+)?|\?[\w.&-]+=[^#]*|(?=\?#)))\??#(.+)"
+)  # As in `TChain::Add`.
 _PATH_WITH_TREE = re.compile(r"(.+\.root(?:\.\d+)?):([^:]+)")
 
 
@@ -103,7 +106,7 @@ def _load_source(source: Any) -> Any:
 def _parse_path(path: str, tree: str) -> FilePattern:
     if file_url := _FILE_URL.fullmatch(path):
         path = urllib.parse.unquote(file_url[1])
-    match = _PATH_WITH_TREE.fullmatch(path)
+    match = _URL_WITH_TREE.fullmatch(path) or _PATH_WITH_TREE.fullmatch(path)
     return FilePattern(os.path.expanduser(match[1] if match else path), match[2] if match else tree)
 
 

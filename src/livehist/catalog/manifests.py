@@ -179,8 +179,10 @@ def inherit_revisions(previous_files: Sequence[FileRecord], files: Sequence[File
     def update_file(file: FileRecord) -> FileRecord:
         if (previous := previous_by_name.get(file.name)) is None or not has_content_revision(file.revisions):
             return file
-        is_unchanged = _have_equal_content(previous, file)
-        return replace(file, revisions=previous.revisions) if is_unchanged else drop_stamp_revision(file)
+        if not _have_equal_content(previous, file):
+            return drop_stamp_revision(file)
+        revisions = dict.fromkeys(previous.revisions + drop_stamp_revision(file).revisions)  # It may add a hash.
+        return replace(file, revisions=tuple(revisions))
 
     return list(map(update_file, files))
 

@@ -41,8 +41,10 @@ class _AppliedSchema(NamedTuple):
 
 
 def _remove_option_types(form: dict[str, Any]) -> dict[str, Any]:
+    """Return the form of the result of `_fill_nulls`, whose offsets have 64 bits."""
     if form["class"] in _OPTION_CLASSES:
         return _remove_option_types(form["content"])
+    form = form | {"offsets": "i64"} if "offsets" in form else form
     return form | {"content": _remove_option_types(form["content"])} if "content" in form else form
 
 
@@ -50,11 +52,13 @@ def _fill_nulls(name: str, layout: ak.contents.Content) -> ak.contents.Content:
     """NanoEvents has no None. As in coffea, a null list is empty and a null floating-point number is NaN."""
     if layout.is_option:
         if (present := layout.project()).length < layout.length:
-            if not present.is_list and not (present.is_numpy and present.dtype.kind == "f"):
+            is_list = present.is_list and present.parameter("__array__") is None
+            if not is_list and not (present.is_numpy and present.dtype.kind == "f"):
                 raise ValueError(f"column {name!r} has null values, which NanoEvents cannot represent")
-            value = [] if present.is_list else present.dtype.type("nan")
+            value = [] if is_list else present.dtype.type("nan")
             present = ak.fill_none(layout, value, axis=0, highlevel=False)
         return _fill_nulls(name, present.to_packed())
+    layout = layout.to_ListOffsetArray64() if isinstance(layout, ak.contents.ListOffsetArray) else layout
     return layout.copy(content=_fill_nulls(name, layout.content)) if layout.is_list else layout
 
 

@@ -34,7 +34,7 @@ def scan_file(
         index_directory,
         depth=depth,
         build_index=indexer or index_file,
-        read_boundaries=read_boundaries if depth is ScanDepth.HEADER else None,
+        read_boundaries=read_boundaries if depth <= ScanDepth.REFRESH else None,
     )
     source.close()
     boundaries = (decode_record(source.identity.index, FileIndex) or source.identity).cluster_boundaries

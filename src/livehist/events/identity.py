@@ -7,6 +7,7 @@ A revision changes with every modification. It is a scope followed by a digest, 
 
 | Revision | Digest of                     | Recorded for                                                  |
 | content  | every byte                    | every file, once it has been hashed                           |
+| baskets  | that, and the block checksums | a tree with baskets in other files, after its content revision |
 | stamp    | the stamp of a replica        | each replica of a large file, which may have been unhashed    |
 | URL      | the server's full stamp       | each URL in the oldest manifests, with that URL as scope      |
 """
@@ -30,6 +31,7 @@ _HASH_BLOCK_BYTES = 1 << 20
 _READ_BLOCK_BYTES = 8 << 20
 _SCOPE_BYTES = 8
 _CONTENT_SCOPE = bytes(_SCOPE_BYTES)
+_BASKETS_SCOPE = b"baskets".ljust(_SCOPE_BYTES)
 _STAMP_SCOPE = b"stamp".ljust(_SCOPE_BYTES)
 
 
@@ -106,13 +108,21 @@ def awaits_hashing(revisions: Sequence[bytes]) -> bool:
     return len(revisions) == 1 and revisions[0].startswith(_STAMP_SCOPE)
 
 
+def is_hash_revision(revision: bytes) -> bool:
+    return revision.startswith((_CONTENT_SCOPE, _BASKETS_SCOPE))
+
+
+def compute_baskets_revision(content_revision: bytes, block_checksums: Buffer) -> bytes:
+    return _BASKETS_SCOPE + xxhash.xxh3_128_digest(content_revision + bytes(block_checksums))
+
+
 def compute_stamp_revision(stamp: bytes) -> bytes:
     return _STAMP_SCOPE + xxhash.xxh3_128_digest(stamp)
 
 
 def drop_stamp_revision(file: FileRecord) -> FileRecord:
     assert has_content_revision(file.revisions)
-    return replace(file, revisions=tuple(filter(is_content_revision, file.revisions)))
+    return replace(file, revisions=tuple(filter(is_hash_revision, file.revisions)))
 
 
 def compute_url_revision(url: str, handle: FileHandle) -> bytes:
@@ -120,9 +130,9 @@ def compute_url_revision(url: str, handle: FileHandle) -> bytes:
 
 
 def have_conflict(revisions: Sequence[bytes], other_revisions: Sequence[bytes]) -> bool:
-    """Return whether the content revisions differ or, if a side has none, the revisions of another scope."""
+    """Return whether the hashes of the content differ or, if a side has none, the revisions of another scope."""
     if has_content_revision(revisions) and has_content_revision(other_revisions):
-        revisions = list(filter(is_content_revision, revisions))
+        revisions = list(filter(is_hash_revision, revisions))
     return any(
         revision != other and revision[:_SCOPE_BYTES] == other[:_SCOPE_BYTES]
         for revision in revisions

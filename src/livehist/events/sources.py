@@ -18,6 +18,7 @@ from livehist.events.external_files import read_across_files
 from livehist.events.identity import (
     ContentHasher,
     awaits_hashing,
+    compute_baskets_revision,
     compute_fingerprint,
     compute_stamp_revision,
     compute_url_revision,
@@ -28,7 +29,6 @@ from livehist.events.identity import (
 )
 from livehist.events.index.block_ranges import BlockRange, BlockRequest, list_byte_ranges
 from livehist.events.index.file_index import FILE_ADDRESS_SPAN, FileIndex
-from livehist.events.index.schema import Layout
 from livehist.events.index.store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.codec import Buffer
@@ -43,6 +43,9 @@ ReadBoundaries = Callable[[ReadRanges, int], tuple[int, ...]]
 
 # Reading this much takes about as long as the seeks or round trips for a file's metadata, so it is hashed at once.
 SMALL_FILE_BYTES = 16 << 20
+
+# A scan for a registration or refresh reads a file again wherever its stamp may hide a modification.
+REGISTRATION_DEPTHS = (ScanDepth.REFRESH, ScanDepth.CONTENT)
 
 _MIRROR_OPEN_COUNT = 16
 _URL_READAHEAD_BYTES = 32 << 20
@@ -83,6 +86,14 @@ def _encode_index(index: FileIndex | None) -> memoryview:
     return memoryview(b"" if index is None else encode_record(index))
 
 
+def _list_hash_revisions(stored: StoredIndex) -> tuple[bytes, ...]:
+    if not is_content_revision(stored.revision):
+        return ()
+    if (index := _decode_index(stored)) is None or not index.external_files:
+        return (stored.revision,)
+    return stored.revision, compute_baskets_revision(stored.revision, index.checksums)
+
+
 class FileSource:
     """A `Source` for a path or URL. Every read returns bytes of the revision that was opened, or raises.
 
@@ -109,16 +120,21 @@ class FileSource:
         self.location = location if is_url(location) else os.path.abspath(location)
         self._public_location = strip_credentials(self.location)
         self._store = IndexStore(self.location, tree, index_directory)
+        self._expected = expected
+        self._has_new_checksums = False
         revisions = expected.revisions if expected else ()
-        self.handle = self._open_handle(revisions)
+        candidates = list(filter(None, (decode_record(stored_index, StoredIndex), self._store.load())))
+        self.handle = self._open_handle(revisions, candidates)
         try:
             if expected is not None and expected.size != self.handle.size:
                 raise self._build_change_error(f"its size is {self.handle.size} bytes, expected {expected.size}")
-            stored = None if depth is ScanDepth.REPEATED_CONTENT else self._load_identity(stored_index)
+            stored = max(candidates, key=lambda item: item.stamp == self.handle.stamp, default=None)
             needs_hash = has_content_revision(revisions) if expected else not self._can_defer_hashing()
             self.identity = self._identify_file(
                 stored, build_index, read_boundaries, needs_hash or depth >= ScanDepth.CONTENT
             )
+            if build_index and stored and not self._has_new_checksums and self._needs_comparison(depth):
+                self.identity = self._compare_content(build_index, depth)
             if expected is not None:
                 self._check_identity(expected)
         except BaseException:
@@ -130,11 +146,12 @@ class FileSource:
             f"{self._public_location} changed after registration ({reason}); restore it or refresh the data set"
         )
 
-    def _open_handle(self, revisions: Sequence[bytes]) -> FileHandle:
-        """The mirrors behind a URL may differ in their stamps, and a stamp revision identifies only one of them."""
+    def _open_handle(self, revisions: Sequence[bytes], identities: Sequence[StoredIndex]) -> FileHandle:
+        """The mirrors behind a URL may differ in their stamps. Prefer one that needs no hashing to be identified."""
         backend = get_backend(self.location)
-        for _ in range(_MIRROR_OPEN_COUNT if is_url(self.location) and awaits_hashing(revisions) else 0):
-            if compute_stamp_revision((handle := backend.open_file(self.location)).stamp) in revisions:
+        stamps = revisions if awaits_hashing(revisions) else [compute_stamp_revision(item.stamp) for item in identities]
+        for _ in range(_MIRROR_OPEN_COUNT if is_url(self.location) and stamps else 0):
+            if compute_stamp_revision((handle := backend.open_file(self.location)).stamp) in stamps:
                 return handle
             handle.close()
         return backend.open_file(self.location)
@@ -148,21 +165,59 @@ class FileSource:
     def list_revisions(self) -> tuple[bytes, ...]:
         """Return the revisions for a `FileRecord`. The stamp revision links it to the records from before hashing."""
         stamp_revisions = (self._compute_stamp_revision(),) if self._can_defer_hashing() else ()
-        return (*stamp_revisions, *filter(is_content_revision, [self.identity.revision]))
+        return (*stamp_revisions, *_list_hash_revisions(self.identity))
 
     def _check_identity(self, expected: FileRecord) -> None:
         if has_content_revision(expected.revisions):
-            revisions, difference = [self.identity.revision], "content"
+            revisions, difference = [self.identity.revision, *_list_hash_revisions(self.identity)], "content"
         else:
             revisions = [self._compute_stamp_revision(), compute_url_revision(self.location, self.handle)]
             difference = "timestamp or content"
         if expected.fingerprint != self.identity.fingerprint or have_conflict(revisions, expected.revisions):
             raise self._build_change_error(f"its {difference} differs")
 
-    def _load_identity(self, stored_index: Buffer) -> StoredIndex | None:
-        """Return a stored identity, preferably one with the current stamp."""
-        candidates = filter(None, (decode_record(stored_index, StoredIndex), self._store.load()))
-        return max(candidates, key=lambda stored: stored.stamp == self.handle.stamp, default=None)
+    def _needs_comparison(self, depth: ScanDepth) -> bool:
+        """Return whether a scan must read the file again, although `identity` has its stamp."""
+        handle, index = self.handle, _decode_index(self.identity)
+        if depth is ScanDepth.REPEATED_CONTENT:
+            return True
+        lacks_extents = bool(index and index.checksums and not index.extent_checksums)
+        if depth in REGISTRATION_DEPTHS and index and (index.external_files or lacks_extents):
+            return True
+        if handle.change_time and self.identity.attributes:
+            return handle.change_time not in self.identity.attributes
+        return handle.has_weak_stamp and (
+            depth in REGISTRATION_DEPTHS
+            or handle.size <= SMALL_FILE_BYTES
+            or compute_fingerprint(handle) != self.identity.fingerprint
+        )
+
+    def _compare_content(self, build_index: BuildIndex, depth: ScanDepth) -> StoredIndex:
+        """Return the identity of the present content. A verification never replaces a stored one that differs."""
+        stored, identity = self.identity, self._read_identity(None, False, build_index, None, needs_hash=True)
+        if _list_hash_revisions(identity) == _list_hash_revisions(stored):
+            change_times = (*identity.attributes, *stored.attributes) if self.handle.change_time else ()
+            attributes = tuple(dict.fromkeys(change_times))[:_MIRROR_OPEN_COUNT] or identity.attributes
+            identity = replace(identity, first_stamp=stored.first_stamp, attributes=attributes)
+        elif depth is ScanDepth.REPEATED_CONTENT:
+            return identity
+        self._replace_identity(stored, identity)
+        return identity
+
+    def _replace_identity(self, stored: StoredIndex | None, identity: StoredIndex) -> None:
+        """Store `identity`, unless it would replace the hash of a file that nothing has modified."""
+        handle = self.handle
+        if stored and stored.stamp == identity.stamp and is_content_revision(stored.revision):
+            has_known_change_time = handle.change_time and stored.attributes
+            is_unmodified = (
+                handle.change_time in stored.attributes if has_known_change_time else not handle.has_weak_stamp
+            )
+            if is_unmodified and identity.revision != stored.revision:
+                raise ReadError(
+                    f"{self._public_location} is corrupt: its content has changed, but its stamp has not; "
+                    "restore it, or touch it to accept that content"
+                )
+        self._store.save(identity)
 
     def _create_hasher(self, handle: FileHandle, hashes_extents: bool = False) -> ContentHasher:
         return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0, hashes_extents)
@@ -187,6 +242,19 @@ class FileSource:
             has_boundaries = read_boundaries and stored.cluster_boundaries
             if build_index is None or has_boundaries or _decode_index(stored):
                 return stored
+        needs_hash |= bool(stored and is_current and is_content_revision(stored.revision))
+        identity = self._read_identity(stored, is_current, build_index, read_boundaries, needs_hash)
+        self._replace_identity(stored, identity)
+        return identity
+
+    def _read_identity(
+        self,
+        stored: StoredIndex | None,
+        is_current: bool,
+        build_index: BuildIndex | None,
+        read_boundaries: ReadBoundaries | None,
+        needs_hash: bool,
+    ) -> StoredIndex:
         _wait_until_stamp_is_valid(self.handle)
         size = self.handle.size
         is_downloaded = needs_hash and is_url(self.location) and size <= SMALL_FILE_BYTES
@@ -207,15 +275,15 @@ class FileSource:
         if needs_hash and not is_hashed:
             revision, index = self._hash_content(handle, index)
         first_stamp = identity.first_stamp if identity.revision in (revision, b"") else b""
-        identity = replace(identity, revision=revision, index=_encode_index(index), first_stamp=first_stamp)
-        self._store.save(identity)
-        return identity
+        return replace(identity, revision=revision, index=_encode_index(index), first_stamp=first_stamp)
 
     def _revalidate_identity(self, handle: FileHandle, stored: StoredIndex | None, is_current: bool) -> StoredIndex:
         """Return the part of `stored` that holds at the stamp of `handle`. A hashed file may only have been touched."""
         identity = StoredIndex(handle.stamp, compute_fingerprint(handle), b"", memoryview(b""))
         if isinstance(self.handle, LocalFile):
             identity = replace(identity, attributes=self.handle.attributes)
+        elif handle.change_time:
+            identity = replace(identity, attributes=(handle.change_time,))
         if stored is None or stored.fingerprint != identity.fingerprint:
             return identity
         if is_current:
@@ -232,9 +300,10 @@ class FileSource:
         """Return the revision, and `index` with checksums. Every read checks the stamp, so both are of one content."""
         if index is None:
             return self._create_hasher(handle).finish_revision(), None
-        schema = index.get_schema()
-        layouts = {schema[name].layout for name in schema.names if not schema[name].refusal}
-        hasher = self._create_hasher(handle, hashes_extents=Layout.UNINDEXED in layouts)
+        hasher = self._create_hasher(
+            handle, hashes_extents=True
+        )  # An analysis can read any object, as `sum_runs` does.
+        self._has_new_checksums = True
         read_blocks = functools.partial(
             read_across_files, self.location, index, lambda ranges: hasher.read_ranges(self._check_ranges(ranges))
         )
@@ -297,6 +366,8 @@ class FileSource:
                 raise self._build_change_error("its content differs")
             index = hashed_index or index
         self.identity = replace(self.identity, index=_encode_index(index))
+        if self._expected is not None:
+            self._check_identity(self._expected)
         self._store.save(self.identity)
         return index
 

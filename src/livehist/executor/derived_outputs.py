@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+import awkward as ak
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -44,6 +45,22 @@ def _check_index(index: FileIndex, table: Table, encoding: Encoding) -> None:
         raise OutputError(f"{prefix} the columns {names!s:.1000} under these names")
     if (row_count := index.cluster_boundaries[-1]) != table.row_count:
         raise OutputError(f"{prefix} the columns: the file would have {row_count} of {table.row_count} rows")
+
+
+def _check_stored_names(rows: Rows, table: Table, columns: ChunkColumns) -> None:
+    """A field may get a branch's name, as `pt` of `Jet` does. Queries read the branch, so both must be equal."""
+
+    def is_hidden(name: str, column: ak.Array) -> bool:
+        return name in columns.file_schema and not ak.array_equal(
+            column, columns.read_column(name), equal_nan=True, dtype_exact=False, check_parameters=False
+        )
+
+    stored_columns = ((build_stored_name(name, rows.encoding), column) for name, column in table.columns.items())
+    if names := sorted(name for name, column in stored_columns if is_hidden(name, column)):
+        raise OutputError(
+            f"Friend {rows.name!r} would be stored with the columns {names}, which the file's branches with other "
+            "values would hide; choose other field names"
+        )
 
 
 class DerivedOutputs:
@@ -115,7 +132,10 @@ class DerivedOutputs:
         tree = target, rows.encoding.tree
         # A data set without rows keeps one file with its columns. The few chunks with moments always write one.
         if len(records) or self._chunk.has_moments or not self._chunk.stop or tree not in _written_trees:
-            self._store_table(target, rows.encoding, build_table(records, columns, rows.encoding.format == "ttree"))
+            table = build_table(records, columns, rows.encoding.format == "ttree")
+            if rows.kind == "friend":
+                _check_stored_names(rows, table, columns)
+            self._store_table(target, rows.encoding, table)
             _written_trees.add(tree)
         else:
             self._channel.call_daemon(DeclareTarget(self._position, target))

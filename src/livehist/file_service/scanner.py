@@ -19,30 +19,33 @@ import msgspec
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import scan_file
-from livehist.events.identity import has_content_revision
+from livehist.events.identity import has_content_revision, is_hash_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex
 from livehist.events.index.store import IndexStore, decode_record, encode_record
 from livehist.events.listing import join_location
-from livehist.events.sources import BuildIndex
+from livehist.events.sources import REGISTRATION_DEPTHS, BuildIndex
 from livehist.file_service.matching import match_patterns
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.derived import is_derived_root
-from livehist.model.files import is_url
 from livehist.system.fork_server import ForkServer
 
 _BACKGROUND_NICE_INCREMENT = 19
-_STAMP_PREFIX = b"%d " % INTERPRETATION_VERSION  # A refresh replaces an index of another version.
+# A refresh replaces an index of another version, or one with a prefix from before all files had extent checksums.
+_STAMP_PREFIX = b"%d.1 " % INTERPRETATION_VERSION
 
 
 def _describe_url(task: DescribeTask) -> TaskResult:
     """A URL under no storage root has no index directory, so the catalog stores its stamp and its index."""
-    url, known_file = task.name, task.known_file
-    if known_file is not None and (task.depth < ScanDepth.CONTENT or has_content_revision(known_file.revisions)):
+    url, known_file, depth = task.name, task.known_file, max(task.depth, ScanDepth.INDEX)
+    if known_file is not None and (depth < ScanDepth.CONTENT or has_content_revision(known_file.revisions)):
         with contextlib.closing(get_backend(url).open_file(url)) as handle:
-            if _STAMP_PREFIX + handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
+            has_basket_files = sum(map(is_hash_revision, known_file.revisions)) > 1
+            if task.depth in REGISTRATION_DEPTHS and (handle.has_weak_stamp or has_basket_files):
+                depth = ScanDepth.CONTENT
+            elif _STAMP_PREFIX + handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
                 return TaskResult(file=known_file)
-    file, stored = scan_file(url, url, task.tree, None, max(task.depth, ScanDepth.INDEX))
+    file, stored = scan_file(url, url, task.tree, None, depth)
     return TaskResult(
         file=msgspec.structs.replace(file, stamp=_STAMP_PREFIX + stored.stamp), stored_index=encode_record(stored)
     )
@@ -60,18 +63,8 @@ def _reuse_stored_index(store: IndexStore) -> BuildIndex:
     return get_index
 
 
-def _resolve_refresh(task: DescribeTask, location: str) -> DescribeTask:
-    if is_url(location):
-        with contextlib.closing(get_backend(location).open_file(location)) as handle:
-            if handle.has_weak_stamp:
-                return msgspec.structs.replace(task, depth=ScanDepth.REPEATED_CONTENT, known_file=None)
-    return msgspec.structs.replace(task, depth=ScanDepth.HEADER)
-
-
 def _describe_file(task: DescribeTask) -> TaskResult:
     location = task.name if task.root is None else join_location(task.root.location, task.name)
-    if task.depth is ScanDepth.REFRESH:
-        task = _resolve_refresh(task, location)
     if task.root is None:
         return _describe_url(task)
     index_directory, indexer = task.root.index_directory, None

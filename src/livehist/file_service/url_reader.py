@@ -72,6 +72,8 @@ class ReaderBackend:
 
 
 class _ReaderHandle:
+    change_time = 0
+
     def __init__(self, backend: ReaderBackend, url: str, handle_id: int) -> None:
         self._backend, self._url, self._id = backend, url, handle_id
         reply = backend.call_reader(_Request("open_file", url, handle_id))[0]

@@ -28,7 +28,8 @@ MAX_COALESCED_BYTES = 8 << 20
 
 _READ_SIZE = 1 << 20
 _MIRROR_PROBE_COUNT = 32
-_CONTENT_RANGE = re.compile(r"bytes (\d+-\d+)/(\d+)")
+_MIRROR_ATTEMPT_COUNT = 256
+_CONTENT_RANGE = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _REDIRECTS_ONLY = urllib3.Retry(total=None, connect=False, read=False, other=0, redirect=10, status=0)
 
 
@@ -41,7 +42,6 @@ class _RangeResponse(NamedTuple):
     file_size: int
     stamp: bytes
     full_stamp: bytes
-    has_etag: bool
     stamp_valid_from: float
 
 
@@ -68,16 +68,19 @@ def _check_status(url: str, response: urllib3.BaseHTTPResponse) -> None:
     raise ReadError(f"cannot read {strip_credentials(url)}: HTTP status {status}")
 
 
-def _parse_file_size(url: str, response: urllib3.BaseHTTPResponse, offset: int, size: int) -> int:
-    """Raise unless `response` is for the requested range. Status 200 is valid for a range that is the whole file."""
+def _parse_sizes(url: str, response: urllib3.BaseHTTPResponse, offset: int, size: int) -> tuple[int, int]:
+    """Return the sizes of the body and of the file. The body must be the requested range, or its start.
+
+    Status 200 is valid for a range that is the whole file.
+    """
     content_range = response.headers.get("Content-Range", "")
-    if (match := _CONTENT_RANGE.fullmatch(content_range)) and match[1] == f"{offset}-{offset + size - 1}":
-        return int(match[2])
+    if (match := _CONTENT_RANGE.fullmatch(content_range)) and int(match[1]) == offset <= int(match[2]) < offset + size:
+        return int(match[2]) + 1 - offset, int(match[3])
     if response.status != HTTPStatus.OK:
         raise TransientError(f"expected {size} bytes at offset {offset}, got {content_range!r}")
     if offset != 0 or response.length_remaining not in (size, None):
         raise ReadError(f"cannot read {strip_credentials(url)}: the server does not support range requests")
-    return size
+    return size, size
 
 
 def _compute_stamp_valid_from(headers: urllib3.HTTPHeaderDict) -> float:
@@ -87,7 +90,8 @@ def _compute_stamp_valid_from(headers: urllib3.HTTPHeaderDict) -> float:
     return 0.0 if "ETag" in headers else math.inf
 
 
-def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
+def _request_range(url: str, offset: int, size: int, expected_stamp: bytes | None) -> _RangeResponse:
+    """A response with another stamp than `expected_stamp` is returned without content."""
     timeout = compute_timeout(size)
     deadline = time.monotonic() + timeout
     last_offset = offset + size - 1
@@ -101,22 +105,23 @@ def _request_range(url: str, offset: int, size: int) -> _RangeResponse:
             preload_content=False,
         ) as response:
             _check_status(url, response)
-            headers, file_size = response.headers, _parse_file_size(url, response, offset, size)
-            content = bytearray()
+            headers, (size, file_size) = response.headers, _parse_sizes(url, response, offset, size)
+            etag, content = headers.get("ETag"), bytearray()
+            full_stamp = f"{file_size} {etag} {headers.get('Last-Modified')}".encode()
+            stamp = f"{file_size} {etag}".encode() if etag else full_stamp  # RFC 9110 gives the ETag precedence.
+            if expected_stamp not in (None, stamp):
+                return _RangeResponse(content, file_size, stamp, full_stamp, 0.0)
             while len(content) <= size and time.monotonic() < deadline and (data := response.read1(_READ_SIZE)):
                 content += data
     except urllib3.exceptions.HTTPError as error:
         raise TransientError(str(error)) from error
     if len(content) != size:
         raise TransientError(f"received {len(content)} bytes, expected {size}")
-    etag = headers.get("ETag")
-    full_stamp = f"{file_size} {etag} {headers.get('Last-Modified')}".encode()
-    stamp = f"{file_size} {etag}".encode() if etag else full_stamp  # RFC 9110 gives the ETag precedence.
-    return _RangeResponse(content, file_size, stamp, full_stamp, bool(etag), _compute_stamp_valid_from(headers))
+    return _RangeResponse(content, file_size, stamp, full_stamp, _compute_stamp_valid_from(headers))
 
 
-def _fetch_range(url: str, byte_range: ByteRange) -> _RangeResponse:
-    return call_with_retries(functools.partial(_request_range, url, *byte_range), url, byte_range[1])
+def _fetch_range(url: str, byte_range: ByteRange, expected_stamp: bytes | None = None) -> _RangeResponse:
+    return call_with_retries(functools.partial(_request_range, url, *byte_range, expected_stamp), url, byte_range[1])
 
 
 def coalesce_ranges(ranges: Sequence[ByteRange]) -> list[ByteRange]:
@@ -136,24 +141,31 @@ def coalesce_ranges(ranges: Sequence[ByteRange]) -> list[ByteRange]:
 class HttpFile:
     """Sends parallel single-range requests, since object stores do not implement multipart ranges."""
 
+    change_time = 0
+
     def __init__(self, url: str) -> None:
         self._url = url
-        _, self.size, self.stamp, self.full_stamp, _, self.stamp_valid_from = _fetch_range(url, (0, 1))
+        _, self.size, self.stamp, self.full_stamp, self.stamp_valid_from = _fetch_range(url, (0, 1))
         self.has_weak_stamp = self.stamp.partition(b" ")[2].startswith((b"None ", b"W/"))  # It has no strong ETag.
-        self._mirror_stamps = {self.stamp}
 
-    def _is_from_mirror(self, response: _RangeResponse) -> bool:
-        """A modification replaces the old Last-Modified value permanently, whereas mirrors alternate theirs."""
-        if response.has_etag or response.file_size != self.size:
-            return False
+    def _is_stamp_available(self) -> bool:
+        """A modification replaces the old stamp permanently, whereas mirrors alternate theirs."""
         return any(_fetch_range(self._url, (0, 1)).stamp == self.stamp for _ in range(_MIRROR_PROBE_COUNT))
 
+    def _fetch_prefix(self, byte_range: ByteRange) -> bytearray:
+        """Mirrors may differ in their content, so only the one that was opened may answer."""
+        for attempt in range(_MIRROR_ATTEMPT_COUNT):
+            if (response := _fetch_range(self._url, byte_range, self.stamp)).stamp == self.stamp:
+                return response.content
+            if not attempt and not self._is_stamp_available():
+                break
+        raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
+
     def _read_range(self, byte_range: ByteRange) -> memoryview:
-        response = _fetch_range(self._url, byte_range)
-        if response.stamp not in self._mirror_stamps and not self._is_from_mirror(response):
-            raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
-        self._mirror_stamps.add(response.stamp)
-        return memoryview(response.content)
+        (offset, size), content = byte_range, self._fetch_prefix(byte_range)
+        while len(content) < size:
+            content += self._fetch_prefix((offset + len(content), size - len(content)))
+        return memoryview(content)
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         requests = coalesce_ranges(ranges)

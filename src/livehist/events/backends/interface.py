@@ -30,7 +30,8 @@ class FileHandle(Protocol):
 
     Timestamps have a finite resolution, so only a write after the Unix time `stamp_valid_from` is certain to change
     the stamp. It is infinite if the storage reports no modification time. `full_stamp` includes the fields in which
-    mirrors of one file may differ. With `has_weak_stamp`, a modification may have preserved the stamp.
+    mirrors of one file may differ. With `has_weak_stamp`, a modification may have preserved the stamp. It
+    has then changed `change_time`, which is 0 unless a server reports one. That differs between mirrors too.
     """
 
     size: int
@@ -38,6 +39,7 @@ class FileHandle(Protocol):
     full_stamp: bytes
     stamp_valid_from: float
     has_weak_stamp: bool
+    change_time: int
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Return the ranges as of `stamp`, or raise `ReadError`. Every range lies within the file."""

@@ -23,6 +23,7 @@ class LocalFile:
     """`attributes` has the fields whose change alters the stamp but not the content."""
 
     has_weak_stamp = False
+    change_time = 0  # The stamp has it.
 
     def __init__(self, path: str) -> None:
         self._path = path

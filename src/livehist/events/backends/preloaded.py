@@ -14,6 +14,7 @@ class PreloadedFile:
     def __init__(self, handle: FileHandle, ranges: Sequence[ByteRange]) -> None:
         self.size, self.stamp, self.full_stamp = handle.size, handle.stamp, handle.full_stamp
         self.stamp_valid_from, self.has_weak_stamp = handle.stamp_valid_from, handle.has_weak_stamp
+        self.change_time = handle.change_time
         if isinstance(handle, LocalFile):
             handle.start_readahead(ranges)
         self._handle = handle

@@ -4,7 +4,10 @@ import contextlib
 import functools
 import itertools
 import math
+import random
 import socket
+import threading
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -27,6 +30,11 @@ MAX_ELEMENT_BYTES = 1 << 20
 MAX_CONCURRENT_READ_COUNT = 8
 MAX_CONCURRENT_STAT_COUNT = 16
 
+# A server shares one descriptor among all clients of a path, so an open file hides the one that has replaced it.
+IDLE_CLOSE_SECONDS = 2.0
+REPLACEMENT_TIMEOUT = 3 * IDLE_CLOSE_SECONDS
+
+_IS_PROXY = 0x200  # kXR_attrProxy
 _NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
 _NOT_FOUND = 3011  # kXR_NotFound
 _PARTIAL_SUCCESS = 3  # suPartial
@@ -66,21 +74,60 @@ def _encode_stamp(status: Any) -> bytes:
     return b"%d %d" % (status.size, status.modtime)
 
 
+def _is_replaced(file: Any, status: Any) -> bool:
+    """Return whether the data server has another file at the path of the open `file`, which has `status`."""
+    url = URL(location := file.get_property("LastURL"))
+    try:
+        path_status = _call_server(location, _open_file_system(url).stat, url.path_with_params)
+    except (ReadError, TransientError):  # The data servers of some storage systems answer only for open files.
+        return False
+    if not (status.ctime and path_status.ctime):  # Such servers may not report real IDs or times either.
+        return bool(path_status.size != status.size)
+    return (path_status.id, _encode_stamp(path_status)) != (status.id, _encode_stamp(status))
+
+
 class XrootdFile:
+    """The server's descriptor is closed while no call has used it for `IDLE_CLOSE_SECONDS`."""
+
     def __init__(self, url: str) -> None:
         self._url = url
         self._file: Any = None
-        # Without `force`, the client returns the status that came with the response to the open request.
-        status = self._call_with_file(lambda file: _call_server(url, file.stat))
+        self._lock = threading.Lock()
+        self._call_count = 0
+        self._idle_timer: threading.Timer | None = None
+        status = self._open_current_file()
         self.size: int = status.size
         self.stamp = self.full_stamp = _encode_stamp(status)
-        self.stamp_valid_from: float = status.modtime + 1.0
         # Restoring a modification time leaves a later change time. Older servers report no change time.
-        self.has_weak_stamp = not 0 < (status.ctime or 0) <= status.modtime
+        self.change_time: int = status.ctime or 0
+        self.stamp_valid_from: float = max(status.modtime, self.change_time) + 1.0
+        self.has_weak_stamp = not 0 < self.change_time <= status.modtime
+
+    def _open_current_file(self) -> Any:
+        """Return the status of the file that is at the path now."""
+
+        def read_status(file: Any) -> Any:
+            # Without `force`, the client returns the status that came with the response to the open request.
+            status = _call_server(self._url, file.stat)
+            return None if _is_replaced(file, status) else status
+
+        deadline = time.monotonic() + REPLACEMENT_TIMEOUT
+        while (status := self._call_with_file(read_status)) is None:
+            self.close()
+            if time.monotonic() >= deadline:
+                raise ReadError(
+                    f"{strip_credentials(self._url)} was replaced, but its server returns the previous file while any "
+                    "client has that open; try again when they have closed it"
+                )
+            # Other clients that wait must not keep the descriptor open between them.
+            time.sleep(random.SystemRandom().uniform(0.1, 0.5) * IDLE_CLOSE_SECONDS)
+        return status
 
     def _call_with_file(self, operation: Callable[[Any], Any], byte_count: int = 0) -> Any:
         """Call `operation` with the open file, which concurrent calls share. Each retry opens the URL again."""
-        untried_files = [self._file]
+        with self._lock:
+            self._call_count += 1
+            untried_files = [self._file]
 
         def attempt_operation() -> Any:
             if (file := untried_files.pop() if untried_files else None) is None:
@@ -95,6 +142,23 @@ class XrootdFile:
         except ReadError:
             self._file = None
             raise
+        finally:
+            with self._lock:
+                self._call_count -= 1
+                self._restart_idle_timer()
+
+    def _restart_idle_timer(self) -> None:
+        if self._idle_timer is not None:
+            self._idle_timer.cancel()
+        if self._file is not None and not self._call_count:
+            self._idle_timer = threading.Timer(IDLE_CLOSE_SECONDS, self._close_if_idle)
+            self._idle_timer.daemon = True
+            self._idle_timer.start()
+
+    def _close_if_idle(self) -> None:
+        with self._lock:
+            if not self._call_count:
+                self.close()
 
     def _read_status(self, file: Any) -> Any:
         return _call_server(self._url, functools.partial(file.stat, force=True))
@@ -126,6 +190,7 @@ class XrootdFile:
     def close(self) -> None:
         """Close in the background, since the server may not answer."""
         file, self._file = self._file, None
+        self._restart_idle_timer()
         if file is not None:
             start_call(functools.partial(_call_server, self._url, file.close))
 
@@ -188,6 +253,11 @@ def _locate_directory(location: str, data_server_count: int | None) -> list[str]
     protocol = call_with_retries(lambda: _call_server(location, _open_file_system(url).protocol), location)
     # XRootD clients up to 6.2.0 leave both fields in network byte order. A protocol version has 16 bits.
     host_type = socket.ntohl(protocol.hostinfo) if protocol.version > 0xFFFF else protocol.hostinfo
+    if host_type & _IS_PROXY and data_server_count != 1:
+        raise ReadError(
+            f"cannot expand a glob at {strip_credentials(location)}: it is a proxy, whose listing is incomplete if its "
+            "origin is a redirector; name each file, or declare data_server_count = 1 for an origin of one server"
+        )
     if not host_type & HostTypes.IS_MANAGER:
         return [location]
     # The prefix selects every server that exports the path, without the redirector's cache of file locations.
