@@ -259,6 +259,7 @@ class ExecutorPool:
                 supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
                 result = await self._supervise_run(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)
+            self._friend_reader.record_failures(spec, result.failures)
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
             has_died_idle = executor.run_count > 1 and result.failures and executor.status.chunk_position < 0
             if supervisor.has_analysis_raised and executor.was_stopped:
