@@ -85,7 +85,7 @@ def test_drain_waits_for_a_submaster_to_attach_to_a_new_leader():
         drain.result(TIMEOUT)
 
 
-def test_drained_worker_stops_without_repeated_chunks_and_is_not_lost(data_directory):
+def test_drained_worker_stops_without_repeated_chunks_and_is_lost_until_it_is_drained_again(data_directory):
     with livehist.LocalCluster({"cern": data_directory}) as cluster:
         client = cluster.connect()
         with pytest.raises(livehist.AuthenticationError, match="only the administrator"):
@@ -103,8 +103,10 @@ def test_drained_worker_stops_without_repeated_chunks_and_is_not_lost(data_direc
         cluster.kill_node("worker-cern-1")
         wait_for_site(client, lambda site: not site.slots_by_worker)
         cluster.restart_node("master-0")
-        assert "Lost workers at cern: worker-cern-1\n" in run_command(cluster, "cluster", "status")
+        assert "Lost workers at cern: worker-cern-0, worker-cern-1\n" in run_command(cluster, "cluster", "status")
         client.drain_node("worker-cern-1")
+        assert client.get_cluster_status().sites[0].lost_workers == ["worker-cern-0"]
+        client.drain_node("worker-cern-0")
         assert client.get_cluster_status().sites[0].lost_workers == []
 
 

@@ -1,6 +1,7 @@
 """Calls to whichever master leads, repeated across failovers and restarts."""
 
 import math
+import os
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -55,6 +56,7 @@ class LeaderConnection:
         self._reconnect_timeout = reconnect_timeout
         self._probes: dict[str, tuple[float, Future[None]]] = {}
         self._lock = threading.Lock()
+        self._pid = os.getpid()
         self._has_answer = False
         self._is_closed = False
         self._sequence, self._sequence_expiry = 0, -math.inf
@@ -148,6 +150,8 @@ class LeaderConnection:
 
     def _probe_masters(self, excluded_address: str | None = None) -> list[Future[None]]:
         """Ask the masters for the leader in parallel: each at most once at a time, and once per `PROBE_INTERVAL`."""
+        if self._pid != os.getpid():  # A forked process lacks the threads of these probes, and of any lock holder.
+            self._pid, self._probes, self._lock = os.getpid(), {}, threading.Lock()
         with self._lock:
             now = time.monotonic()
             addresses = [address for address in self._addresses if address != excluded_address]

@@ -63,7 +63,10 @@ def build_user_failure(chunk: Chunk, error: BaseException, files_directory: str)
         text += " The home directory of a worker's account is hidden, except for the worker's readable_paths."
     if isinstance(error, OSError) and error.errno in (errno.EACCES, errno.EROFS):
         text += "An analysis can write only under tempfile.gettempdir(), and cannot read its worker's private files."
-    return _build_failure(chunk, FailureKind.USER, "the analysis raised an exception", f"\n{text.rstrip()}")
+    # Another worker may have space, or a working disk.
+    is_disk_error = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EIO)
+    kind = FailureKind.CRASH if is_disk_error else FailureKind.USER
+    return _build_failure(chunk, kind, "the analysis raised an exception", f"\n{text.rstrip()}")
 
 
 def _remove_internal_frames(description: traceback.TracebackException) -> None:

@@ -31,6 +31,7 @@ class _WorkerRecord(Struct, frozen=True):
     site: str
     is_draining: bool = False
     incarnation: str = ""
+    may_return: bool = False  # It was drained while it was attached, as for a restart.
 
 
 class WorkerTable:
@@ -62,7 +63,9 @@ class WorkerTable:
             await run_all(self._repeat_drain(*item) for item in list(self._iter_undrained_workers()))
 
     def list_lost_workers(self, site_name: str) -> list[str]:
-        names = (name for name, record in self._records.items() if record.site == site_name and not record.is_draining)
+        """A drained worker that stops is lost until it returns, or until it is drained while it is absent."""
+        records = ((name, record) for name, record in self._records.items() if record.site == site_name)
+        names = (name for name, record in records if record.may_return or not record.is_draining)
         return sorted(name for name in names if self._find_site(name) is None)
 
     async def drain_node(self, name: str) -> bool | None:
@@ -72,13 +75,14 @@ class WorkerTable:
             response = await self._network.call(site.report.address, DrainNode(name), timeout=CALL_TIMEOUT_SECONDS)
             if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name):
                 return False
-            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, True, site.capacity.incarnations_by_worker[name])
+            incarnation = site.capacity.incarnations_by_worker[name]
+            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, True, incarnation, may_return=True)
         elif name in self._records:
             if get_time() < self._reattach_deadlines.setdefault(name, get_time() + REATTACH_TIMEOUT_SECONDS):
                 return False
-            record = replace(self._records[name], is_draining=True)
-        elif incarnation := self._find_incarnation(name):
-            self._draining_submasters[name] = incarnation
+            record = replace(self._records[name], is_draining=True, may_return=False)
+        elif submaster_incarnation := self._find_incarnation(name):
+            self._draining_submasters[name] = submaster_incarnation
             self._publish_draining_nodes()
             return self._derived.is_drained(name)
         else:

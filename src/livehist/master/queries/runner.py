@@ -93,12 +93,14 @@ class QueryRunner:
                 self.admission.enqueue_query(submission.query)
 
     async def add_query(self, query: StoredQuery) -> None:
-        """Take charge of a query that an earlier term stored."""
-        async with query.lock:
-            if query.status is Status.RUNNING and query.id not in self.committers:
-                await self._start_job(query)
-            elif query.status is Status.QUEUED:
-                self.admission.enqueue_query(query)
+        """Take charge of a query that an earlier term stored.
+
+        No change is served yet, so this needs no lock. A request for a view may hold it for a whole transfer.
+        """
+        if query.status is Status.RUNNING:
+            await self._start_job(query)
+        elif query.status is Status.QUEUED:
+            self.admission.enqueue_query(query)
 
     async def resume_query(self, query: StoredQuery, commit: Commit) -> None:
         async with query.lock:

@@ -41,6 +41,10 @@ class CodeStore:
 
     async def get_directory(self, key: CodeKey) -> CodeDirectory:
         """Raises `InvalidRequestError` if the code is malformed, and any error of the artifact source or the disk."""
+        if (task := self._tasks.get(key)) and _has_result(task):  # The disk may have failed or been emptied.
+            is_intact = await asyncio.to_thread(os.path.isfile, task.result().path / protocol.ANALYSIS_FILE)
+            if not is_intact and self._tasks.get(key) is task:
+                del self._tasks[key]
         if key not in self._tasks:
             self._tasks[key] = asyncio.create_task(self._create_directory(key))
             self._tasks[key].add_done_callback(lambda task: self._forget_failure(key, task))
@@ -68,12 +72,6 @@ class CodeStore:
                 evicted_paths.append(directory.path)
         for path in evicted_paths:
             await asyncio.to_thread(remove_directory, path)
-
-    def forget_directory(self, key: CodeKey) -> None:
-        """Have the directory written again if it has vanished or is unreadable."""
-        task = self._tasks.get(key)
-        if task and _has_result(task) and not os.access(task.result().path / protocol.ANALYSIS_FILE, os.R_OK):
-            del self._tasks[key]
 
     def clear(self) -> None:
         while self._tasks:

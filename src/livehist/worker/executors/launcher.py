@@ -93,7 +93,6 @@ class ExecutorLauncher:
             await executor.assign_code(directory.path, user)
         except ConnectionError as error:  # No user code has run, so the node is at fault.
             self.discard_executor(executor)
-            self._code_store.forget_directory(key)
             reason = executor.output.take_text().strip().rpartition("\n")[2]
             raise UnavailableError(f"an executor exited while it was being confined: {reason or error}") from error
         return executor

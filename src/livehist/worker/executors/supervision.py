@@ -156,5 +156,7 @@ class RunSupervisor:
             report.failures[index] = msgspec.structs.replace(failure, replica=expected_replica)
         if not all(0 <= value < 2**48 for value in msgspec.structs.astuple(report.usage)):
             raise ProtocolError(f"{report.usage} is out of range")
+        if any(failure.kind is FailureKind.CRASH for failure in report.failures):
+            partial = None  # The failed chunk may have been added in part.
         self.has_analysis_raised = any(failure.kind is FailureKind.USER for failure in report.failures)
         return RunResult(partial, report.failures, report.usage, column_names=report.column_names)

@@ -1,0 +1,162 @@
+"""Faults that last until the query has ended, and requests during a failover."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+
+import pytest
+
+from livehist.errors import ReadError
+from livehist.master.leader import Leader
+from livehist.master.queries import committer
+from livehist.model.queries import Status
+from tests.simulation.checker import Checker
+from tests.simulation.cluster import get_parent
+from tests.simulation.executors import SimulatedExecutors
+from tests.simulation.kernel import resolve_future
+from tests.simulation.scripted import CHUNK_COUNT, FAULT_SECONDS, run_script
+
+UNREPLICATED = (("s0-root",), ("s1-root",))
+
+
+@pytest.mark.parametrize(("source", "target"), [("m0", "s1"), ("s1", "m0"), ("s1", "s1w0"), ("s1w0", "s1")])
+def test_query_completes_while_a_link_is_cut_in_one_direction(monkeypatch, source, target):
+    async def cut_link(script):
+        await script.wait_for_coverage()
+        script.cut_link(source, target)
+        assert await script.wait_for_status(timeout=30) is Status.COMPLETE
+
+    run_script(monkeypatch, cut_link)
+
+
+@pytest.mark.parametrize("sources", [("s0", "s1", "m0", "m1", "m2"), ("s1",)], ids=["every node", "one site"])
+def test_leader_that_cannot_be_reached_resigns_before_it_calls_data_missing(monkeypatch, sources):
+    async def block_leader(script):
+        await script.wait_for_coverage()
+        [leader] = script.cluster.list_leaders()
+        for source in set(sources) - {leader.name}:
+            script.cut_link(source, leader.name)
+        assert await script.wait_for_status(timeout=40) is Status.COMPLETE
+
+    if len(sources) > 1:  # A simulated cut would also drop the responses to the leader's own calls.
+        monkeypatch.setattr("tests.simulation.network.Call._send_outcome", send_outcome_through_firewall)
+    run_script(monkeypatch, block_leader, master_count=3, replicas=UNREPLICATED)
+
+
+def send_outcome_through_firewall(call, outcome, _):
+    call._world.loop.call_later(0.02, resolve_future, call._outcome, outcome)
+
+
+@pytest.mark.parametrize("readers", [["s0w0"], ["s0w0", "s0w1", "s1w0"]], ids=["one worker", "all but one"])
+def test_query_completes_although_some_workers_can_read_nothing(monkeypatch, readers):
+    read_chunk = SimulatedExecutors._read_chunk
+
+    async def fail_at_readers(executors, *arguments):
+        if executors._host.name in readers:
+            raise ReadError("the storage root is not mounted")
+        await read_chunk(executors, *arguments)
+
+    async def wait_for_end(script):
+        assert await script.wait_for_status(timeout=60) is Status.COMPLETE
+
+    monkeypatch.setattr(SimulatedExecutors, "_read_chunk", fail_at_readers)
+    run_script(monkeypatch, wait_for_end, replicas=[("root://storage.invalid//a.root",)])
+
+
+def test_query_completes_through_repeated_outages_that_are_shorter_than_its_timeout(monkeypatch):
+    async def repeat_outages(script):
+        await script.wait_for_coverage()
+        for fraction in (0, 0.3, 0.6):
+            await script.wait_until(lambda: len(script.state.coverage) >= fraction * CHUNK_COUNT, 30)  # noqa: B023
+            script.world.set_condition(("root outage", "s0-root"), 3)
+            await asyncio.sleep(3)
+        assert await script.wait_for_status(timeout=30) is Status.COMPLETE
+
+    run_script(monkeypatch, repeat_outages, replicas=[("s0-root",)], options={"unavailable_timeout": 5})
+
+
+def test_query_that_only_a_drained_worker_could_start_fails(monkeypatch):
+    async def drain_worker(script):
+        script.world.hosts["s0w0"].server._machine.drain_chunks()
+        assert await script.wait_for_status(timeout=60) is Status.FAILED
+
+    run_script(monkeypatch, drain_worker, unstartable_workers=["s0w0", "s0w1", "s1w0", "s1w1"])
+
+
+def test_query_without_live_views_ends_as_incomplete(monkeypatch):
+    async def fail_root(script):
+        script.world.set_condition(("root outage", "s1-root"), FAULT_SECONDS)
+        assert await script.wait_for_status(timeout=30) is Status.INCOMPLETE
+        assert len(script.state.coverage) == CHUNK_COUNT / 2
+
+    options = {"view_interval": math.inf, "flush_interval": 0.5}
+    run_script(monkeypatch, fail_root, replicas=UNREPLICATED, options=options)
+
+
+def test_views_are_at_most_five_seconds_apart_however_many_jobs_there_are(monkeypatch):
+    async def measure_gaps(script):
+        assert await script.wait_for_status(timeout=60) is Status.COMPLETE
+        assert max(second.time - first.time for first, second in itertools.pairwise(script.history.commits)) < 5
+
+    monkeypatch.setattr(committer, "MAX_COMMITS_PER_SECOND", 1e-3)  # One job counts as 30,000.
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 1.0)
+    run_script(monkeypatch, measure_gaps)
+
+
+def test_stop_during_a_failover_saves_the_finished_chunks(monkeypatch):
+    async def stop_during_restart(script):
+        await script.wait_for_coverage()
+        await asyncio.sleep(1.5)
+        master = script.world.hosts["m0"]
+        [job] = get_parent(master).jobs.values()
+        finished = job.ledger.claimed.copy()
+        master.process.kill()
+        for site in ("s0", "s1"):
+            script.world.set_condition(("partition", script.world.hosts[site], master), 2.0)
+        script.cluster.start_host(master)
+        script.start_request("stop")
+        assert await script.wait_for_status(timeout=15) is Status.STOPPED
+        assert finished and finished.issubset(script.state.coverage)
+
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 1.0)
+    run_script(monkeypatch, stop_during_restart, fixed_bytes=20_000_000, options={"unavailable_timeout": 60})
+
+
+def test_new_leader_starts_while_a_view_request_loads_a_result(monkeypatch):
+    start_leader = Leader.start
+
+    async def start_with_locked_query(leader):
+        async with contextlib.AsyncExitStack() as locks:
+            for query in leader._table.queries.values():
+                await locks.enter_async_context(query.lock)
+            await start_leader(leader)
+
+    async def restart_master(script):
+        await script.wait_for_coverage()
+        script.world.hosts["m0"].process.kill()
+        script.cluster.start_host(script.world.hosts["m0"])
+        assert await script.wait_for_status(timeout=30) is Status.COMPLETE
+
+    monkeypatch.setattr(Leader, "start", start_with_locked_query)
+    run_script(monkeypatch, restart_master)
+
+
+@pytest.mark.parametrize("has_stopped", [False, True], ids=["during a stop", "after a stop"])
+def test_cancellation_replaces_a_stop(monkeypatch, has_stopped):
+    async def stop_and_cancel(script):
+        await script.wait_for_coverage()
+        script.start_request("stop")
+        [job] = get_parent(script.world.hosts["m0"]).jobs.values()
+        await script.wait_until(lambda: script.history.has_ended if has_stopped else job.is_ending, 10)
+        assert script.history.has_ended == has_stopped
+        await script.wait_until(script.start_request("cancel").done, 10)
+        assert script.state.info.status is Status.CANCELLED
+
+    def check_status(checker, history, previous_status, *arguments):
+        """No seed both stops and cancels a query, so the checker does not know this transition."""
+        check_other_status(checker, history, None if previous_status is Status.STOPPED else previous_status, *arguments)
+
+    check_other_status = Checker._check_status
+    monkeypatch.setattr(Checker, "_check_status", check_status)
+    run_script(monkeypatch, stop_and_cancel, fixed_bytes=20_000_000)

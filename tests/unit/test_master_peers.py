@@ -1,0 +1,54 @@
+"""What a master does about its peers' libraries, and about a view request that races with a resumption."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from livehist.errors import DiskFullError, VersionMismatchError
+from livehist.master.drains import _has_blobs_of
+from livehist.master.peers import Peers
+from livehist.master.queries.records import QueryDefinition, QueryState
+from livehist.master.queries.stored_query import QueryStorage, StoredQuery
+from livehist.master.queries.views import ViewPublisher
+from livehist.model.client_messages import GetView
+from livehist.model.message import Done
+from livehist.model.node_messages import PeerState
+from livehist.model.queries import Code, QueryInfo, QueryOptions, Status
+from livehist.outputs.partial import Partial
+from livehist.transport.interface import Response
+from tests.unit.storage_fakes import run_with_virtual_clock
+
+
+@run_with_virtual_clock
+async def test_follower_with_other_libraries_than_its_leader_stops():
+    async def call(address, message, timeout):
+        return Response(PeerState([], {"vector": "1"}), b"")
+
+    peers = Peers(SimpleNamespace(address="follower", profile={"vector": "2"}), SimpleNamespace(call=call))
+    with pytest.raises(VersionMismatchError, match="vector"):
+        await asyncio.wait_for(peers.check_leader_profiles(lambda: "leader"), 60)
+
+
+@run_with_virtual_clock
+async def test_master_is_not_drained_while_another_has_no_space():
+    async def count_blobs():
+        return 0
+
+    replica = SimpleNamespace(address="b", stored_names=set(), missing_names=set(), is_listed=True, available_bytes=0)
+    replica.count_blobs = count_blobs
+    with pytest.raises(DiskFullError, match="no space for new results"):
+        await _has_blobs_of(replica, replica)
+
+
+@run_with_virtual_clock
+async def test_request_for_the_final_view_is_not_answered_with_that_of_a_resumed_query():
+    info = QueryInfo("id", "user", "name", [], QueryOptions(), 0, 0, 0, Status.STOPPED)
+    definition = QueryDefinition(2, [], {}, Code(""), {}, {})
+    query = StoredQuery(definition, QueryState(2, info), QueryStorage(None, None, None))
+    async with query.lock:
+        reply = asyncio.create_task(ViewPublisher().get_view(query, GetView("id", wait_seconds=1.0, final_only=True)))
+        await asyncio.sleep(0.1)
+        query.state, query.total = replace(query.state, info=replace(info, status=Status.QUEUED, sequence=1)), Partial()
+    assert (await reply).message == Done()

@@ -1,0 +1,48 @@
+"""A fault of a worker's own disk never fails a query, and costs a chunk no attempt unless its analysis ran."""
+
+import errno
+import shutil
+
+import pytest
+
+from livehist.executor.protocol import TEMPORARY_DIRECTORY
+from livehist.model.queries import FailureKind
+from tests.unit.pool_fixtures import start_node
+
+
+@pytest.fixture
+def node(tmp_path):
+    with start_node(tmp_path) as node:
+        yield node
+
+
+def test_code_that_has_vanished_from_the_disk_is_written_again(node):
+    job = node.build_job(len)
+    assert node.run_job(job).failures == []
+    node.runner.run(end_job(node.pool, job.id))
+    shutil.rmtree(node.directory / "state/scratch/code", ignore_errors=True)
+    assert node.run_job(job).partial.outputs.to_user() == 40
+
+
+def test_executor_that_cannot_create_its_scratch_directory_is_a_startup_error(node):
+    job = node.build_job(len)
+    path = node.runner.run(node.pool._launcher._code_store.get_directory((job.user, job.code))).path
+    (path / TEMPORARY_DIRECTORY).rmdir()
+    (path / TEMPORARY_DIRECTORY).touch()
+    result = node.run_job(job)
+    assert (result.failures, result.usage.chunk_count) == ([], 0)
+    assert "cannot start an executor" in result.printed_text
+
+
+async def end_job(pool, job_id):
+    pool.end_jobs([job_id])
+
+
+def test_full_disk_in_an_analysis_is_retried_elsewhere(node):
+    def write_to_full_disk(events):
+        if events.x[0] >= 10:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return len(events)
+
+    result = node.run_analysis(write_to_full_disk)
+    assert ([failure.kind for failure in result.failures], result.partial) == ([FailureKind.CRASH], None)
