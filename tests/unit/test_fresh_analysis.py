@@ -215,7 +215,7 @@ def test_accumulator_of_a_processor_is_refused_after_a_trial_call(project, initi
     processor = load_processor(project, "load_cell", initial_value, body)
     assert project.compute_outputs(processor) == 30
     processor(ak.Array([{"x": 1}]))
-    with pytest.raises(QueryFailedError, match="had entries at submission"):
+    with pytest.raises(QueryFailedError, match="at submission, for example"):
         project.compute_outputs(processor)
 
 

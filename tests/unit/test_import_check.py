@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from livehist.errors import QueryFailedError
+from livehist.errors import InvalidRequestError, QueryFailedError
 from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -300,3 +300,11 @@ def test_assignment_to_an_installed_package_is_shipped_in_any_syntax(project):
     project.write_file("script.py", script)
     environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
     assert subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200) == "set()\n"
+
+
+def test_edited_signature_of_a_numba_function_is_refused_until_a_reload(project):
+    template = "import numba\n@numba.njit('{}(int64)')\ndef halve(x): return x / 2\ndef process(_): return halve(1)"
+    analysis = project.load_module(template.format("float64"))
+    project.write_file("analysis.py", template.format("int64"))
+    with pytest.raises(InvalidRequestError, match=r"analysis\.halve differs"):
+        build_bundle(analysis)

@@ -1,5 +1,7 @@
 """Seeds, options and large tables carry nothing from one chunk to the next, or the analysis is refused."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from livehist.errors import QueryFailedError
@@ -65,3 +67,90 @@ def test_row_of_a_large_table_is_restored_although_it_still_equals_the_original(
             return {{text}}
     """)
     assert project.compute_outputs(analysis) == {"{'a': 1, 'b': [1]}"}
+
+
+LAZY_ANALYSES = {
+    "count of calls": """
+        class Processor:
+            def __init__(self): self.count = 0
+            def __call__(self, events):
+                self.count += 1
+                return float(self.count) * events.metadata["scale"]
+        process = Processor()
+    """,
+    "attribute": """
+        class Processor:
+            scale = None
+            def __call__(self, events):
+                if self.scale is None: self.scale = events.metadata["scale"]
+                return self.scale
+        process = Processor()
+    """,
+    "flag": """
+        class Processor:
+            def __init__(self): self.is_ready = False
+            def __call__(self, events):
+                if not self.is_ready:
+                    self.scale = events.metadata["scale"]
+                    self.is_ready = True
+                return self.scale
+        process = Processor()
+    """,
+    "global": """
+        SCALE = None
+        def process(events):
+            global SCALE
+            if SCALE is None: SCALE = events.metadata["scale"]
+            return SCALE
+    """,
+}
+
+
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize("case", LAZY_ANALYSES)
+def test_value_that_a_trial_call_initialized_is_refused_if_it_changes_the_outputs(project, load, case):
+    analysis = getattr(project, load)(LAZY_ANALYSES[case])
+    assert project.compute_outputs(analysis, metadata={"scale": 2}) == 6
+    analysis(SimpleNamespace(metadata={"scale": 5}))
+    with pytest.raises(QueryFailedError, match="by a trial call"):
+        project.compute_outputs(analysis, metadata={"scale": 2})
+    if case != "count of calls":
+        assert project.compute_outputs(analysis, metadata={"scale": 5}) == 15
+
+
+@pytest.mark.parametrize("default", ["1", "DEFAULT", "int(open('scale.txt').read())"])
+def test_setting_with_a_default_that_the_first_call_applies_is_accepted(project, default):
+    project.write_file("scale.txt", "1")
+    analysis = project.load_cell(f"""
+        DEFAULT = 1
+        class Processor:
+            def __init__(self): self.scale = None
+            def __call__(self, events):
+                if self.scale is None: self.scale = {default}
+                return self.scale
+        process = Processor()
+        process.scale = 5
+    """)
+    assert project.compute_outputs(analysis) == 15
+
+
+@pytest.mark.parametrize("owner", ["logging.getLogger('analysis')", "numba.njit(lambda: 1)"])
+def test_attribute_of_a_logger_or_numba_function_is_restored(project, owner):
+    body = "X.count = getattr(X, 'count', 0) + 1; return X.count"
+    analysis = project.load_module(f"import logging, numba\nX = {owner}\ndef process(events): {body}")
+    assert project.compute_outputs(analysis) == 3
+
+
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+def test_numba_function_does_not_keep_the_global_of_an_earlier_chunk(project, load):
+    analysis = getattr(project, load)("""
+        import numba
+        START = 0
+        @numba.njit
+        def get_start(): return START
+        def process(events):
+            global START
+            START = int(events.x[0])
+            return [get_start()]
+    """)
+    assert project.compute_outputs(analysis) == [0, 10, 20]

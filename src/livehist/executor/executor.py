@@ -293,13 +293,7 @@ class Executor:
             with install_timer("numba:compiler_lock", record_startup):  # Otherwise the file would count as costly.
                 if channel is None:
                     return run_chunk()
-                value = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls())
-                if part.stop - part.start > 1 and self._seed_guard.check_seeds(
-                    part.dataset, run_chunk, iter_half_calls()
-                ):
-                    with discard_printed_text():
-                        reset_state()
-                        value = run_chunk()
+                value = self._run_checked_call(part, run_chunk, reset_state, iter_half_calls)
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))
@@ -308,6 +302,24 @@ class Executor:
                 derived_outputs.store_directory(self._working_directory.path / output_directory, output_directory)
             self._working_directory.check_files()
             return value
+
+    def _run_checked_call(
+        self,
+        part: Chunk,
+        run_chunk: Callable[[], Any],
+        reset_state: Callable[[], None],
+        iter_half_calls: Callable[[], Iterator[Callable[[], Any]]],
+    ) -> Any:
+        """Return the outputs of a call from the initial state, after the checks that may repeat it."""
+        value = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls())
+        needs_repetition = self._loader.has_used_stale_code()
+        if part.stop - part.start > 1:
+            needs_repetition |= self._seed_guard.check_seeds(part.dataset, run_chunk, iter_half_calls())
+        if needs_repetition:
+            with discard_printed_text():
+                reset_state()
+                value = run_chunk()
+        return self._state_guard.check_lazy_variables(part.dataset, run_chunk, reset_state, value)
 
     def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:
         if self._log_descriptor is None or job.combination is not None:

@@ -18,6 +18,7 @@ from livehist.executor.function_caches import FunctionCaches
 from livehist.executor.global_generators import get_global_state, seed_global_generators, take_explicit_seeds
 from livehist.executor.import_check import ImportCheck
 from livehist.executor.import_hook import ImportHook
+from livehist.executor.numba_cache import FrozenValueWatch
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
 from livehist.executor.snapshot import Origin, Snapshot
@@ -74,6 +75,8 @@ class AnalysisLoader:
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
         self._has_reported_reload = False
+        self._frozen_values = FrozenValueWatch()
+        self._stale_function: str | None = None
         for filename, lines in self.artifact.source_lines.items():
             all_lines = [lines.get(number, "\n") for number in range(1, max(lines) + 1)]
             linecache.cache[filename] = (0, None, all_lines, filename)
@@ -84,6 +87,16 @@ class AnalysisLoader:
             self._changed_records = self.snapshot.list_changed_records()
         return self._changed_records
 
+    def has_used_stale_code(self) -> bool:
+        """Return whether the last call may have run numba code with the globals of an earlier one.
+
+        From then on, `reset_state` loads the analysis again, so each call compiles with its own values.
+        """
+        if self._stale_function is not None:
+            return False
+        self._stale_function = self._frozen_values.find_stale_function(bool(self.list_changed_records()))
+        return self._stale_function is not None
+
     def reset_state(self, seed: bytes) -> None:
         """Give the analysis and its modules the state that they had when loaded, and mix `seed` into generators."""
         self._seed = seed
@@ -91,6 +104,8 @@ class AnalysisLoader:
         for name, module in self._import_hook.list_shipped_modules().items():
             if vars(module) not in self.snapshot:
                 self.snapshot.problem = f"the import of {name} was not observed, for example in another thread"
+        if self._stale_function is not None:
+            self.snapshot.problem = f"the numba function {self._stale_function} reads a variable that chunks modify"
         if self.analysis is None or self.snapshot.problem is not None:
             if self.analysis is not None and not self._has_reported_reload:
                 self._has_reported_reload = True

@@ -102,12 +102,32 @@ class _CacheChain(caching.NullCache):
 
 # By Python function, the keys of its programs that this process has compiled. A caller is linked with any of them.
 _compiled_keys: weakref.WeakKeyDictionary[Any, set[int | None]] = weakref.WeakKeyDictionary()
+_new_functions: weakref.WeakSet[Any] = weakref.WeakSet()  # Those that the current chunk has compiled.
 
 
 def _compute_key_hash(function: Any) -> int | None:
     try:
         return hash(Program(function).key)
     except (TypeError, ValueError):  # A value cannot be hashed, or an enclosing variable is not assigned yet.
+        return None
+
+
+class FrozenValueWatch:
+    """Finds numba functions whose globals a chunk has left with other values than the chunk that compiled them."""
+
+    def __init__(self) -> None:
+        self._keys: weakref.WeakKeyDictionary[Any, int | None] = weakref.WeakKeyDictionary()
+        self._had_changes = False
+
+    def find_stale_function(self, has_changes: bool) -> str | None:
+        """Call this after each chunk, which has modified state if `has_changes`."""
+        self._had_changes |= has_changes
+        for function in list(_compiled_keys):
+            if function in _new_functions or function not in self._keys:
+                self._keys[function] = _compute_key_hash(function)
+            elif self._had_changes and self._keys[function] != _compute_key_hash(function):
+                return str(function.__qualname__)
+        _new_functions.clear()
         return None
 
 
@@ -139,6 +159,7 @@ class SharingDispatcher(registry.CPUDispatcher):
             return super().compile(signature)
         if not is_library_object(self.py_func):
             _compiled_keys.setdefault(self.py_func, set()).add(_compute_key_hash(self.py_func))
+            _new_functions.add(self.py_func)
         if global_compiler_lock.is_locked():  # A callee is linked into its caller, and cached with it.
             return self._compile_with_cache(signature, caching.NullCache())
         with global_compiler_lock, (directory / "lock").open("w") as lock_file:

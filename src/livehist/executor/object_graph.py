@@ -21,6 +21,7 @@ from typing import Any
 
 import boost_histogram
 import numpy as np
+from numba.core.dispatcher import Dispatcher
 
 from livehist.executor import state_records as records
 from livehist.shipping.pickling import CachedFunction
@@ -89,6 +90,12 @@ _RECORD_CLASS_BY_TYPE: dict[Any, type[records.Record]] = {
     boost_histogram.Histogram: records.HistogramRecord,
     GENERATOR_TYPES: records.GeneratorRecord,
 }
+_OWN_NAMES_BY_TYPE = {
+    logging.Logger: frozenset({*vars(logging.Logger("")), "manager"}),
+    Dispatcher: frozenset(
+        {"doc", "func_code", "locals", "overloads", "py_func", "targetctx", "targetoptions", "typingctx"}
+    ),
+}
 _BUILTIN_SLOT_NAMES = {
     types.FunctionType: ("__defaults__", "__kwdefaults__", "__dict__"),
     types.CellType: ("cell_contents",),
@@ -129,6 +136,11 @@ def is_stateless(value_type: type) -> bool:
         or f"{value_type.__module__}.{value_type.__name__}".startswith(_READ_ONLY_TYPE_PREFIXES)
         or getattr(value_type, "__livehist_shared__", False)
     )
+
+
+def find_own_attribute_names(value_type: type) -> frozenset[str]:
+    """Return the attributes of a logger or numba function. It is stateless except for those that the user adds."""
+    return next((names for base, names in _OWN_NAMES_BY_TYPE.items() if issubclass(value_type, base)), frozenset())
 
 
 @functools.lru_cache(maxsize=4096)

@@ -19,6 +19,7 @@ import numpy as np
 
 from livehist.executor import state_records as records
 from livehist.executor.failures import AnalysisRefusedError
+from livehist.executor.lazy_state import LazyVariable, list_lazy_variables
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.object_graph import get_attribute_dict
 from livehist.executor.snapshot import Origin, Snapshot
@@ -36,6 +37,7 @@ _CONFIRMATION_COUNT = 5  # A rounded timing can differ in one probe by chance.
 # A record, and the key of one of its entries or `_ALL_ENTRIES`.
 _Entry = tuple[Record, Any]
 _ALL_ENTRIES = object()
+_Digests = dict[tuple[Any, ...], bytes]  # By the path of an output.
 _KeysByRecord = dict[Record, set[Any]]
 _ExtremumKey = tuple[tuple[Any, ...], bool]  # The path of a `Max` or `Min` in the outputs, and whether it is a `Max`.
 
@@ -159,9 +161,14 @@ def _iter_output_nodes(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple
             yield from _iter_output_nodes(item, (*path, key))
 
 
-def _compute_leaf_digests(outputs: Any) -> dict[tuple[Any, ...], bytes]:
+def _compute_leaf_digests(outputs: Any) -> _Digests:
     nodes = _iter_output_nodes(outputs)
     return {path: compute_digest(value if is_leaf else len(value)) for path, value, is_leaf in nodes}
+
+
+def _select_differences(expected: _Digests, repeated: _Digests, probed: _Digests) -> _Digests:
+    """Return the items of `expected` that are reproducible, and that the probe has changed."""
+    return {path: item for path, item in expected.items() if repeated.get(path) == item != probed.get(path)}
 
 
 def _read_extrema(outputs: Any, depth: int = 0) -> dict[_ExtremumKey, float | None]:
@@ -216,6 +223,8 @@ class PrefilledStateGuard:
         self._accepted_extrema: set[_ExtremumKey] = set()
         self._accepted_entries: set[_Entry] = set()
         self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
+        self._has_lazy_variables = True
+        self._probed_datasets: set[str] = set()
 
     def run_analysis(
         self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], half_calls: Iterable[Callable[[], Any]]
@@ -235,6 +244,48 @@ class PrefilledStateGuard:
                     outputs = self._probe_state(run_chunk, reset_state, outputs, names)
             self._accepted_names |= names
         return outputs
+
+    def check_lazy_variables(
+        self, dataset: str, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any
+    ) -> Any:
+        """Refuse a variable that the first call sets, if the value from a trial call gives other `outputs`.
+
+        Such a variable has settings like those of one data set, so each is probed once. Return new outputs.
+        """
+        if dataset in self._probed_datasets or not self._has_lazy_variables:
+            return outputs
+        self._probed_datasets.add(dataset)
+        variable_count = len(list_lazy_variables(self._loader.snapshot))
+        self._has_lazy_variables = variable_count > 0
+        with discard_printed_text():
+            for index in range(variable_count):
+                expected = _compute_leaf_digests(outputs)
+                for _ in range(_CONFIRMATION_COUNT):
+                    reset_state()  # It may load the analysis again, with new records.
+                    variable = list_lazy_variables(self._loader.snapshot)[index]
+                    name = _describe_entry(variable.record, variable.name, self._loader.snapshot)
+                    first = self._run_first_call(variable, run_chunk) or expected
+                    reset_state()
+                    repeated = _compute_leaf_digests(outputs := run_chunk())
+                    if not (expected := _select_differences(expected, repeated, first)):
+                        break
+                else:
+                    raise AnalysisRefusedError(
+                        f"its first call sets {name}, which was already set at submission, for example by a trial "
+                        "call, and gives other outputs. Submit a new processor, run its cell again or call "
+                        "importlib.reload on its module. Pass a setting to the constructor."
+                    )
+        return outputs
+
+    def _run_first_call(self, variable: LazyVariable, run_chunk: Callable[[], Any]) -> _Digests | None:
+        """Return the digests of the outputs without the value of `variable`, if the call then sets it."""
+        variable.record.owner[variable.name] = variable.initial_value
+        try:
+            with self._loader.input_guard.forget_refusals():
+                digests = _compute_leaf_digests(run_chunk())
+        except Exception:  # The client has to provide the value.
+            return None
+        return None if variable.record.owner.get(variable.name) is variable.initial_value else digests
 
     def _accept_settings(
         self, name_by_entry: dict[_Entry, str], outputs: Any, half_calls: Iterable[Callable[[], Any]]
@@ -361,10 +412,7 @@ class PrefilledStateGuard:
                 carried = expected
             reset_state()
             repeated = _compute_leaf_digests(outputs := run_chunk())
-            expected = {
-                path: item for path, item in expected.items() if repeated.get(path) == item != carried.get(path)
-            }
-            if not expected:
+            if not (expected := _select_differences(expected, repeated, carried)):
                 return outputs
         raise _build_refusal(names)
 

@@ -71,13 +71,14 @@ class Snapshot:
     """The saved contents of all objects that are reachable from the added ones, except those of `parent`.
 
     `problem` describes an object whose changes cannot be detected. `attribute_dict_ids` identifies the dicts that hold
-    globals or attributes. `client_bindings` has the owner's ID and the name of each module variable that the client
-    has assigned.
+    globals or attributes, and `type_by_dict_id` has the classes of the latter. `client_bindings` has the owner's
+    ID and the name of each module variable that the client has assigned.
     """
 
     def __init__(self, library_objects: LibraryObjects, parent: "Snapshot | None" = None) -> None:
         self.origins: dict[Record, Origin] = {}
         self.attribute_dict_ids: set[int] = set()
+        self.type_by_dict_id: dict[int, type] = {}
         self.client_bindings: set[tuple[int, object]] = set()
         self.problem: str | None = None
         self._library_objects = library_objects
@@ -198,6 +199,9 @@ class Snapshot:
     def _add_object(self, value: Any, origin: Origin) -> list[Any]:
         """Save the contents of `value`, and return the objects that it refers to."""
         value_type: type = type(value)
+        if origin is not Origin.PACKAGE and (own_names := object_graph.find_own_attribute_names(value_type)):
+            self.origins[record := records.AddedAttributeRecord(value, own_names)] = origin
+            return list(record.list_children())
         if object_graph.is_stateless(value_type) or object_graph.is_closed_file(value):
             return []
         if origin is Origin.INSTANCE and issubclass(value_type, FunctionType | ModuleType | type):
@@ -238,6 +242,7 @@ class Snapshot:
         yield from object_graph.iter_referents(value)
         if (attributes := object_graph.get_attribute_dict(value)) is not None:
             self.attribute_dict_ids.add(id(attributes))
+            self.type_by_dict_id[id(attributes)] = type(value)
             yield attributes
         for record in object_graph.iter_records(value):
             yield from record.list_children()

@@ -154,6 +154,22 @@ class LibraryAttributeRecord(AttributeRecord):
         return not all(map(operator.is_, map(self._namespace.get, self.saved), self.saved.values()))
 
 
+class AddedAttributeRecord(MappingRecord):
+    """The public attributes of a library's object beside its `own_names`, whose changes do not affect its results."""
+
+    def __init__(self, owner: object, own_names: Collection[str]) -> None:
+        self._own_names = own_names
+        super().__init__(owner)
+
+    def read_contents(self) -> dict[str, Any]:
+        return {name: item for name, item in vars(self.owner).items() if name[0] != "_" and name not in self._own_names}
+
+    def write_contents(self, contents: dict[str, Any]) -> None:
+        for name in self.read_contents():
+            del vars(self.owner)[name]
+        vars(self.owner).update(contents)
+
+
 class EnvironmentRecord(MappingRecord):
     def read_contents(self) -> dict[bytes, bytes]:
         return dict(self.owner._data)  # Unlike `os.environ.copy`, this does not decode each variable.

@@ -102,6 +102,14 @@ class WithheldInputGuard:
         if self._error is not None:
             raise self._error
 
+    @contextmanager
+    def forget_refusals(self) -> Iterator[None]:
+        """For a probe, which may run code that the analysis otherwise does not."""
+        try:
+            yield
+        finally:
+            self._error = None
+
     def withhold_defaults(self, names: Iterable[str]) -> None:
         """Hide the values that an import gave to the variables `names` in place of the client's."""
         for name in self._withheld_names.intersection(names):

@@ -74,7 +74,9 @@ def _list_definition_parts(value: Any) -> Sequence[Any] | None:
         return [value.func, value.args, value.keywords]
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
         wrapped = value.__wrapped__
-        return [_get_type_name(value), _list_definition_parts(wrapped) or wrapped, list_members(wrapped)]
+        is_eager = _get_type_name(value) == "CPUDispatcher" and not value._can_compile
+        signatures = repr(value.nopython_signatures) if is_eager else None
+        return [_get_type_name(value), _list_definition_parts(wrapped) or wrapped, list_members(wrapped), signatures]
     return None
 
 

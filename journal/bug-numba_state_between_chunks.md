@@ -1,0 +1,12 @@
+# numba functions and loggers kept state between chunks
+
+**Found by** an independent model that tested analyses, by reading the code. The frozen global was found while fixing
+[the keys of compiled code](bug-jit_helper_keeps_earlier_global.md).
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A counter that was an attribute of a logger or numba function grew from chunk to chunk. | Both types were skipped as stateless. | The public attributes beside their own are restored. |
+| An `njit` function read a global that each chunk sets, and kept the value of its executor's first chunk. | numba compiles globals in, and the machine code outlasts the chunk. | If a chunk leaves such a global with another value than the chunk that compiled it, that chunk is repeated, and the modules are imported again for each chunk from then on. |
+| An edited signature ran on the workers without a reload. | Digests lacked the signatures. | They have them. |
+
+**Test.** The tests of numba functions in tests/unit/test_state_between_chunks.py and tests/unit/test_import_check.py.

@@ -1,0 +1,40 @@
+"""Known cases in which a query differs from a single process. The README lists them."""
+
+import pytest
+
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, reason="the state of a package with extension modules is not restored")
+def test_setting_that_a_chunk_makes_in_a_package_with_extension_modules_is_restored(project):
+    pytest.importorskip("matplotlib")
+    analysis = project.load_cell("""
+        import matplotlib
+        def process(events):
+            is_interactive = matplotlib.is_interactive()
+            matplotlib.interactive(True)
+            return [is_interactive]
+    """)
+    assert project.compute_outputs(analysis) == [False] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a call that configures an installed package is not repeated")
+def test_call_that_configures_an_installed_package_is_repeated(project, monkeypatch):
+    matplotlib = pytest.importorskip("matplotlib")
+    monkeypatch.setitem(matplotlib.rcParams, "interactive", False)
+    source = (
+        "import matplotlib\nmatplotlib.interactive(True)\ndef process(events): return [matplotlib.is_interactive()]"
+    )
+    assert project.compute_outputs(project.load_cell(source)) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="each chunk is a first call, and draws from its own stream")
+def test_random_numbers_that_the_first_call_stores_are_equal_in_all_chunks(project):
+    analysis = project.load_cell("""
+        import random
+        toys = []
+        def process(events):
+            if not toys: toys.append(random.random())
+            return set(toys)
+    """)
+    assert len(project.compute_outputs(analysis)) == 1
