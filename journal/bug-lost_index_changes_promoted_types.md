@@ -1,0 +1,8 @@
+# A power loss could change a skim's promoted types
+
+- **Found by:** a model that read the publication code.
+- **Symptom:** Not observed. A list that was empty in a whole part would count as float64, and make the integers of
+  other parts floats.
+- **Cause:** Only the part's stored index says that a column has no type, and indexes were not flushed.
+- **Fix:** An index with such columns is flushed with its file.
+- **Test:** `tests/unit/test_derived_store.py`.

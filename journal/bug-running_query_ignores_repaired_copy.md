@@ -1,0 +1,8 @@
+# A running query ignored copies that were made after its start
+
+- **Found by:** an independent model that tested derived data.
+- **Symptom:** It ended incomplete, although the catalog named a reachable replica.
+- **Cause:** Only ended queries got the new manifest, since a plan names the replicas.
+- **Fix:** A running query gets it too, and continues in a new job with the same coverage.
+- **Cost:** Its unsaved chunks run again whenever its input moves.
+- **Test:** `tests/cluster/test_derived_durability.py`.
