@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 import livehist
+from livehist.client.downloads import download_files
 from livehist.errors import UnavailableError
 from livehist.model.control_messages import CLUSTER_ID_FILE_NAME
 from tests.cluster.test_derived_data import read_rows, wait_until, write_tree
@@ -182,3 +183,14 @@ def test_stop_during_the_publication_completes_the_query(data_directory):
         next(view for view in query.iter_views() if view.event_count == len(IDS))
         assert query.stop().status == "complete"
         assert read_ids(client, "skim") == IDS
+
+
+def test_download_follows_files_that_have_moved_since_its_listing(data_directory, tmp_path):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=3) as cluster:
+        submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
+        (file,) = client.list_files("skim")
+        for root in file.replicas:
+            client.drain_node(root.removeprefix("derived@"))
+        wait_until(lambda: not any(get_path(cluster, root, file).exists() for root in file.replicas))
+        paths = download_files(client._connection, "skim", [file], tmp_path / "download", is_published=True)
+        assert read_rows(paths).id.tolist() == IDS

@@ -1,6 +1,7 @@
 """Serves derived files to the clients that may read them."""
 
 import bisect
+import contextlib
 from operator import attrgetter
 
 from livehist.catalog.catalog import Catalog
@@ -11,8 +12,9 @@ from livehist.master.derived.stores import SiteStores
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
 from livehist.model.codec import encode
-from livehist.model.derived import is_derived_root
+from livehist.model.derived import is_derived_root, parse_query_id
 from livehist.model.derived_messages import DownloadBlock, StoreResult
+from livehist.model.files import FileRecord
 from livehist.model.queries import Status
 from livehist.transport.interface import Reply
 
@@ -40,22 +42,33 @@ class DownloadService:
         file = request.file
         if not file.replicas or not is_derived_root(root := file.replicas[0]):
             raise InvalidRequestError(f"{file.name} was not written by a query, so it cannot be downloaded")
-        await self._authorize_download(file.name, request.dataset, user)
+        (file,) = self._manager.locate_files(parse_query_id(file.name), [await self._find_file(request, user)])
         if request.follows_corruption:
             self._manager.suspect_files([file.name])
+        *first_roots, last_root = [root] if root in file.replicas else file.replicas  # It has moved since the listing.
         try:
-            return Reply(StoreResult(), [await self._stores.call_store(root, request)])
-        except ReadError:
-            self._manager.suspect_files([file.name])
-            raise
+            for root in first_roots:
+                with contextlib.suppress(ReadError, UnavailableError):
+                    return await self._read_block(root, request)
+            return await self._read_block(last_root, request)
         except UnavailableError as error:  # A client takes that class for the loss of the leader.
             return Reply(StoreResult(error=str(error)))
 
-    async def _authorize_download(self, file_name: str, dataset: str | None, user: str) -> None:
+    async def _read_block(self, root: str, request: DownloadBlock) -> Reply:
+        try:
+            return Reply(StoreResult(), [await self._stores.call_store(root, request)])
+        except ReadError:
+            self._manager.suspect_files([request.file.name])
+            raise
+
+    async def _find_file(self, request: DownloadBlock, user: str) -> FileRecord:
+        """Return the newest record of the requested file, or raise if `user` may not download it."""
+        file_name, dataset = request.file.name, request.dataset
         if dataset is None:
             await self._table.get_query(file_name.rpartition("/")[0], user, is_change=True)
-            return
+            return request.file
         files = (await self._catalog.get_manifest(self._catalog.get_dataset(dataset, user).manifest_blob)).files
         index = bisect.bisect_left(files, file_name, key=attrgetter("name"))
         if index == len(files) or files[index].name != file_name:
             raise NotFoundError(f"data set {dataset!r} has no file {file_name!r:.300}; it may have been replaced")
+        return files[index]

@@ -1,9 +1,13 @@
 """Receives the files of one run from its executor. Only their durable references enter the run's partial."""
 
 import asyncio
+import contextlib
+import errno
 import itertools
 import logging
-from collections.abc import Awaitable, Callable
+import shutil
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,6 +25,8 @@ from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS
 
 MAX_PENDING_FILE_COUNT = 4  # The executor continues while this many files are being flushed and copied.
+MIN_FREE_SCRATCH_BYTES = 32 << 20  # More than a writer takes between two checks.
+SCRATCH_CHECK_SECONDS = 0.02
 
 logger = logging.getLogger(__name__)
 
@@ -35,8 +41,9 @@ class DerivedStorage(NamedTuple):
 class RunFiles:
     """The leader later deletes the files of a run that fails, is cancelled or loses a race."""
 
-    def __init__(self, storage: DerivedStorage | None) -> None:
+    def __init__(self, storage: DerivedStorage | None, scratch_directory: Path | None = None) -> None:
         self._storage = storage
+        self._scratch_directory = scratch_directory
         self._upload: Upload | None = None
         self._error: Exception | None = None
         self._file_numbers = itertools.count()
@@ -51,6 +58,7 @@ class RunFiles:
                 self._upload = self._upload or self._storage.store.create_upload(spec.job.user)
                 await self._upload.append_block(request.block)
             else:
+                await self._check_scratch_disk(spec.job)
                 chunk = spec.get_chunk(request.position)
                 check_target_name("name", request.target.name)
                 target = replace(request.target, source=chunk.dataset)
@@ -61,6 +69,20 @@ class RunFiles:
         except OSError as error:
             self._error = error
         await self._wait_for_files(MAX_PENDING_FILE_COUNT)
+
+    @contextlib.contextmanager
+    def watch_scratch_disk(self, job: Job) -> Iterator[None]:
+        """Run the analysis inside this context. ROOT only prints a failed write, and leaves a truncated file."""
+
+        async def check_periodically() -> None:
+            while self._error is None:
+                await self._check_scratch_disk(job)
+                await asyncio.sleep(SCRATCH_CHECK_SECONDS)
+
+        with contextlib.ExitStack() as resources:
+            if job.options.output_directory is not None:
+                resources.callback(asyncio.create_task(check_periodically()).cancel)
+            yield
 
     async def complete_result(self, result: RunResult) -> RunResult:
         """Give the result's partial the files of its chunks, once all are durable."""
@@ -77,6 +99,13 @@ class RunFiles:
                 if chunk_index in partial.coverage:
                     partial.derived = merge_parts(partial.derived, {target: tuple(parts)})
         return result
+
+    async def _check_scratch_disk(self, job: Job) -> None:
+        if job.options.output_directory is not None and (directory := self._scratch_directory) is not None:
+            free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory)).free
+            if free_bytes < MIN_FREE_SCRATCH_BYTES:
+                message = f"output_directory may have truncated files, since {directory} had {free_bytes:,} free bytes"
+                self._error = OSError(errno.ENOSPC, message)
 
     def _start_sealing(
         self, storage: DerivedStorage, job: Job, chunk: Chunk, request: SealFile, parts: list[DerivedPart]
