@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from livehist import metrics
+from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout
 from livehist.control.job_errors import describe_job_error
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
@@ -28,7 +29,8 @@ MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
 MAX_COMMIT_SPACING_SECONDS = 3.3  # However many jobs there are.
 MAX_VIEW_GAP_SECONDS = 5.0
 BLOCKED_CHECK_SECONDS = 2.0
-MAX_STOP_SECONDS = 4.0  # With `MAX_ATTACH_SECONDS`, below the timeout of a client's call.
+MAX_STOP_SECONDS = 4.0  # For the flush of small outputs.
+STOP_TRANSFER_COUNT = 3  # Large outputs may follow an earlier batch, and then travel to a sub-master and to the leader.
 MAX_STOPPED_PUBLICATION_SECONDS = 60.0
 INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
 
@@ -209,7 +211,10 @@ class Committer:
         if self.job.has_plan:
             finished = ledger.claimed.copy()
             schedule.start_epoch(get_time())
-            await self._wait_while_stopping(lambda: not finished.intersect(ledger.claimed), MAX_STOP_SECONDS)
+            timeout = MAX_STOP_SECONDS
+            if (byte_count := self.job.estimator.partial_bytes) >= SMALL_PARTIAL_BYTES:
+                timeout = STOP_TRANSFER_COUNT * compute_transfer_timeout(byte_count)
+            await self._wait_while_stopping(lambda: not finished.intersect(ledger.claimed), timeout)
 
     async def _wait_while_stopping(self, is_ready: Callable[[], bool], timeout: float) -> None:
         deadline = get_time() + timeout
