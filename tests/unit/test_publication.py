@@ -168,3 +168,12 @@ def test_part_that_an_earlier_release_saved_with_other_columns_is_recomputed(old
     stores.advance(10)
     assert stores.recomputed_ranks == expected_ranks
     assert has_intact_files(stores, publication)
+
+
+def test_parts_are_published_although_the_other_site_is_full(monkeypatch):
+    monkeypatch.setattr("livehist.master.derived.audit.MAX_VERIFIED_FILE_COUNT", 1)
+    stores, publication = start_publication("a0 a1 b0", "a0 a1", "a0 a1")
+    stores.full_roots = {"b0"}
+    stores.advance(20)
+    assert stores.recomputed_ranks == []
+    assert has_intact_files(stores, publication)

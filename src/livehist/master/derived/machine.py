@@ -219,10 +219,8 @@ class DerivedMachine:
             self.finish_update(query_id, now)
             return
         for root in inventory.names_by_root:
-            if (
-                self.placement.get_change_time(root) > files.audit_started_at
-            ):  # The listing may be of its previous disk.
-                inventory.names_by_root[root] = None
+            if self.placement.get_change_time(root) > files.audit_started_at:
+                inventory.names_by_root[root] = None  # It may be of the node's previous disk.
         audit = files.audit = Audit(inventory, files.new_files, self.placement, files.states, files.moved, now)
         if not audit.unverified_files:
             files.states.clear_suspicions(audit.names_by_root)
@@ -241,17 +239,16 @@ class DerivedMachine:
         assert audit is not None
         files.record_repair(audit, outcome, self.placement)
         if publication := self._publications.get(query_id):
-            publication.finish_repair(audit, files.moved, has_failed=bool(outcome.errors))
+            publication.finish_repair(
+                audit, files.moved, has_failed=bool(outcome.errors) and not outcome.has_progressed
+            )
         if outcome.has_progressed or (publication and outcome.errors and publication.awaits_repair):
             self._request_audit(query_id, now if publication else now + files.audit_interval)
         elif files.error or publication:
             self._request_audit(query_id, now + RETRY_SECONDS)
         elif not files.references.is_running:
             files.states.intact.clear()
-        if any(
-            set(files.moved.get(file.name, file.replicas)) != set(file.replicas)
-            for file in audit.inventory.manifest_files
-        ):
+        if any(file.name in files.moved for file in audit.inventory.manifest_files):
             self._commands.append(UpdateManifests(query_id, files.references.manifest_blobs, files.moved))
             return
         self._auditing_ids.remove(query_id)

@@ -1,9 +1,9 @@
 """The nodes that have a derived store, and the choice of those that should hold a file."""
 
+import itertools
 import math
 import zlib
-from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 from livehist.model.files import FileRecord
@@ -39,6 +39,11 @@ def hash_text(text: str) -> int:
     return zlib.crc32(text.encode())
 
 
+def _rotate_list(items: list[str], count: int) -> list[str]:
+    index = count % max(1, len(items))
+    return items[index:] + items[:index]
+
+
 class Placement:
     """Nodes are identified by the storage root of their derived store."""
 
@@ -47,7 +52,8 @@ class Placement:
         self.draining_roots: frozenset[str] = frozenset()
         self.diversity = Diversity()
         self._changed_at_by_root: dict[str, float] = {}
-        self._roots_by_site: dict[str, list[str]] = {}  # Without the draining ones.
+        self._workers_by_site: dict[str, list[str]] = {}  # These two have the same sites, and no draining root.
+        self._others_by_site: dict[str, list[str]] = {}
 
     def set_nodes(self, nodes: Mapping[str, StoreNode], now: float) -> list[str]:
         """Return the roots that have attached, changed or left."""
@@ -78,8 +84,8 @@ class Placement:
         """Return the nodes at other sites that should get the files of `writer_root`, the best first."""
         if writer_root not in self.nodes:
             return []
-        sites = self._roots_by_site.keys() - {self.nodes[writer_root].site}
-        root_lists = [self._roots_by_site[site] for site in sorted(sites)]
+        sites = self._workers_by_site.keys() - {self.nodes[writer_root].site}
+        root_lists = [self._workers_by_site[site] or self._others_by_site[site] for site in sorted(sites)]
         start, indexes = hash_text(writer_root), range(REMOTE_CANDIDATE_COUNT if sites else 0)
         choices = (divmod(start + index, len(root_lists)) for index in indexes)
         return list(dict.fromkeys(root_lists[site][node % len(root_lists[site])] for node, site in choices))
@@ -95,6 +101,9 @@ class Placement:
 
         def is_usable(root: str) -> bool:
             return root not in self.draining_roots and root not in absent_roots
+
+        def is_free(root: str) -> bool:
+            return is_usable(root) and root not in replicas
 
         def has_failed(root: str) -> bool:
             return root in failed_roots and root not in holders
@@ -121,11 +130,32 @@ class Placement:
         replicas = [root for root in file.replicas if is_usable(root) and not has_failed(root)]
         if len(replicas) >= copy_count and not self._is_spread(replicas):
             replicas = sorted(replicas, key=lambda root: root not in holders)[: copy_count - 1]
-        while len(replicas) < copy_count and (
-            candidates := [root for root in self.nodes if is_usable(root) and root not in replicas]
-        ):
-            replicas.append(min(candidates, key=build_sort_key))
+        while len(replicas) < copy_count:
+            known_roots = [root for root in (*holders, *file.replicas) if root in self.nodes and is_free(root)]
+            new_roots = self._list_candidates(file.name, self.nodes[holders[0]], is_free, failed_roots)
+            if (root := min(known_roots + new_roots, key=build_sort_key, default=None)) is None:
+                break
+            replicas.append(root)
         return tuple(dict.fromkeys([*replicas, *holders, *file.replicas]))[: max(len(replicas), MIN_COPY_COUNT)]
+
+    def _list_candidates(
+        self, name: str, holder: StoreNode, is_free: Callable[[str], bool], failed_roots: Collection[str]
+    ) -> list[str]:
+        """Return a few nodes of the holder's site and of another, among which is a best one. `name` spreads them."""
+        start, candidates = hash_text(name), list[str]()
+        other_sites = [site for site in self._workers_by_site if site != holder.site]
+        for site in [holder.site, *_rotate_list(other_sites, start)]:
+            roots = _rotate_list(self._workers_by_site.get(site, []), start >> 8) + self._others_by_site.get(site, [])
+            candidates += itertools.islice(filter(is_free, roots), 1)
+            if working_root := next((root for root in roots if is_free(root) and root not in failed_roots), None):
+                separate_roots = (root for root in roots if self.nodes[root].host != holder.host and is_free(root))
+                candidates += (
+                    working_root,
+                    next(itertools.filterfalse(failed_roots.__contains__, separate_roots), working_root),
+                )
+                if site != holder.site:
+                    break
+        return list(dict.fromkeys(candidates))
 
     def _is_spread(self, roots: list[str]) -> bool:
         """Return whether `roots` span two sites or, at a single site, two hosts, if the cluster has that many."""
@@ -137,12 +167,10 @@ class Placement:
 
     def _index_nodes(self) -> None:
         nodes = {root: self.nodes[root] for root in sorted(self.nodes.keys() - self.draining_roots)}
-        roots_by_site = defaultdict[str, list[str]](list)
+        sites = sorted({node.site for node in nodes.values()})
+        self._workers_by_site, self._others_by_site = ({site: list[str]() for site in sites} for _ in range(2))
         for root, node in nodes.items():
-            roots_by_site[node.site].append(root)
-        self._roots_by_site = {
-            site: [root for root in roots if nodes[root].slot_count] or roots for site, roots in roots_by_site.items()
-        }
-        has_several_sites, hosts = len(roots_by_site) > 1, {node.host for node in nodes.values()}
+            (self._workers_by_site if node.slot_count else self._others_by_site)[node.site].append(root)
+        has_several_sites, hosts = len(sites) > 1, {node.host for node in nodes.values()}
         copy_count = min(len(nodes), MULTI_SITE_COPY_COUNT if has_several_sites else MIN_COPY_COUNT)
         self.diversity = Diversity(has_several_sites, len(hosts) > 1, copy_count)
