@@ -76,6 +76,23 @@ def test_query_completes_through_repeated_outages_that_are_shorter_than_its_time
     run_script(monkeypatch, repeat_outages, replicas=[("s0-root",)], options={"unavailable_timeout": 5})
 
 
+@pytest.mark.parametrize("role", ["master", "submaster", "worker"])
+def test_node_with_a_hung_disk_gives_up_its_work(monkeypatch, role):
+    async def hang_disk(script):
+        await script.wait_for_coverage()
+        host = script.cluster.list_leaders()[0] if role == "master" else script.world.list_hosts(role)[0]
+        host.server._is_disk_hung = lambda: True
+        await asyncio.sleep(5)
+        parents = filter(None, map(get_parent, script.world.hosts.values()))
+        holders = {name for parent in parents for job in parent.jobs.values() for name in job.ledger.holders}
+        assert holders and host.name not in holders and host not in script.cluster.list_leaders()
+        assert await script.wait_for_status(timeout=60) is Status.COMPLETE
+        host.server._is_disk_hung = bool
+
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 2.0)
+    run_script(monkeypatch, hang_disk, master_count=3, options={"unavailable_timeout": 60})
+
+
 def test_query_that_only_a_drained_worker_could_start_fails(monkeypatch):
     async def drain_worker(script):
         script.world.hosts["s0w0"].server._machine.drain_chunks()

@@ -80,6 +80,7 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
 
 def _assemble_submaster(config: SubmasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     store = _open_derived_store(config)
+    watchdog = DiskWatchdog(Path(config.state_directory))
     server = SubmasterServer(
         site=config.site,
         address=config.address,
@@ -90,8 +91,9 @@ def _assemble_submaster(config: SubmasterConfig, network: Network, resources: As
         file_service=DerivedService(_create_file_service(config, store.root, resources), store, network),
         cluster_id=load_cluster_id(Path(config.state_directory)),
         save_cluster_id=lambda cluster_id: save_cluster_id(Path(config.state_directory), cluster_id),
+        is_disk_hung=watchdog.is_hung,
     )
-    return Assembly(server, [server.run])
+    return Assembly(server, [server.run, watchdog.run])
 
 
 async def _assemble_worker(config: WorkerConfig, network: Network, resources: AsyncExitStack) -> Assembly:

@@ -55,10 +55,12 @@ class SubmasterServer:
         file_service: FileServer,
         cluster_id: str = "",
         save_cluster_id: Callable[[str], None] | None = None,
+        is_disk_hung: Callable[[], bool] = bool,
     ) -> None:
         capacity = Capacity(site, {}, {root: [address] for root in file_service.root_names})
         self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity, profile)
         self._profile = profile
+        self._is_disk_hung = is_disk_hung
         self._cluster_id = cluster_id
         self._save_cluster_id = save_cluster_id
         self._network = network
@@ -163,7 +165,8 @@ class SubmasterServer:
         self._has_scheduled_commands = False
         for command in self._machine.take_commands(get_time()):
             match command:
-                case Send(address, message):
+                # A sub-master that cannot log or spill falls silent, so that its chunks and workers go elsewhere.
+                case Send(address, message) if not self._is_disk_hung():
                     if isinstance(message, Report):
                         message.cluster_id = self._cluster_id
                     self._network.send(address, message)
