@@ -53,12 +53,24 @@ def test_order_and_sample_of_version_2_are_stable():
     files = [build_file(f"{index}.root", [100] * (1 + index % 3)) for index in range(5)]
     chunks = ChunkPlan({"a": files, "b": files[:2]}, chunk_size=100).chunks
     assert [chunk.rank for chunk in chunks] == [0, 9, 3, 2, 7, 11, 6, 5, 1, 10, 4, 8]
-    plan = ChunkPlan({"a": files}, sample=0.1)
+    plan = ChunkPlan({"a": files}, sample=0.1, version=2)
     assert plan.list_ranges(plan.all_chunks)[:3] == [
         ("a", "0.root", 20, 22),
         ("a", "0.root", 43, 46),
         ("a", "0.root", 70, 73),
     ]
+
+
+def test_sample_of_version_4_is_stable():
+    plan = ChunkPlan({"a": [build_file("0.root", [3200])]}, sample=0.1, version=4)
+    assert [item[2:] for item in plan.list_ranges(plan.all_chunks)[:3]] == [(52, 62), (105, 115), (232, 242)]
+
+
+def test_sample_is_spread_over_the_events_of_files_of_any_size():
+    files = [build_file(f"large{index}.root", [100_000]) for index in range(10)]
+    plan = ChunkPlan({"a": files + [build_file(f"small{index}.root", [100]) for index in range(600)]}, sample=0.01)
+    for file in files:
+        assert 600 <= sum(chunk.stop - chunk.start for chunk in plan.chunks if chunk.file is file) <= 1400
 
 
 def test_sample_has_its_fraction_of_the_events_in_disjoint_ranges():

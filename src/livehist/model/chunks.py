@@ -20,12 +20,13 @@ from livehist.errors import InvalidRequestError
 from livehist.model.entries import MAX_ENTRY_COUNT, NO_ENTRIES, encode_entries, list_entries, list_ranges, slice_entries
 from livehist.model.files import FileRecord
 from livehist.model.partitions import PartitionTypes, infer_partition_types
-from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks
+from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks, sample_events
 
 DEFAULT_CHUNK_SIZE = 100_000
 MAX_CHUNK_COUNT = 5_000_000
-PLAN_VERSION = 2  # Version 1 shuffles whole files, without regard to their data sets.
-FIXED_CHUNKS_PLAN_VERSION = 3  # Like version 2, but the submitter has chosen each file's boundaries as its chunks.
+# Version 1 shuffles whole files, without regard to their data sets. Up to 2, a sample is spread by chunks, not events.
+PLAN_VERSION = 4
+FIXED_CHUNKS_PLAN_VERSION = 3  # Like version 4, but the submitter has chosen each file's boundaries as its chunks.
 SPLIT_VERSION = 1  # The rule of `livehist.executor.splitting`. Version 0 splits a chunk only to fit in memory.
 MOMENT_CHUNKS_PER_DATASET = 64
 
@@ -192,7 +193,8 @@ class ChunkPlan:
                 rows = _split_files(files, counts, chunk_size, version == FIXED_CHUNKS_PLAN_VERSION)
             else:
                 size = min(chunk_size, math.ceil(sum(counts) / MIN_SAMPLE_CHUNK_COUNT))
-                rows = sample_chunks(_split_files(files, counts, size, version == FIXED_CHUNKS_PLAN_VERSION), sample)
+                select_sample = sample_chunks if version <= 2 else sample_events
+                rows = select_sample(_split_files(files, counts, size, version == FIXED_CHUNKS_PLAN_VERSION), sample)
             rows = _apply_selections(rows, files)
             rows_by_dataset.append(self._add_dataset(name, files_by_dataset[name], files, rows, empty_files))
             _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)

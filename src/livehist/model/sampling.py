@@ -22,6 +22,7 @@ def sample_chunks(rows: Integers, fraction: float) -> Integers:
     """Return parts of the chunks `rows` (file, start, stop) that have `fraction` of their events.
 
     The chunks are divided into equal groups in sequential order, and one chunk of each group contributes a part.
+    This is the sample of stored queries up to plan version 2.
     """
     sizes = rows[:, 2] - rows[:, 1]
     event_count = max(1, round(fraction * sizes.sum()))
@@ -36,6 +37,34 @@ def sample_chunks(rows: Integers, fraction: float) -> Integers:
     rows[:, 1] += offsets.astype(np.int64)
     rows[:, 2] = rows[:, 1] + part_sizes
     return rows[np.flatnonzero(part_sizes)]
+
+
+def sample_events(rows: Integers, fraction: float) -> Integers:
+    """Return parts of the chunks `rows` (file, start, stop) that have `fraction` of their events.
+
+    The events are divided into equal groups in sequential order. Each group contributes consecutive events from a
+    random one on, wrapping around at its end, so all events are equally likely whatever the sizes of their files.
+    """
+    chunk_stops = (rows[:, 2] - rows[:, 1]).cumsum()
+    total_count = int(chunk_stops[-1])
+    event_count = max(1, round(fraction * total_count))
+    group_count = min(event_count, max(MIN_SAMPLE_CHUNK_COUNT, math.ceil(fraction * len(rows))))
+    taken, skipped = (
+        np.diff(np.arange(group_count + 1, dtype=object) * count // group_count).astype(np.int64)
+        for count in (event_count, total_count - event_count)
+    )
+    sizes = taken + skipped
+    offsets = (sizes * _draw_fractions(f"group {index}" for index in range(group_count))).astype(np.int64)
+    wrapped, group_starts = np.maximum(offsets - skipped, 0), sizes.cumsum() - sizes
+    limits = group_starts + np.array([np.zeros_like(wrapped), wrapped, offsets, offsets + taken - wrapped])
+    # A limit that occurs twice belongs to an empty range, or to two adjacent ones.
+    limits, limit_counts = np.unique(limits, return_counts=True)
+    limits = limits[limit_counts % 2 == 1]
+    boundaries = np.union1d(limits, chunk_stops)
+    is_sampled = limits.searchsorted(boundaries[:-1], "right") % 2 == 1
+    ranges = np.column_stack([boundaries[:-1], boundaries[1:]])[is_sampled]
+    indexes = chunk_stops.searchsorted(ranges[:, 0], "right")
+    return np.column_stack([rows[indexes, 0], ranges + (rows[indexes, 2] - chunk_stops[indexes])[:, None]])
 
 
 def compute_positions(rows: Integers, file_hashes: NDArray[np.uint64]) -> NDArray[np.float64]:
