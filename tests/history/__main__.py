@@ -95,11 +95,15 @@ def compute_reference(spectra_path: Path, worker_count: int, process_count: int 
 
 @app.command("check")
 def check_directories(
-    directories: list[Path], spectra_path: Path | None = None, clock_tolerance: float = 0.1, all_logs: bool = True
+    directories: list[Path],
+    spectra_path: Path | None = None,
+    clock_tolerance: float = 0.1,
+    all_logs: bool = True,
+    strict_lag: bool = False,
 ):
     """Check the histories, fault logs and execution logs under DIRECTORIES. --no-all-logs permits lost worker logs."""
     options = {"spectra_path": spectra_path, "clock_tolerance": clock_tolerance, "has_all_logs": all_logs}
-    _exit_with_report(check_history(iter_records(directories), **options))
+    _exit_with_report(check_history(iter_records(directories), has_strict_lag=strict_lag, **options))
 
 
 if __name__ == "__main__":

@@ -24,7 +24,7 @@ class Report:
         return "\n".join([*lines, f"{len(self.violations)} violations"])
 
 
-def check_history(records, *, spectra_path=None, clock_tolerance=0.0, has_all_logs=True):
+def check_history(records, *, spectra_path=None, clock_tolerance=0.0, has_all_logs=True, has_strict_lag=False):
     history = History(records, clock_tolerance)
     outages = Outages(history)
     for fault in history.list_confirmed("fault"):
@@ -41,7 +41,7 @@ def check_history(records, *, spectra_path=None, clock_tolerance=0.0, has_all_lo
         *order_checks.check_immutability(history),
         *order_checks.check_commit_times(history),
         *order_checks.check_regression(history),
-        *order_checks.check_lag(history, outages),
+        *order_checks.check_lag(history, outages, has_strict_lag),
         *order_checks.check_statuses(history),
         *durability_checks.check_executions(history, has_all_logs),
         *execution_checks.check_executed_files(history),

@@ -54,9 +54,12 @@ def check_regression(history):
             newer_received_at = min(newer_received_at, *(response["end"] for response in responses))
 
 
-def check_lag(history, outages):
-    """A watching client receives each commit, or a later one, within `MAX_LAG_SECONDS` of time without a stall."""
-    stall_intervals = outages.list_stall_intervals()
+def check_lag(history, outages, is_strict=False):
+    """A watching client receives each commit, or a later one, within `MAX_LAG_SECONDS` of time without a stall.
+
+    With `is_strict`, faults of masters and sub-masters are no stalls.
+    """
+    stall_intervals, site_outages = outages.list_stall_intervals(), outages.list_site_outages()
     for query in history.queries:
         commits = query.list_commits()
         for view in query.list_views():
@@ -74,7 +77,9 @@ def check_lag(history, outages):
                 wait = measure_time_outside(stall_intervals, view["start"], view["end"])
                 history.record_maximum("longest wait for a 20 MB view with all sites reachable (s)", wait)
             history.record_maximum("maximum lag (s)", view["end"] - start)
-            if lag > MAX_LAG_SECONDS + history.clock_tolerance:
+            strict_lag = measure_time_outside(site_outages, start, view["end"])
+            history.record_maximum("maximum lag by the strict rule (s)", strict_lag)
+            if (lag := strict_lag if is_strict else lag) > MAX_LAG_SECONDS + history.clock_tolerance:
                 text = f"lags sequence {commits[index]['sequence']} by {lag:.1f} s with all sites reachable"
                 yield query.build_violation("lag", view, text)
 

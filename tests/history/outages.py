@@ -62,6 +62,12 @@ class Outages:
                 intervals.append((max(starts), min(ends)))
         return merge_intervals(intervals)
 
+    def list_site_outages(self):
+        """Return when a whole site is down or a site's link is cut, which alone excuse lag in the strict rule."""
+        faults = (fault for faults in self._outages_by_target.values() for fault in faults)
+        outages = (item for item in faults if item["role"] == "site" or item["kind"] == "partition")
+        return merge_intervals(self._get_interval(item) for item in outages if item["role"] in ("site", "submaster"))
+
     def _get_interval(self, fault, extra_seconds=0.0):
         end = math.inf if fault["end"] is None else fault["end"]
         return fault["start"] - self._clock_tolerance, end + extra_seconds + self._clock_tolerance

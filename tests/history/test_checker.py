@@ -96,12 +96,12 @@ def correct_records(reference):
 
 @pytest.fixture
 def find_violated_rules(correct_records):
-    def check_changed_history(changes):
+    def check_changed_history(changes, **options):
         """`changes` maps the name of a record to the fields to replace, or to None to delete the record."""
         records = copy.deepcopy(correct_records)
         for name, fields in changes.items():
             records[name] = None if fields is None else records.get(name, {}) | fields
-        report = check_history(filter(None, records.values()))
+        report = check_history(filter(None, records.values()), **options)
         return {violation.rule for violation in report.violations}
 
     return check_changed_history
@@ -229,6 +229,20 @@ def test_rejects_dropped_or_repeated_chunk(find_violated_rules, correct_records,
 @pytest.mark.parametrize("fields", [None, {"action": "stop"}], ids=["unrequested resume", "ignored stop"])
 def test_rejects_query_that_continues_without_a_resume_request(find_violated_rules, fields):
     assert find_violated_rules({"resume": fields}) == {"status", "execution"}
+
+
+@pytest.mark.parametrize(
+    ("faults", "expected_rules"),
+    [
+        ([("submaster", "kill", "site0")], {"lag"}),
+        ([("master", "kill", "master0"), ("master", "kill", "master1")], {"lag"}),
+        ([("site", "partition", "site0")], set()),
+    ],
+)
+def test_strict_lag_rule_excuses_only_an_unreachable_site(find_violated_rules, faults, expected_rules):
+    changes = LATE_VIEW | {f"outage{index}": build_fault(*fault, 131, 140) for index, fault in enumerate(faults)}
+    assert find_violated_rules(changes) == set()
+    assert find_violated_rules(changes, has_strict_lag=True) == expected_rules
 
 
 def test_rejects_start_outside_the_datasets(find_violated_rules):

@@ -5,6 +5,9 @@ import base64
 import difflib
 import functools
 import os
+import subprocess
+import sys
+from types import SimpleNamespace
 
 import hist
 import numpy as np
@@ -12,11 +15,14 @@ import pytest
 
 from livehist.catalog.names import CatalogEntry, EntryTable
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError, UnavailableError
+from livehist.master.derived.publisher import _check_metadata_size
 from livehist.model.files import DatasetInfo
 from livehist.model.nesting import MAX_NESTING_DEPTH, check_nesting
 from livehist.outputs.tree import Outputs
+from livehist.storage.etcd.external import ExternalEtcdStore
 from livehist.storage.etcd.process import find_etcd
 from livehist.storage.etcd.store import EtcdStore
+from livehist.storage.metadata.sqlite import RESERVED_LOG_BYTES, SqliteStore
 
 
 def test_unknown_name_is_compared_with_few_names_and_still_gets_a_suggestion(monkeypatch):
@@ -66,6 +72,33 @@ def test_etcd_releases_that_lose_or_withhold_data_are_refused(tmp_path, monkeypa
     else:
         with pytest.raises(LivehistError, match=f"is etcd {version}, which can lose"):
             find_etcd()
+
+
+def test_external_etcd_of_such_a_release_is_refused(tmp_path):
+    store = EtcdStore([], None)
+    store._call_any_member = lambda *_, is_idempotent: asyncio.sleep(0, {"version": "3.5.1"})
+    with pytest.raises(InvalidRequestError, match=r"external_etcd is etcd 3\.5\.1"):
+        asyncio.run(ExternalEtcdStore(store, "livehist", tmp_path / "id").open(["master"]))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux allocates blocks beyond a file's end")
+def test_sqlite_holds_space_for_commits_that_no_other_program_can_take(tmp_path):
+    (tmp_path / "probe").touch()
+    if subprocess.run(["fallocate", "--keep-size", "--length", "1M", tmp_path / "probe"], check=False).returncode:
+        pytest.skip("this file system allocates no blocks beyond a file's end")
+    store = SqliteStore(tmp_path / "metadata.db")
+    asyncio.run(store.transact({}, {"key": b"value"}))
+    status = (tmp_path / "metadata.db-wal").stat()
+    assert status.st_size < RESERVED_LOG_BYTES <= 512 * status.st_blocks
+    asyncio.run(store.close())
+
+
+def test_metadata_that_skims_inherit_is_limited():
+    query = SimpleNamespace(definition=SimpleNamespace(metadata_by_dataset={"dy": {"notes": "x" * 1_000_000}}))
+    targets = [SimpleNamespace(source="dy")]
+    _check_metadata_size(query, {str(index): targets for index in range(16)})
+    with pytest.raises(OutputError, match="17 data sets would inherit"):
+        _check_metadata_size(query, {str(index): targets for index in range(17)})
 
 
 @pytest.mark.parametrize("small_count", [0, 8], ids=["large values", "small values first"])

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
-from livehist.storage.etcd.process import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS
+from livehist.storage.etcd.process import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS, check_patch_version
 from livehist.storage.etcd.store import EtcdStore
 from livehist.system.durable_files import write_file
 
@@ -35,9 +35,11 @@ class ExternalEtcdStore:
         self._id = id_path.read_bytes() if id_path.exists() else None
 
     async def open(self, master_addresses: Sequence[str]) -> None:
-        """Wait for etcd. Raises `InvalidRequestError` if its limits are too low or the keys are another cluster's."""
+        """Wait for etcd. Raises `InvalidRequestError` if it is unsuitable or the keys are another cluster's."""
         while True:
             try:
+                version = re.findall(r"\d+", await self._store.get_version())
+                check_patch_version("external_etcd", *map(int, version[:3]))
                 await self._check_limits()
                 return await self._claim_prefix(master_addresses)
             except UnavailableError as error:

@@ -127,6 +127,9 @@ class EtcdStore:
         response = await self._call_any_member("kv/txn", request, is_idempotent=False)
         return bool(response.get("succeeded"))
 
+    async def get_version(self) -> str:
+        return str((await self._call_any_member("maintenance/status", {}, is_idempotent=True))["version"])
+
     async def close(self) -> None:
         if self._failback is not None:
             self._failback.cancel()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sqlite3
+import sys
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,10 +13,13 @@ from livehist.errors import ProtocolError, UnavailableError
 from livehist.storage.metadata.commit_counter import read_commit_count, write_commit_count
 from livehist.storage.metadata.record_checksum import CheckedRecords
 from livehist.system.durable_files import create_directory
+from livehist.system.linux import call_libc
 
 T = TypeVar("T")
 
 SCHEMA_VERSION = 2
+RESERVED_LOG_BYTES = 16 << 20  # SQLite reuses its log from 4 MB on, as long as the database has space.
+_FALLOC_FL_KEEP_SIZE = 1
 
 
 class SqliteStore:
@@ -32,6 +36,7 @@ class SqliteStore:
                 self._verify_database()
             self._connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
             self._create_schema()
+            self._reserve_log_space()
         except sqlite3.Error as error:
             raise UnavailableError(f"cannot open the metadata store {self._path}: {error}") from error
 
@@ -93,6 +98,12 @@ class SqliteStore:
             PRAGMA user_version = {SCHEMA_VERSION};
             COMMIT;
         """)
+
+    def _reserve_log_space(self) -> None:
+        """Allocate blocks beyond the log's end, so that commits continue while another program keeps the disk full."""
+        if sys.platform == "linux":
+            with contextlib.suppress(OSError), open(f"{self._path}-wal", "r+b") as file:
+                call_libc("fallocate", file.fileno(), _FALLOC_FL_KEEP_SIZE, 0, RESERVED_LOG_BYTES)
 
     def _select_value(self, key: str) -> bytes | None:
         row = self._connection.execute("SELECT value FROM entries WHERE key = ?", (key.encode(),)).fetchone()

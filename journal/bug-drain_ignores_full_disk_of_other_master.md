@@ -1,0 +1,7 @@
+# A master was drained while another's disk was full
+
+- **Found by:** an independent model that tested the operator's tools.
+- **Symptom:** Its restart ended running queries as `incomplete`.
+- **Cause:** The drain checked only that the other masters could vote in etcd.
+- **Fix:** It raises `DiskFullError` if another master has no space for new blobs.
+- **Test:** `test_master_is_not_drained_while_another_has_no_space`

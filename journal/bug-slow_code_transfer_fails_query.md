@@ -1,0 +1,7 @@
+# Shipped files on a slow link failed a query
+
+- **Found by:** an independent model that tested the core.
+- **Symptom:** The query failed with "no worker can start the analysis" while its files were still arriving.
+- **Cause:** A worker's request timed out after 5 s, while its sub-master was still fetching.
+- **Fix:** The sub-master answers `ArtifactsPending` in time, and the worker asks again.
+- **Test:** `test_worker_gets_artifacts_that_reach_its_submaster_slowly`

@@ -1,0 +1,7 @@
+# One small worker made data missing
+
+- **Found by:** an independent model that tested the core.
+- **Symptom:** All three attempts of a chunk went to the only worker with too little memory.
+- **Cause:** Crashes were counted without their worker.
+- **Fix:** Each attempt goes to another worker, and the last to another site if there is one.
+- **Test:** `test_retries_of_a_chunk_go_to_every_worker_in_turn`, `test_chunks_that_fail_at_one_site_go_to_another`
