@@ -26,7 +26,7 @@ def process(events):
 """
 
 
-@pytest.mark.parametrize("loop_decorator", ["@livehist.jit", "@numba.njit"])
+@pytest.mark.parametrize("loop_decorator", ["@livehist.jit", "@numba.njit", "@numba.njit(cache=True)"])
 @pytest.mark.parametrize("helper_decorator", ["@numba.extending.register_jitable", "@numba.njit", "@numba.vectorize"])
 def test_query_does_not_get_the_global_of_an_earlier_query(project, helper_decorator, loop_decorator):
     analysis = project.load_module(HELPER_ANALYSIS.format(statement="", **locals()))

@@ -179,3 +179,18 @@ def test_random_cache_that_each_chunk_clears_gives_new_numbers_or_is_refused(pro
     assert len(project.compute_outputs(project.load_cell(source.format("draw.cache_clear(), draw()")))) == 3
     with pytest.raises(QueryFailedError, match="random numbers are the same in every chunk"):
         project.compute_outputs(project.load_cell(source.format("draw(), draw.cache_clear()")))
+
+
+@pytest.mark.parametrize(
+    ("definition", "expression"),
+    [
+        ("class C:\n @functools.cache\n def get(self): return {'cut': 1}\nc = C()", "c.get()"),
+        ("class C:\n @property\n @functools.cache\n def get(self): return {'cut': 1}\nc = C()", "c.get"),
+        ("class C:\n @classmethod\n @functools.cache\n def get(cls): return {'cut': 1}", "C.get()"),
+        ("LOADERS = {year: functools.cache(lambda: {'cut': 1}) for year in (2017, 2018)}", "LOADERS[2018]()"),
+    ],
+)
+def test_change_to_a_result_of_a_cached_method_or_closure_is_shipped(project, definition, expression):
+    analysis = project.load_module(f"{PRELUDE}{definition}\ndef process(events): return {expression}['cut']")
+    eval(expression, analysis.__globals__)["cut"] = 5
+    assert project.compute_outputs(analysis) == 15

@@ -128,10 +128,13 @@ def test_value_from_a_package_that_only_the_client_has_is_that_of_the_client(pro
         "try: import corrections\nexcept ImportError: corrections = None\ndef process(_): return [not corrections]",
         "try: from corrections import get_scale\nexcept ImportError: get_scale = int\ndef process(_): get_scale()",
         "def process(events):\n try: import corrections\n except ImportError: return 1\n return 2",
+        "def process(events):\n try: import helper\n except ImportError: return 1\n return 2",
         "import importlib.util\ndef process(events): return int(bool(importlib.util.find_spec('corrections')))",
     ],
 )
 def test_fallback_for_a_package_that_only_the_client_has_is_refused(project, source):
+    project.write_file("helper.py", "import corrections")
+    importlib.import_module("helper")
     with pytest.raises(QueryFailedError, match=r"package corrections.*requirements="):
         project.compute_outputs(project.load_module(source))
 

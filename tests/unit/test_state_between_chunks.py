@@ -1,5 +1,8 @@
 """Seeds, options and large tables carry nothing from one chunk to the next, or the analysis is refused."""
 
+import os
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import pytest
@@ -142,15 +145,40 @@ def test_attribute_of_a_logger_or_numba_function_is_restored(project, owner):
 
 
 @pytest.mark.parametrize("load", ["load_cell", "load_module"])
-def test_numba_function_does_not_keep_the_global_of_an_earlier_chunk(project, load):
-    analysis = getattr(project, load)("""
+@pytest.mark.parametrize("decorator", ["numba.njit", "numba.vectorize"])
+def test_numba_function_does_not_keep_the_global_of_an_earlier_chunk(project, load, decorator):
+    analysis = getattr(project, load)(f"""
         import numba
         START = 0
-        @numba.njit
-        def get_start(): return START
+        @{decorator}
+        def get_start(_): return START
         def process(events):
             global START
             START = int(events.x[0])
-            return [get_start()]
+            return [int(get_start(0))]
     """)
     assert project.compute_outputs(analysis) == [0, 10, 20]
+
+
+def test_changes_of_a_module_to_a_package_do_not_accumulate_when_it_is_imported_for_each_chunk(project):
+    project.write_file(
+        "script.py",
+        """
+        import livehist, analysis
+        print(livehist.run_local(analysis.process, "events.root", chunk_size=10).outputs)
+    """,
+    )
+    project.write_file("site-packages/library.py", "CORRECTIONS, SCALE = [], 1")
+    project.write_file(
+        "analysis.py",
+        """
+        import itertools, library
+        COUNTS = itertools.count()
+        library.CORRECTIONS.append(lambda: next(COUNTS))
+        library.SCALE *= 2
+        def process(events): return [(library.SCALE, *[correct() for correct in library.CORRECTIONS])]
+    """,
+    )
+    environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
+    output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
+    assert output.endswith(f"{[(2, 0)] * 3}\n")

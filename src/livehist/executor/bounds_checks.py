@@ -7,6 +7,7 @@ from numba.np import npyimpl
 from numba.np.ufunc import decorators, ufuncbuilder
 
 from livehist.environment.library_patches import replace_attributes
+from livehist.executor.frozen_values import record_compilation
 from livehist.shipping.local_modules import is_local_path
 
 _compile_ufunc = ufuncbuilder.UFuncDispatcher.compile
@@ -22,6 +23,7 @@ def needs_bounds_checks(function: Any, options: Mapping[str, Any]) -> bool:
 def _compile_checked_ufunc(dispatcher: Any, *arguments: Any, **options: Any) -> Any:
     if needs_bounds_checks(dispatcher.py_func, dispatcher.targetoptions | options):
         options["boundscheck"] = True
+    record_compilation(dispatcher.py_func)
     return _compile_ufunc(dispatcher, *arguments, **options)
 
 

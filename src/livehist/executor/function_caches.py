@@ -29,7 +29,7 @@ from livehist.executor.state_records import Record
 from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.cache_entries import Call, is_plain_argument, list_cache_entries
-from livehist.shipping.client_caches import ClientCache, ClientResult, get_cached_function
+from livehist.shipping.client_caches import ClientCache, ClientResult
 from livehist.shipping.pickling import CachedFunction
 from livehist.shipping.random_state import mix_seed
 from livehist.shipping.value_digests import compute_digest, compute_structure_digest
@@ -89,7 +89,7 @@ class FunctionCaches:
 
     def finish_load(self, caches: list[ClientCache]) -> None:
         """Make the entries that the imports have left agree with the client's `caches`."""
-        self._client_results = {get_cached_function(cache): dict(cache.results) for cache in caches}
+        self._client_results = {cache.function: dict(cache.results) for cache in caches}
         for function in {*self._client_results, *self._unverified_calls, *self._import_check.cached_functions}:
             client_results = self._client_results.setdefault(function, {})
             entries = {

@@ -14,13 +14,14 @@ from types import ModuleType
 from typing import Any
 
 from livehist.environment.pandas_options import set_changed_options
+from livehist.executor.frozen_values import FrozenValueWatch
 from livehist.executor.function_caches import FunctionCaches
 from livehist.executor.global_generators import get_global_state, seed_global_generators, take_explicit_seeds
 from livehist.executor.import_check import ImportCheck
 from livehist.executor.import_hook import ImportHook
-from livehist.executor.numba_cache import FrozenValueWatch
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
+from livehist.executor.repeated_imports import undo_repeated_changes
 from livehist.executor.snapshot import Origin, Snapshot
 from livehist.executor.state_records import MappingRecord, Record, create_process_records, list_changed_keys
 from livehist.executor.withheld_inputs import WithheldInputGuard
@@ -130,12 +131,15 @@ class AnalysisLoader:
 
     def _load_analysis(self) -> None:
         self._function_caches.start_load()
+        previous_snapshot = self.snapshot
         self.analysis, self.snapshot = None, Snapshot(self._library_objects)
         self._working_directory.enter_directory()
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
-        self._import_check.import_modules()
+        with self.input_guard.tolerate_imports():
+            self._import_check.import_modules()
+        undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
         analysis = (unpickler := AnalysisUnpickler(self.artifact.pickled_analysis)).load()
         caches: list[ClientCache] = unpickler.load() if self.artifact.has_cache_entries else []

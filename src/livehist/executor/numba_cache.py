@@ -12,7 +12,6 @@ import os
 import secrets
 import sys
 import warnings
-import weakref
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, ClassVar
@@ -22,8 +21,10 @@ import numba
 from numba.core import bytecode, caching, errors, registry, target_extension, utils
 from numba.core.compiler_lock import global_compiler_lock
 
-from livehist.compiled.program import Program, is_library_object
+from livehist.compiled.program import Program
 from livehist.executor.bounds_checks import needs_bounds_checks
+from livehist.executor.frozen_values import has_stale_helper, record_compilation
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.pickling import AnalysisPickler
 
 
@@ -100,42 +101,6 @@ class _CacheChain(caching.NullCache):
         self._writable.save_overload(signature, result)
 
 
-# By Python function, the keys of its programs that this process has compiled. A caller is linked with any of them.
-_compiled_keys: weakref.WeakKeyDictionary[Any, set[int | None]] = weakref.WeakKeyDictionary()
-_new_functions: weakref.WeakSet[Any] = weakref.WeakSet()  # Those that the current chunk has compiled.
-
-
-def _compute_key_hash(function: Any) -> int | None:
-    try:
-        return hash(Program(function).key)
-    except (TypeError, ValueError):  # A value cannot be hashed, or an enclosing variable is not assigned yet.
-        return None
-
-
-class FrozenValueWatch:
-    """Finds numba functions whose globals a chunk has left with other values than the chunk that compiled them."""
-
-    def __init__(self) -> None:
-        self._keys: weakref.WeakKeyDictionary[Any, int | None] = weakref.WeakKeyDictionary()
-        self._had_changes = False
-
-    def find_stale_function(self, has_changes: bool) -> str | None:
-        """Call this after each chunk, which has modified state if `has_changes`."""
-        self._had_changes |= has_changes
-        for function in list(_compiled_keys):
-            if function in _new_functions or function not in self._keys:
-                self._keys[function] = _compute_key_hash(function)
-            elif self._had_changes and self._keys[function] != _compute_key_hash(function):
-                return str(function.__qualname__)
-        _new_functions.clear()
-        return None
-
-
-def _has_stale_helper(program: Program) -> bool:
-    """Return whether a helper has machine code with other values than those in the key of `program`."""
-    return any(_compiled_keys[item] != {_compute_key_hash(item)} for item in program.helpers if item in _compiled_keys)
-
-
 class SharingDispatcher(registry.CPUDispatcher):
     """The class of every `@numba.jit` function in the template and the executors."""
 
@@ -149,6 +114,8 @@ class SharingDispatcher(registry.CPUDispatcher):
             self.targetoptions.update(boundscheck=True, parallel=False)
 
     def enable_caching(self) -> None:
+        if is_local_path(self.py_func.__module__ or "", self.py_func.__code__.co_filename):
+            return  # numba's key lacks the globals, which another query may have set differently.
         with suppress(RuntimeError):  # Neither the installation nor the home directory is writable.
             super().enable_caching()
             self._cache = _CacheChain(_open_installed_cache(self.py_func), self._cache)
@@ -157,9 +124,7 @@ class SharingDispatcher(registry.CPUDispatcher):
         directory = self.cache_directory
         if directory is None:
             return super().compile(signature)
-        if not is_library_object(self.py_func):
-            _compiled_keys.setdefault(self.py_func, set()).add(_compute_key_hash(self.py_func))
-            _new_functions.add(self.py_func)
+        record_compilation(self.py_func)
         if global_compiler_lock.is_locked():  # A callee is linked into its caller, and cached with it.
             return self._compile_with_cache(signature, caching.NullCache())
         with global_compiler_lock, (directory / "lock").open("w") as lock_file:
@@ -181,7 +146,7 @@ class SharingDispatcher(registry.CPUDispatcher):
         if Path(self._cache.cache_path or "/").is_relative_to(directory):
             return self._cache
         try:
-            if (program := Program(self.py_func)).has_extensions or _has_stale_helper(program):
+            if (program := Program(self.py_func)).has_extensions or has_stale_helper(program):
                 return caching.NullCache()
             # A pickle has only the name of an importable function or module; the program's key has their values.
             parts = (self.py_func, program.key, self.locals, self.targetoptions)

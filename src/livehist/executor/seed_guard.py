@@ -25,7 +25,9 @@ class SeedGuard:
     def check_seeds(self, dataset: str, run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]]) -> bool:
         """Check the call that has just ended. Return whether that took further calls, which modify its outputs."""
         seeds = take_explicit_seeds()
-        if not seeds or dataset in self._accepted_datasets or not self._loader.list_changed_records():
+        if not seeds or dataset in self._accepted_datasets:
+            return False
+        if not self._loader.list_changed_records() and self._loader.snapshot.problem is None:
             return False
         with discard_printed_text():
             if lost_seeds := self._find_lost_seeds(seeds, run_chunk):

@@ -19,7 +19,7 @@ from typing import Any, ClassVar, NoReturn
 from livehist.executor.environment import MACHINE_VARIABLE
 from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.working_directory import WorkingDirectory
-from livehist.shipping.artifact import AnalysisArtifact
+from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.local_modules import get_module_name, is_local_path
 from livehist.shipping.query_environment import QueryEnvironment
 
@@ -88,6 +88,9 @@ class WithheldInputGuard:
         self._pickled_analysis = artifact.pickled_analysis
         self._source_names = artifact.source_lines.keys()  # `inspect` and numba look for them before `linecache`.
         self._error: AnalysisRefusedError | None = None
+        self._compared_modules = artifact.expected_import.module_names
+        if artifact.format_version >= FIRST_CHECKED_FORMAT_VERSION:
+            self._imported_modules = []
         self.tolerated_lookup_count = 0
         self.missing_packages: dict[str, None] = {}
         self.missing_paths: dict[str, None] = {}
@@ -101,6 +104,15 @@ class WithheldInputGuard:
         yield
         if self._error is not None:
             raise self._error
+
+    @contextmanager
+    def tolerate_imports(self) -> Iterator[None]:
+        """For the imports whose results are then compared. A later one, such as a second attempt, is not."""
+        names, self._imported_modules = self._imported_modules, [*self._imported_modules, *self._compared_modules]
+        try:
+            yield
+        finally:
+            self._imported_modules = names
 
     @contextmanager
     def forget_refusals(self) -> Iterator[None]:

@@ -15,7 +15,7 @@ def encode_metadata(value: Any) -> Any:
     value_type = type(value)
     if value_type in _PLAIN_TYPES:
         return value
-    if value_type is list:
+    if isinstance(value, list):
         return list(map(encode_metadata, value))
     if isinstance(value, Mapping):
         return {_encode_key(key): encode_metadata(item) for key, item in value.items()}

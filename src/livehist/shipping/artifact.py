@@ -6,6 +6,7 @@ ANALYSIS_FORMAT_VERSION = 3
 # Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
 # Both lack the fields that have defaults.
 READABLE_FORMAT_VERSIONS = (1, 2, 3)
+FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
 
 
 class ExpectedVariable(Struct, frozen=True, array_like=True):

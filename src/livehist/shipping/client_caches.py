@@ -2,12 +2,17 @@
 
 import os
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from livehist.shipping.aliases import AliasFinder, list_reachable_objects
 from livehist.shipping.cache_entries import Call, is_plain_argument, list_cache_entries
-from livehist.shipping.expected_import import MAX_TOTAL_VALUE_BYTES, MAX_VALUE_BYTES, list_package_names
+from livehist.shipping.expected_import import (
+    MAX_TOTAL_VALUE_BYTES,
+    MAX_VALUE_BYTES,
+    get_library_name,
+    list_package_names,
+)
 from livehist.shipping.module_changes import ModuleChanges
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_importable
@@ -20,7 +25,7 @@ class ClientResult(NamedTuple):
     """`values` holds the result if it could be shipped. With `is_linked`, it shares objects with other shipped state.
 
     Without `values`, an executor's result must have `structure_digest` or, if that is None, `digest`.
-    Stored queries refer to this class, `Call` and `ClientCache` by their names.
+    Stored queries refer to this class, `Call`, `ClientCache` and the functions of `_Reference` by their names.
     """
 
     digest: bytes
@@ -30,21 +35,66 @@ class ClientResult(NamedTuple):
 
 
 class ClientCache(NamedTuple):
-    """`function` is the cached function, or the variable that holds it."""
-
     function: Any
     results: list[tuple[Call, ClientResult]]
 
 
-def _iter_functions(pickler: AnalysisPickler, changes: ModuleChanges) -> Iterator[tuple[Any, Any]]:
-    """Yield each of the user's cached functions that the analysis may call, and how to refer to it."""
-    references = {id(value): (value, variable) for variable, value in changes.used_values.items()}
-    references |= {key: (value, value) for key, value in pickler.objects.items()}
-    for function, reference in references.values():
-        if type(function) is not CachedFunction or not 0 < function.cache_info().currsize <= MAX_ENTRY_COUNT:
-            continue
-        if not is_importable(function) or function.__module__ in changes.expected_import.module_names:
+class _Reference(NamedTuple):
+    """Unpickles as the result of `find_object(*arguments)`: an object of the executor's own import."""
+
+    find_object: Callable[..., Any]
+    arguments: tuple[Any, ...]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.find_object, self.arguments
+
+
+def _list_cached_functions(value: Any) -> list[Any]:
+    """Return those in `value`, such as the one behind a `property`."""
+    return [
+        part for part in list_reachable_objects(value, leaf_types=(CachedFunction,)) if type(part) is CachedFunction
+    ]
+
+
+def _find_cached_function(variable: Variable, name: str | None, index: int) -> Any:
+    return [item for item in _list_cached_functions(variable.get_value()) if _get_name(item) == name][index]
+
+
+def _get_name(function: Any) -> str | None:
+    return getattr(function, "__qualname__", None)
+
+
+def _iter_functions(
+    pickler: AnalysisPickler, changes: ModuleChanges, package_names: Collection[str]
+) -> Iterator[tuple[Any, Any]]:
+    """Yield each of the user's filled caches that the analysis may call, and how to refer to it."""
+    references: dict[Any, Any] = {}
+    for variable, value in changes.used_values.items():
+        name_counts = Counter[str | None]()
+        for function in [] if variable in changes.values else _list_cached_functions(value):
+            name = _get_name(function)
+            references.setdefault(function, _Reference(_find_cached_function, (variable, name, name_counts[name])))
+            name_counts[name] += 1
+    references |= {value: value for value in pickler.objects.values() if type(value) is CachedFunction}
+    for function, reference in references.items():
+        is_own = get_library_name(function) in package_names or not is_importable(function)
+        if is_own and 0 < function.cache_info().currsize <= MAX_ENTRY_COUNT:
             yield function, reference
+
+
+def _translate_call(call: Call, pickler: AnalysisPickler, variable_by_id: Mapping[int, Variable]) -> Call | None:
+    """Return `call` with references to the values of variables, such as `self`, or None if it cannot be repeated."""
+
+    def translate_value(value: Any) -> Any:
+        is_copied = id(value) in pickler.objects or is_plain_argument(value)
+        return value if is_copied else _Reference(Variable.get_value, (variable_by_id[id(value)],))
+
+    try:
+        keywords = tuple((name, translate_value(value)) for name, value in call.keywords)
+        call = Call(tuple(map(translate_value, call.arguments)), keywords)
+    except KeyError:
+        return None
+    return call if _pickle_value(call, MAX_VALUE_BYTES) else None
 
 
 def _pickle_value(value: Any, max_bytes: int) -> bytes:
@@ -65,9 +115,10 @@ def find_client_caches(
 
     With `has_overrides`, the query declares other variables than this process has, so no result replaces another.
     """
-    if not (functions := list(_iter_functions(pickler, changes))):
-        return []
     package_names = list_package_names(module_names := changes.expected_import.module_names)
+    if not (functions := list(_iter_functions(pickler, changes, package_names))):
+        return []
+    variable_by_id = {id(value): variable for variable, value in changes.used_values.items()}
     imported_values = [
         value
         for variable, value in changes.used_values.items()
@@ -75,12 +126,11 @@ def find_client_caches(
     ]
     imported_ids = set(map(id, list_reachable_objects(imported_values, leaf_types=(CachedFunction,))))
     entries = [
-        (index, call, result)
+        (index, shipped_call, result)
         for index, (function, _) in enumerate(functions)
         for call, result in list_cache_entries(function)
-        if id(result) not in imported_ids  # It is compared as a variable.
-        and all(id(item) in pickler.objects or is_plain_argument(item) for item in call.list_values())
-        and _pickle_value(call, MAX_VALUE_BYTES)
+        if id(result) not in imported_ids  # Otherwise it is compared as a variable.
+        if (shipped_call := _translate_call(call, pickler, variable_by_id)) is not None
     ]
     private_texts, free_bytes = (
         [*secrets, *(os.fsencode(item) for item in directories if item != "/")],
@@ -107,7 +157,3 @@ def find_client_caches(
         )
         caches[index].results.append((call, description))
     return [cache for cache in caches if cache.results]
-
-
-def get_cached_function(cache: ClientCache) -> Any:
-    return cache.function.get_value() if isinstance(cache.function, Variable) else cache.function

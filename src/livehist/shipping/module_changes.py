@@ -29,7 +29,7 @@ from livehist.shipping.module_variables import (
 from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially, list_code_names
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.random_state import GENERATOR_TYPES
-from livehist.shipping.reference_import import compare_with_import, list_client_directories
+from livehist.shipping.reference_import import compare_with_import, is_being_imported, list_client_directories
 from livehist.shipping.value_digests import compute_digest
 
 _MIN_SECRET_LENGTH = 6
@@ -188,12 +188,14 @@ def find_module_changes(
     """
     collector = files.collector
     module_names, values, used_names = _find_variables(pickler, collector.find_module_paths(collector.root_names))
-    if not _DISCOVERY_NAMES.isdisjoint(used_names):
+    compared_names = find_used_names(collector.names_read_at_import - used_names, values) | used_names
+    if not _DISCOVERY_NAMES.isdisjoint(compared_names):
         all_names = {get_module_name(path) for path in collector.paths if path.endswith(".py")}
+        all_names = {name for name in all_names if name in module_names or not is_being_imported(name)}
         module_names, values, used_names = _find_variables(pickler, all_names)
+        compared_names = find_used_names(collector.names_read_at_import - used_names, values) | used_names
     if not module_names:
         return ModuleChanges({}, {}, [], [], {})
-    compared_names = find_used_names(files.collector.names_read_at_import - used_names, values) | used_names
     if REFLECTION_NAMES.isdisjoint(compared_names):
         values = {variable: value for variable, value in values.items() if variable.global_name in compared_names}
     comparison, digests = compare_with_import(

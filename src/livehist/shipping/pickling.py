@@ -218,6 +218,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             return _rebuild_cached_function, (value.__wrapped__, value.cache_parameters())
         elif type(value) is functools.cached_property:  # That of Python 3.11 has a lock.
             return _rebuild_cached_property, (value.func, value.attrname)
+        elif type(value) is getattr(sys.modules.get("numba.core.serialize"), "_CustomPickled", None):
+            return type(value), (value.ctor, value.states)  # numba's pickler would give a ufunc its own globals.
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
         return self._reductions.get(id(value), NotImplemented)

@@ -225,6 +225,10 @@ def _run_comparison(request: _Request, contents: Mapping[str, bytes], values: Ma
     return result
 
 
+def is_being_imported(module_name: str) -> bool:
+    return getattr(getattr(sys.modules.get(module_name), "__spec__", None), "_initializing", False)
+
+
 def list_client_directories(files: BundleFiles) -> frozenset[str]:
     """Return the directories for which an executor has its own."""
     roots = [Path(), *list_import_roots(files.collector.paths)]
@@ -244,7 +248,7 @@ def compare_with_import(
     The import of `required_names` must succeed. A variable that `overrides` would change does not count as equal.
     """
     for name in module_names:
-        if getattr(sys.modules[name].__spec__, "_initializing", False):
+        if is_being_imported(name):
             raise InvalidRequestError(
                 f"importing {name} submits an analysis that needs {name}, so every worker would submit it again; "
                 'move the submission under `if __name__ == "__main__":`'
