@@ -145,6 +145,11 @@ def test_new_leader_needs_a_node_whose_copy_no_record_names():
     assert stores.machine.is_needed("a2")
     stores.advance(5)
     assert stores.machine.is_needed("a2")
+    stores.attach_nodes("a4")
+    stores.machine.set_draining_roots(frozenset({"a2"}), stores.now)
+    stores.advance(5)
+    assert not stores.machine.is_needed("a2")
+    assert stores.list_intact_roots(file.name) == ["a0", "a1", "a3", "a4"]
 
 
 @pytest.mark.parametrize("is_winner", [True, False])

@@ -45,8 +45,9 @@ class Copy(NamedTuple):
 class Audit:
     """Plans the repair of `inventory`: the `copies` to make, and the `unverified_files` to hash, by root.
 
-    `new_files` are about to be published, so they are verified, and no absent node is awaited for them. A file is also
-    verified before it gives up a copy. `moved` is the previous audit's result. Outcomes are recorded in `states`.
+    `new_files` are about to be published, so they are verified. So is a file before it gives up a copy. No absent node
+    is awaited for a new file or one on a draining node. `moved` is the previous audit's result, and `states` gets the
+    outcomes.
     """
 
     def __init__(
@@ -141,10 +142,11 @@ class Audit:
         self, file: FileRecord, holders: list[str], silent_roots: set[str], is_urgent: bool, now: float
     ) -> None:
         placement, states, name = self._placement, self._states, file.name
+        may_wait = not is_urgent and placement.draining_roots.isdisjoint(holders)
         awaited_roots = {
             root
             for root in file.replicas
-            if root in silent_roots and not is_urgent and placement.is_expected_back(root, holders[0], now)
+            if root in silent_roots and may_wait and placement.is_expected_back(root, holders[0], now)
         }
         absent_roots = silent_roots - awaited_roots if awaited_roots else silent_roots
         targets = placement.choose_replicas(file, holders, absent_roots, states.failed_targets)
