@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from livehist.system.access_rules import list_credential_paths
 from livehist.system.isolation import LANDLOCK, MOUNT_NAMESPACE
 
 NOBODY_ID = 65534
@@ -30,8 +31,10 @@ if not set(mechanisms) <= set(isolation.list_available_mechanisms()):
     sys.exit(77)
 if os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
-hidden_paths = ["state", "node.toml", "data/private", "home"]
-isolation.isolate_process(mechanisms, Rules(hidden_paths, ["state/index", "home/python"], ["state/code/own"]))
+renewed_paths = ["agent/token", directory + ".token"] if os.path.isdir("agent") else []
+hidden_paths = ["state", "node.toml", "data/private", "home", *renewed_paths]
+rules = Rules(hidden_paths, ["state/index", "home/python"], ["state/code/own"], renewed_paths)
+isolation.isolate_process(mechanisms, rules)
 
 def get_access(name):
     access = ""
@@ -163,3 +166,26 @@ def test_hidden_file_stays_hidden_when_it_is_replaced(directory, user_id):
 
     access = measure_access(directory, user_id, [MOUNT_NAMESPACE, LANDLOCK], ["node.toml"], replace_file)
     assert access == {"node.toml": ""}
+
+
+@pytest.mark.parametrize("mechanisms", [[LANDLOCK], [MOUNT_NAMESPACE, LANDLOCK]], ids="+".join)
+def test_credential_that_is_created_later_is_hidden(directory, user_id, mechanisms):
+    (directory / "agent").mkdir()
+    paths = [directory / "agent/token", Path(f"{directory}.token"), directory / "other_site/later.root"]
+
+    def create_files():
+        for path in paths:
+            path.write_text("content")
+
+    access = measure_access(directory, user_id, mechanisms, map(str, paths), create_files)
+    paths[1].unlink()
+    assert list(access.values()) == ["", "", "r"]
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [("FILE:/a/b", "/a/b"), ("WRFILE:/a/b", "/a/b"), ("DIR:/a/b", "/a/b"), ("DIR::/a/b/c", "/a/b")],
+)
+def test_kerberos_names_are_resolved_to_paths(monkeypatch, value, expected):
+    monkeypatch.setenv("KRB5CCNAME", value)
+    assert expected in list_credential_paths()

@@ -209,9 +209,14 @@ def read_toml(path: Path, value_type: Any) -> Any:
         raise InvalidRequestError(f"cannot load {path}: {error}") from error
 
 
+def decode_config(path: Path) -> NodeConfig:
+    """Return the configuration as it is written."""
+    return cast(NodeConfig, read_toml(path, MasterConfig | SubmasterConfig | WorkerConfig))
+
+
 def load_config(path: Path) -> NodeConfig:
     """Read and validate a node's configuration. Relative paths are relative to the directory of `path`."""
-    config = cast(NodeConfig, read_toml(path, MasterConfig | SubmasterConfig | WorkerConfig))
+    config = decode_config(path)
     if isinstance(config, SiteNodeConfig):
         config.hidden_paths += [path.name] if config.tls is None else [path.name, config.tls.key_file]
     config.resolve_paths(lambda location: resolve_location(path.parent, location))

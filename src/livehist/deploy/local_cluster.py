@@ -216,6 +216,8 @@ class LocalCluster:
         for key, value in self._node_settings.get(config.role, {}).items():
             if key not in config.__struct_fields__:
                 raise InvalidRequestError(f"node_settings has the unknown {config.role} key {key!r}")
+            if key == "hidden_paths":  # The planner has listed the cluster's own secrets there.
+                value = [*getattr(config, key), *_list_paths(value)]
             setattr(config, key, value)
         node = self._group.start_node(self._config_directory.write_node(config))
         self._publish_session_sites()
@@ -277,3 +279,9 @@ def _resolve_root(location: Location | None) -> str | None:
     if not is_url(location) and not os.path.isdir(location):
         raise InvalidRequestError(f"storage root {location} is not a directory")
     return location
+
+
+def _list_paths(paths: Any) -> list[str]:
+    if isinstance(paths, str | os.PathLike):
+        raise InvalidRequestError(f"hidden_paths must be a list of paths, not {paths!r}")
+    return list(map(os.fspath, paths))

@@ -5,11 +5,15 @@ from pathlib import Path
 
 import msgspec
 
-from livehist.deploy.config import MasterConfig, NodeConfig
+from livehist.deploy.config import MasterConfig, NodeConfig, decode_config, encode_config
 from livehist.deploy.config_directory import ConfigDirectory
+from livehist.deploy.edited_settings import merge_edited_settings
 from livehist.deploy.topology import Topology, TopologyPlanner
 from livehist.errors import InvalidRequestError
+from livehist.system.durable_files import write_private_file
+from livehist.transport.addresses import split_address
 
+_GENERATED_NAME = ".generated.toml"  # Beside node.toml: its content without the operator's edits.
 _SYSTEMD_UNIT = """\
 [Unit]
 Description=livehist {name}
@@ -42,8 +46,9 @@ def initialize_cluster(
     """Write client.toml and nodes/NAME/, with node.toml, certificates and a systemd unit, for every node.
 
     A node's directory is self-contained and can be moved. Relative paths in `topology` are relative to
-    `base_directory`. A repeated call keeps the authorities and the admin token, and replaces the nodes. It revokes
-    the certificates of the nodes that `topology` no longer has, and the previous ones of `revoked_names`.
+    `base_directory`. A repeated call keeps the authorities, the admin token, the masters, the nodes' names and the
+    edits of node.toml. It revokes the certificates of the nodes that `topology` no longer has on their hosts, and the
+    previous ones of `revoked_names`.
     """
     try:
         topology = msgspec.convert(msgspec.to_builtins(topology), Topology)
@@ -52,13 +57,17 @@ def initialize_cluster(
     directory = ConfigDirectory(output_directory)
     # The last three are relative to a node's directory, for machines that receive the whole output directory.
     hidden_paths = [topology.install_directory, "../../nodes", "../../secrets", "../../client.toml"]
-    configs = TopologyPlanner(topology, base_directory).build_configs(
+    previous_configs = [_read_generated_config(path) or decode_config(path) for path in directory.list_config_paths()]
+    generated_configs = TopologyPlanner(topology, base_directory, previous_configs).build_configs(
         directory.load_secret("admin_token"), hidden_paths
     )
-    _revoke_nodes(directory, configs, revoked_names)
+    _check_masters(directory, topology, previous_configs, generated_configs)
+    configs = [_apply_edits(directory, config) for config in generated_configs]
+    _revoke_nodes(directory, previous_configs, generated_configs, revoked_names)
     obsolete_paths = set(directory.list_config_paths())
-    for config in configs:
+    for config, generated in zip(configs, generated_configs, strict=True):
         config_path = directory.write_node(config)
+        write_private_file(config_path.with_name(_GENERATED_NAME), encode_config(generated))
         config_path.with_name(f"livehist-{config.name}.service").write_text(_build_systemd_unit(topology, config))
         obsolete_paths.discard(config_path)
     for config_path in obsolete_paths:
@@ -67,7 +76,39 @@ def initialize_cluster(
     return configs
 
 
-def _revoke_nodes(directory: ConfigDirectory, configs: list[NodeConfig], revoked_names: Collection[str]) -> None:
+def _read_generated_config(config_path: Path) -> NodeConfig | None:
+    path = config_path.with_name(_GENERATED_NAME)
+    return decode_config(path) if path.exists() else None
+
+
+def _apply_edits(directory: ConfigDirectory, generated: NodeConfig) -> NodeConfig:
+    """A node that returns to the topology has the edits from before its removal."""
+    for name in ("node.toml", "node.removed"):
+        if (path := directory.path / "nodes" / generated.name / name).exists():
+            return merge_edited_settings(path, decode_config(path), _read_generated_config(path), generated)
+    return generated
+
+
+def _check_masters(
+    directory: ConfigDirectory, topology: Topology, previous_configs: list[NodeConfig], configs: list[NodeConfig]
+) -> None:
+    """A master's state directory follows from its name, and etcd stores its members' addresses."""
+    previous, masters = ([c for c in items if isinstance(c, MasterConfig)] for items in (previous_configs, configs))
+    has_etcd = any(master.etcd for master in (*previous, *masters))
+    old, new = (sorted(c.address if has_etcd else c.name for c in items) for items in (previous, masters))
+    if previous and old != new and (has_etcd or topology.masters is None):
+        raise InvalidRequestError(
+            f"the topology would replace the masters {old} by {new}, which lack the cluster's state. Keep base_port, "
+            f"and list the current hosts in masters. Without any state, delete {directory.path}/nodes/master-*"
+        )
+
+
+def _revoke_nodes(
+    directory: ConfigDirectory,
+    previous_configs: list[NodeConfig],
+    configs: list[NodeConfig],
+    revoked_names: Collection[str],
+) -> None:
     certified_names, role_by_name = directory.list_certified_nodes(), {config.name: config.role for config in configs}
     for name in revoked_names:
         if name not in certified_names:
@@ -77,7 +118,8 @@ def _revoke_nodes(directory: ConfigDirectory, configs: list[NodeConfig], revoked
                 f"cannot revoke {name}: a master also has the admin token and an etcd key; "
                 f"delete {directory.path / 'secrets'} to replace every credential"
             )
-    for name in certified_names.difference(role_by_name).union(revoked_names):
+    old, new = ({(c.name, split_address(c.address)[0]) for c in items} for items in (previous_configs, configs))
+    for name in certified_names.difference(role_by_name).union(revoked_names, (name for name, _ in old - new)):
         directory.revoke_node(name)
 
 

@@ -3,10 +3,10 @@
 import functools
 import itertools
 import re
-from collections import Counter, deque
-from collections.abc import Iterator, Mapping
+from collections import defaultdict, deque
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 from msgspec import Meta
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ from livehist.deploy.config import (
     Port,
     PositiveInt,
     Role,
+    SiteNodeConfig,
     SubmasterConfig,
     WorkerConfig,
     check_unique,
@@ -85,8 +86,30 @@ def order_submaster_addresses(address_by_site: Mapping[str, str], site: str, wor
     return [addresses[index], *others]
 
 
+class _NodeIdentity(NamedTuple):
+    site: str
+    local_locations: frozenset[str] = frozenset()
+
+
+def _match_indexes(nodes: list[_NodeIdentity], previous_by_index: Mapping[int, _NodeIdentity]) -> list[int]:
+    """Give each node the index of an equal previous one, else of one of its site, else the lowest that is free."""
+    unused = dict(sorted(previous_by_index.items()))
+    indexes: dict[int, int] = {}
+    for field_count in (2, 1):
+        for position, node in enumerate(nodes):
+            matches = (index for index, other in unused.items() if other[:field_count] == node[:field_count])
+            if position not in indexes and (index := next(matches, None)) is not None:
+                indexes[position] = index
+                del unused[index]
+    free_indexes = (index for index in itertools.count() if index not in indexes.values())
+    return [indexes[position] if position in indexes else next(free_indexes) for position in range(len(nodes))]
+
+
 class TopologyPlanner:
-    """Assigns names, ports and directories. Relative paths are relative to `base_directory`."""
+    """Assigns names, ports and directories. Relative paths are relative to `base_directory`.
+
+    The nodes of `previous_configs`, which an earlier topology gave, keep theirs.
+    """
 
     # A node's ports depend only on its role and its index among the nodes of that role on its host, so adding a
     # node changes no other node's address.
@@ -94,11 +117,12 @@ class TopologyPlanner:
     _PORT_STRIDE = 8
     _METRICS_OFFSET, _ETCD_CLIENT_OFFSET, _ETCD_PEER_OFFSET = 1, 2, 3
 
-    def __init__(self, topology: Topology, base_directory: Path) -> None:
+    def __init__(self, topology: Topology, base_directory: Path, previous_configs: Sequence[NodeConfig] = ()) -> None:
         self._topology = topology
+        self._previous_configs = previous_configs
         self._base_directory = base_directory
         self._state_directory = Path(resolve_location(base_directory, topology.state_directory))
-        self._node_counts: Counter[tuple[Role, str]] = Counter()
+        self._indexes = self._assign_indexes()
 
     def build_configs(self, admin_token: str, hidden_paths: list[str]) -> list[NodeConfig]:
         masters = self._build_masters(admin_token)
@@ -120,10 +144,30 @@ class TopologyPlanner:
         check_unique("the node names", [config.name for config in configs])
         return configs
 
+    def _assign_indexes(self) -> dict[tuple[Role, str], deque[int]]:
+        """Return the indexes of each role's nodes on each host, in the order of the topology."""
+        nodes: defaultdict[tuple[Role, str], list[_NodeIdentity]] = defaultdict(list)
+        for site_name, host in self._choose_masters():
+            nodes["master", host].append(_NodeIdentity(site_name))
+        for site_name, site in self._topology.sites.items():
+            nodes["submaster", site.submaster].append(_NodeIdentity(site_name))
+            for worker in site.list_workers():
+                locations = (site.local_roots if worker.local_roots is None else worker.local_roots).values()
+                resolved = frozenset(resolve_location(self._base_directory, location) for location in locations)
+                nodes["worker", worker.host].append(_NodeIdentity(site_name, resolved))
+        previous: defaultdict[tuple[Role, str], dict[int, _NodeIdentity]] = defaultdict(dict)
+        base_port = min((split_address(c.address)[1] for c in self._previous_configs if c.role == "master"), default=0)
+        for config in self._previous_configs:
+            if isinstance(config, SiteNodeConfig):
+                host, port = split_address(config.address)
+                index = (port - (base_port or self._topology.base_port)) // self._PORT_STRIDE
+                roots = [root for root in config.storage_roots if root.name.startswith(f"{config.name}-")]
+                previous[config.role, host][index] = _NodeIdentity(config.site, frozenset(r.location for r in roots))
+        return {key: deque(_match_indexes(identities, previous[key])) for key, identities in nodes.items()}
+
     def _allocate_node(self, role: Role, site: str, host: str) -> dict[str, Any]:
         """Return the `NodeConfig` fields of one more node of `role` on `host`."""
-        index = self._node_counts[role, host]
-        self._node_counts[role, host] += 1
+        index = self._indexes[role, host].popleft()
         host_label = re.sub(":+", "-", host) + (f"-{index + 1}" if index else "")
         name = f"{role}-{site if role == 'submaster' else host_label}"
         port = self._topology.base_port + self._PORT_OFFSETS[role] + index * self._PORT_STRIDE
@@ -140,7 +184,7 @@ class TopologyPlanner:
         return fields | {"metrics_host": self._topology.metrics_host, "metrics_port": port + self._METRICS_OFFSET}
 
     def _choose_masters(self) -> list[tuple[str, str]]:
-        """Return (site, host) of each master. The default prefers the hosts of the first three sub-masters."""
+        """Return (site, host) of each master. By default, the previous ones, or else the first sub-masters' hosts."""
         sites = self._topology.sites
         site_by_host: dict[str, str] = {}
         for name, site in sites.items():
@@ -150,6 +194,9 @@ class TopologyPlanner:
                 site_by_host.setdefault(worker.host, name)
         hosts = self._topology.masters
         if hosts is None:
+            addresses = next((c.master_addresses for c in self._previous_configs if isinstance(c, MasterConfig)), [])
+            hosts = [split_address(address)[0] for address in addresses]
+        if self._topology.masters is None and not (hosts and site_by_host.keys() >= set(hosts)):
             hosts = list(itertools.islice(itertools.cycle(site_by_host), 1 if len(site_by_host) == 1 else 3))
         if len(hosts) not in (1, 3):
             raise InvalidRequestError(f"masters must list 1 or 3 hosts, not {len(hosts)}")

@@ -3,7 +3,7 @@
 import ctypes
 import sys
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from livehist.errors import ReadError
 from livehist.events.index.block_ranges import BlockRequest
@@ -11,7 +11,7 @@ from livehist.events.index.file_index import FileIndex
 from livehist.model.chunks import Chunk
 from livehist.model.derived import Encoding, Target
 from livehist.model.queries import ChunkFailure, Job, Usage
-from livehist.system.access_rules import list_home_directories
+from livehist.system.access_rules import list_home_directories, list_renewed_credential_paths
 
 MEMORY_ERROR_EXIT_CODE = 112
 
@@ -62,6 +62,7 @@ class TemplateSettings(Struct, frozen=True):
     execution_log: str | None
     account_owner: str | None  # The user whose analyses may read the home directory.
     is_confined: bool = False  # The template of an environment starts through `confine_command`.
+    renewed_paths: list[str] = field(default_factory=list_renewed_credential_paths)  # In the worker's environment.
 
     def list_hidden_paths(self, user: str) -> list[str]:
         return self.hidden_paths + ([] if user == self.account_owner else list_home_directories())

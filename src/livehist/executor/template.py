@@ -181,6 +181,7 @@ class Template:
             hidden_paths=settings.list_hidden_paths(assignment.user),
             readable_paths=[*settings.readable_paths, assignment.code_directory],
             writable_paths=[assignment.scratch_directory, str(numba_directory), *self._inherited_paths],
+            renewed_paths=settings.renewed_paths,
         )
         isolation.isolate_process(self._mechanisms, rules)
         log_bytes = 0 if self._log_descriptor is None else os.fstat(self._log_descriptor).st_size

@@ -2,8 +2,9 @@
 
 import os
 import pwd
+import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from enum import Enum, auto
 from pathlib import Path
@@ -38,6 +39,8 @@ _CREDENTIAL_VARIABLES = (
     "XrdSecsssKT",
     "_CONDOR_CREDS",
 )
+_KERBEROS_TYPE_PREFIX = re.compile(r"^(FILE|WRFILE|DIR):")
+_OTHER_TYPE_PREFIX = re.compile(r"[A-Z]+:")  # Such as KEYRING: or KCM:, which name no file.
 _DEFAULT_CREDENTIAL_PATHS = (
     "/etc/grid-security/hostkey.pem",
     "/etc/krb5.keytab",
@@ -65,10 +68,17 @@ class Access(Enum):
 
 
 class Rules:
-    """A path has its nearest ancestor's rule. The Python installation is readable, and /dev/shm hidden."""
+    """A path has its nearest ancestor's rule. The Python installation is readable, and /dev/shm hidden.
+
+    A rule applies only if its path exists, unless that is one of the `hidden_paths` and also in `renewed_paths`.
+    """
 
     def __init__(
-        self, hidden_paths: Iterable[str], readable_paths: Iterable[str], writable_paths: Iterable[str]
+        self,
+        hidden_paths: Iterable[str],
+        readable_paths: Iterable[str],
+        writable_paths: Iterable[str],
+        renewed_paths: Container[str] = (),
     ) -> None:
         rules = [
             (Path(os.path.abspath(path)), Path(os.path.realpath(path)), access)
@@ -78,7 +88,7 @@ class Rules:
                 (Access.WRITABLE, writable_paths),
             )
             for path in dict.fromkeys(paths)
-            if os.path.exists(path)
+            if os.path.exists(path) or (access is Access.HIDDEN and path in renewed_paths)
         ]
         self.real_path_by_alias = {
             path: real_path for path, real_path, access in rules if path != real_path and access is not Access.HIDDEN
@@ -115,7 +125,24 @@ def get_user_cache_directory() -> Path:
 
 def list_credential_paths() -> list[str]:
     """Return where storage clients and uv look for this account's credentials."""
-    values = [os.environ.get(name, "").removeprefix("FILE:").removeprefix("DIR:") for name in _CREDENTIAL_VARIABLES]
-    defaults = [os.path.expanduser(path.format(user_id=os.geteuid())) for path in _DEFAULT_CREDENTIAL_PATHS]
+    return sorted({*list_renewed_credential_paths(), *_expand_default_paths()})
+
+
+def _expand_default_paths() -> list[str]:
+    return [os.path.expanduser(path.format(user_id=os.geteuid())) for path in _DEFAULT_CREDENTIAL_PATHS]
+
+
+def list_renewed_credential_paths() -> list[str]:
+    """Return the credentials that an agent may create at any time.
+
+    To deny an absent path, Landlock must deny every later entry of its ancestors, so this omits the defaults in /etc.
+    """
+    values = [path for path in _expand_default_paths() if path.startswith("/tmp/")]
+    for name in _CREDENTIAL_VARIABLES:
+        value = _KERBEROS_TYPE_PREFIX.sub("", original := os.environ.get(name, ""))
+        if original.startswith("DIR::"):  # One cache of a collection, whose other caches are beside it.
+            values += [value[1:], os.path.dirname(value[1:])]
+        elif not _OTHER_TYPE_PREFIX.match(value):
+            values.append(value)
     # Containers often set XDG_RUNTIME_DIR to /tmp, and disable a credential with /dev/null.
-    return sorted({os.path.abspath(value) for value in values if value}.union(defaults) - {"/tmp", os.devnull})
+    return sorted({os.path.abspath(value) for value in values if value} - {"/", "/tmp", os.devnull})

@@ -12,10 +12,14 @@ from livehist.system.linux import set_parent_death_signal
 
 
 def confine_command(
-    command: Sequence[str], hidden_paths: Sequence[str], readable_paths: Sequence[str], writable_paths: Sequence[str]
+    command: Sequence[str],
+    hidden_paths: Sequence[str],
+    readable_paths: Sequence[str],
+    writable_paths: Sequence[str],
+    renewed_paths: Sequence[str] = (),
 ) -> list[str]:
     """Return a command that runs `command` under these rules, with an executor's priority, until this process ends."""
-    arguments = [os.getpid(), hidden_paths, readable_paths, writable_paths]
+    arguments = [os.getpid(), hidden_paths, readable_paths, writable_paths, renewed_paths]
     return [sys.executable, "-P", "-m", __name__, json.dumps(arguments), *command]
 
 

@@ -76,8 +76,10 @@ def _mount_private_temporary_directory(rules: Rules) -> None:
 
     entries = list(os.scandir(_TEMPORARY_DIRECTORY))
     file_names = {entry.name for entry in entries if entry.is_file(follow_symlinks=False)}
-    file_names -= {path.name for path in rules.access_by_path if path.parent == _TEMPORARY_DIRECTORY}
-    link_entries({entry.name for entry in entries} - file_names)
+    ruled_paths = [path for path in rules.access_by_path if path.is_relative_to(_TEMPORARY_DIRECTORY)]
+    ruled_names = {path.relative_to(_TEMPORARY_DIRECTORY).parts[0] for path in ruled_paths}  # Some may be absent.
+    file_names -= ruled_names
+    link_entries(ruled_names.union(entry.name for entry in entries) - file_names)
     _mount(str(_TEMPORARY_DIRECTORY), _HOST_TEMPORARY_DIRECTORY, _MS_BIND | _MS_REC)
     options = f"lowerdir={_TEMPORARY_DIRECTORY},upperdir={upper},workdir={work}".encode()
     try:

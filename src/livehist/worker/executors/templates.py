@@ -157,6 +157,7 @@ class Templates:
             hidden_paths=settings.list_hidden_paths(environment.user),
             readable_paths=[*settings.readable_paths, str(environment.prefix)],
             writable_paths=[directory, *filter(None, [settings.execution_log])],
+            renewed_paths=settings.renewed_paths,
         )
         # The executors inherit these rules, and add only those that separate them from each other.
         settings = replace(

@@ -1,0 +1,43 @@
+"""Keeps an operator's edits of node.toml through a repeated `cluster init`."""
+
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from livehist.deploy.config import NodeConfig
+from livehist.errors import InvalidRequestError
+
+T = TypeVar("T", bound=NodeConfig)
+
+# Without a record of what `init` generated, these keys count as unedited. So do those without a default.
+_GENERATED_KEYS = {"tls", "etcd"}
+
+
+def merge_edited_settings(path: Path, edited: T, previous: T | None, generated: T) -> T:
+    """Return `generated` with the changes that turned `previous` into `edited`, which is at `path`.
+
+    `previous` is the earlier result of the topology, or None if that was not recorded.
+    """
+    values: dict[str, Any] = {}
+    for field in msgspec.structs.fields(generated):
+        key = field.name
+        edited_value, new_value = getattr(edited, key), getattr(generated, key)
+        if previous is not None:
+            old_value = getattr(previous, key)
+        elif field.required or (key in _GENERATED_KEYS and new_value is not None):
+            old_value = edited_value
+        else:
+            old_value = field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
+        if key == "hidden_paths":
+            values[key] = list(dict.fromkeys([*new_value, *edited_value]))
+        elif edited_value in (old_value, new_value):
+            values[key] = new_value
+        elif new_value == old_value:
+            values[key] = edited_value
+        else:
+            raise InvalidRequestError(
+                f"{key} differs between {path} and the topology, and either may have changed. Make them equal: "
+                f"the topology gives {msgspec.to_builtins(new_value) if key != 'admin_token' else 'another one'}"
+            )
+    return type(generated)(**values)

@@ -1,0 +1,110 @@
+"""`cluster init` with an output directory that it has written before."""
+
+import msgspec
+import pytest
+from cryptography import x509
+
+from livehist.deploy.config import load_config
+from livehist.deploy.provisioning import initialize_cluster
+from livehist.deploy.topology import SiteSpec, Topology, WorkerSpec
+from livehist.errors import InvalidRequestError
+
+
+def build_topology(workers_by_site, **settings):
+    sites = {name: SiteSpec(submaster=f"head-{name}", workers=workers) for name, workers in workers_by_site.items()}
+    return Topology(sites=sites, **settings)
+
+
+def edit_config(directory, name, **changes):
+    path = directory / "nodes" / name / "node.toml"
+    path.write_bytes(msgspec.toml.encode(msgspec.toml.decode(path.read_bytes()) | changes))
+    return path
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.fixture(params=["current", "188a457"])
+def forget_generated_configs(request, tmp_path):
+    """Release 188a457 did not record what it had generated."""
+    return lambda: [path.unlink() for path in tmp_path.glob("nodes/*/.generated.toml") if request.param != "current"]
+
+
+def test_edits_are_kept_while_the_topology_changes(tmp_path, forget_generated_configs):
+    initialize_cluster(build_topology({"a": ["node"]}, masters=["head-a"]), tmp_path)
+    settings = {"derived_directory": "/large", "preload_coffea": False, "slot_count": 3, "listen_address": "node:7406"}
+    worker_path = edit_config(tmp_path, "worker-node", hidden_paths=["/token"], **settings)
+    master_path = edit_config(tmp_path, "master-head-a", retention_seconds=60.0)
+    if forget_generated_configs():
+        edit_config(tmp_path, "worker-node", listen_address="0.0.0.0:7406")
+        del settings["listen_address"]
+    for workers in (["node"], [], ["node"]):
+        initialize_cluster(build_topology({"a": workers, "b": []}), tmp_path)
+    worker, master = load_config(worker_path), load_config(master_path)
+    assert {key: getattr(worker, key) for key in settings} == settings
+    assert {"/token", "/etc/livehist"} <= set(worker.hidden_paths) and len(worker.submaster_addresses) == 2
+    assert (master.retention_seconds, master.site_names) == (60, ["a", "b"])
+
+
+def test_conflicting_edit_is_refused_and_nothing_is_written(tmp_path, forget_generated_configs):
+    initialize_cluster(build_topology({"a": ["node", "retired"]}, masters=["head-a"]), tmp_path)
+    path = edit_config(tmp_path, "worker-node", slot_count=3)
+    forget_generated_configs()
+    files = read_files(tmp_path)
+    with pytest.raises(InvalidRequestError, match=r"slot_count differs.*worker-node.*gives 5"):
+        initialize_cluster(build_topology({"a": [WorkerSpec(host="node", slot_count=5)]}), tmp_path)
+    assert read_files(tmp_path) == files
+    for slot_count in (3, 5):
+        initialize_cluster(build_topology({"a": [WorkerSpec(host="node", slot_count=slot_count)]}), tmp_path)
+    assert load_config(path).slot_count == 5
+
+
+def describe_nodes(configs, role):
+    return {config.name: (config.site, config.address) for config in configs if config.role == role}
+
+
+def test_default_masters_stay_when_sites_are_added(tmp_path):
+    masters = describe_nodes(initialize_cluster(build_topology({"a": ["node"], "b": []}), tmp_path), "master")
+    configs = initialize_cluster(build_topology({"c": [], "a": ["first", "node"], "b": []}), tmp_path)
+    assert describe_nodes(configs, "master") == masters
+
+
+@pytest.mark.parametrize(
+    ("workers", "settings"),
+    [(["other"], {}), (["node"], {"base_port": 9000}), (["node"], {"masters": ["head-a", "head-b", "other"]})],
+)
+def test_replacing_an_etcd_member_is_refused(tmp_path, workers, settings):
+    initialize_cluster(build_topology({"a": ["node"], "b": []}), tmp_path)
+    with pytest.raises(InvalidRequestError, match="would replace the masters"):
+        initialize_cluster(build_topology({"a": workers, "b": []}, **settings), tmp_path)
+
+
+def test_nodes_of_one_host_keep_their_names_and_ports(tmp_path, forget_generated_configs):
+    def initialize_host(disks_by_site):
+        sites = {
+            name: SiteSpec(
+                submaster="host", workers=[WorkerSpec(host="host", local_roots={"disk": f"/{disk}"}) for disk in disks]
+            )
+            for name, disks in disks_by_site.items()
+        }
+        configs = initialize_cluster(Topology(sites=sites), tmp_path)
+        workers = {c.storage_roots[0].location: (c.name, c.address) for c in configs if c.role == "worker"}
+        return workers | describe_nodes(configs, "submaster")
+
+    original = initialize_host({"a": "12", "b": "345"})
+    forget_generated_configs()
+    assert initialize_host({"b": "35"}).items() < original.items()
+    nodes = initialize_host({"a": "1", "b": "253"})
+    assert all(nodes[key] == original[key] for key in ("/3", "/5", "submaster-b"))
+    assert len({address for _, address in nodes.values()}) == len(nodes)
+
+
+def test_certificate_of_a_moved_submaster_is_revoked(tmp_path):
+    def initialize_site(host):
+        initialize_cluster(Topology(sites={"a": SiteSpec(submaster=host, workers=[])}, masters=["master"]), tmp_path)
+        return x509.load_pem_x509_certificate((tmp_path / "nodes/submaster-a/node.pem").read_bytes()).serial_number
+
+    serial_numbers = list(map(initialize_site, ["old", "old", "new"]))
+    revocations = x509.load_pem_x509_crl((tmp_path / "nodes/master-master/ca.pem").read_bytes())
+    assert {entry.serial_number for entry in revocations} == set(serial_numbers[:2])
