@@ -9,6 +9,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from livehist.outputs.partial import Partial, warm_up
+from livehist.tasks import get_time
 from tests.simulation.analysis import get_nominal_size
 from tests.simulation.checker import Checker
 from tests.simulation.clients import QueryClient
@@ -115,11 +116,15 @@ class Simulation:
         # No delayed request outlives the retention time.
         await asyncio.sleep(world.faults_end_at + 1.0 - world.kernel.now)
         await self._wait_for_cleanup()
-        for host in world.hosts.values():
-            host.clock.wall_offset += 2 * RETENTION_SECONDS
-        await self._wait_until(
-            lambda: all(history.is_expired for history in histories), CLEANUP_TIMEOUT_SECONDS, "a query has not expired"
-        )
+
+        def skip_time_and_check_expiry():
+            """A jump of the wall clocks alone expires nothing."""
+            world.skipped_seconds += RETENTION_SECONDS
+            for host in world.hosts.values():
+                host.clock.wall_offset += RETENTION_SECONDS
+            return all(history.is_expired for history in histories)
+
+        await self._wait_until(skip_time_and_check_expiry, CLEANUP_TIMEOUT_SECONDS, "a query has not expired")
         await self._wait_for_cleanup()
 
     async def _restore_last_submaster(self):
@@ -149,6 +154,7 @@ def _patch_environment(world):
         patch("time.time", lambda: (asyncio._get_running_loop() or world.loop).get_wall_time()),
         patch("secrets.token_hex", lambda byte_count: world.random.randbytes(byte_count).hex()),
         patch("livehist.master.leader.MAX_EXPIRY_INTERVAL_SECONDS", 1.0),
+        patch("livehist.master.queries.retention.get_time", lambda: get_time() + world.skipped_seconds),
         patch.object(Partial, "byte_count", property(get_nominal_size)),
         patch.multiple(logger, handlers=[TraceHandler(world)], propagate=False),
         *(patch(name, value) for name, value in world.scenario.limits.items()),

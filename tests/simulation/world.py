@@ -39,6 +39,7 @@ class World:
         self.loop = Process(self.kernel, "world", Clock())  # Never paused or killed. Its clock has the true time.
         self.hosts = {host.name: host for host in scenario.hosts}
         self.faults_end_at = -math.inf
+        self.skipped_seconds = 0.0  # What the leaders' retention clocks have advanced without being simulated.
         self.counts = Counter()
         self.digest = 0
         self.is_tracing = write_trace is not None

@@ -26,6 +26,7 @@ from livehist.master.history import History
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.queries.committer import Committer
 from livehist.master.queries.plans import PlanCache
+from livehist.master.queries.retention import RetentionClock
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import QueryStorage
 from livehist.master.queries.table import QueryTable
@@ -270,12 +271,13 @@ class Leader:
 
     async def _archive_and_expire_queries(self) -> None:
         retention_seconds = self._settings.retention_seconds or math.inf
+        clock = RetentionClock(self._store, self._settings.retention_seconds)
         while True:
+            await self._table.expire_queries(await clock.advance_cutoff())
             await self._table.compact_archive()
             with contextlib.suppress(UnavailableError):  # Repeated in the next iteration.
                 await self._table.archive_queries()
             await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_SECONDS, retention_seconds / 2))
-            await self._table.expire_queries(retention_seconds)
 
     def _locate_sites(self) -> dict[str, catalog.SiteLocation | None]:
         locations: dict[str, catalog.SiteLocation | None] = dict.fromkeys(self._settings.site_names)

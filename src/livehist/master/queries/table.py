@@ -258,8 +258,7 @@ class QueryTable:
             result.deleted_count += await self._delete_unarchived_queries(is_deleted)
         return result
 
-    async def expire_queries(self, retention_seconds: float) -> None:
-        cutoff = time.time() - retention_seconds
+    async def expire_queries(self, cutoff: float) -> None:
         async with self._archive_lock:
             await self._delete_unarchived_queries(lambda query: _has_ended_before(query, cutoff))
             await self.archive.expire_volumes(cutoff)

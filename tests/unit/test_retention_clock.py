@@ -1,0 +1,43 @@
+import asyncio
+import random
+
+import pytest
+
+from livehist.master.queries.retention import RetentionClock
+from livehist.storage.metadata.election import Election
+from tests.unit.storage_fakes import MemoryMetadataStore, get_time, run_with_virtual_clock
+
+RETENTION_SECONDS = 300
+PASS_SECONDS = 5
+
+
+async def measure_ages_at_expiry(monkeypatch, clock_offsets):
+    """Run a term of 50 s for each offset, in which a query ends after every pass."""
+    metadata, committed_at_by_end_time, ages = MemoryMetadataStore({}), {}, []
+    for offset in clock_offsets:
+        monkeypatch.setattr("time.time", lambda offset=offset: 1e9 + offset + get_time())
+        store = await Election(metadata, "master", "master", is_sole_master=True).acquire()
+        clock = RetentionClock(store, RETENTION_SECONDS)
+        for _ in range(10):
+            cutoff = await clock.advance_cutoff()
+            for end_time in [key for key, committed_at in committed_at_by_end_time.items() if committed_at < cutoff]:
+                del committed_at_by_end_time[end_time]
+                ages.append(get_time() - end_time)
+            committed_at_by_end_time[get_time()] = 1e9 + offset + get_time()
+            await asyncio.sleep(PASS_SECONDS)
+    monkeypatch.undo()
+    return ages
+
+
+@run_with_virtual_clock
+async def test_queries_expire_across_terms_that_are_shorter_than_the_retention(monkeypatch):
+    ages = await measure_ages_at_expiry(monkeypatch, [0] * 20)
+    assert len(ages) > 100 and min(ages) >= RETENTION_SECONDS and max(ages) <= 1.25 * RETENTION_SECONDS
+
+
+@pytest.mark.parametrize("seed", range(10))
+@run_with_virtual_clock
+async def test_no_query_expires_early_whatever_the_wall_clocks_show(monkeypatch, seed):
+    offsets = random.Random(seed).choices([0, 0, 7200, -7200, 100, -100], k=30)
+    ages = await measure_ages_at_expiry(monkeypatch, offsets + [0] * 10)
+    assert ages and min(ages) >= RETENTION_SECONDS
